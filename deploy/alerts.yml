@@ -147,10 +147,10 @@ groups:
         annotations: { summary: "Under 8 GB of disk are left, and the ledger only grows." }
 
       - alert: MemoryLow
-        expr: harbormint_health_memory_used_percent > 60
+        expr: harbormint_health_memory_used_percent > 85
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "The guardian uses over 60% of its memory, and the ledger only grows." }
+        annotations: { summary: "The guardian uses over 85% of its machine's or container's memory." }
 
       # This one needs the node exporter, and the data folder's own mount point.
       - alert: DiskFilling

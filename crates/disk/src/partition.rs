@@ -48,7 +48,13 @@ impl Partition<'static> {
     /// Small values, each in a [`Register`](crate::Register).
     pub const STATE: Self = Self { name: "state", version: 1 };
 
-    /// All that a data folder holds, apart from the quarantine.
+    /// Which segments hold which keys.
+    pub const INDEX: Self = Self { name: "index", version: 1 };
+    /// Where each page of a segment begins.
+    pub const OUTLINES: Self = Self { name: "outlines", version: 1 };
+
+    /// All that a data folder holds, apart from the quarantine, the index and the outlines. The last
+    /// two follow from the segments, so one that is damaged or of another version is just made again.
     pub const ALL: &[Self] = &[
         Self::OWNER,
         Self::GUARDIAN,

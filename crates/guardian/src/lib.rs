@@ -44,6 +44,7 @@ mod lifecycle;
 mod limits;
 mod lock;
 mod lost_history;
+mod memory;
 mod metrics;
 mod misconduct;
 mod payouts;
@@ -69,6 +70,7 @@ pub use lifecycle::{
     gate::{Wait, Witness},
     run_file::RunFile,
 };
+pub use memory::Memory;
 pub use misconduct::Misconduct;
 pub use pin::Pause;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};

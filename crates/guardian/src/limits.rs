@@ -8,10 +8,20 @@ use harbormint_protocol::limits::{
 };
 use harbormint_store::limits::FILE_BYTES_MAX;
 
+// Memory.
+
+/// What a guardian takes of the memory that it may have, unless it is told. The rest is the system's.
+pub const MEMORY_DEFAULT_PERCENT: u64 = 75;
+/// Below this, the ledger's newest million entries and a few lanes would not fit.
+pub const MEMORY_MB_MIN: u64 = 384;
+/// All but the index gets this and an eighth of the setting, but no more than three quarters of it.
+pub const MEMORY_REST_BYTES: u64 = 640_000_000;
+/// What a connection takes that is not counted, half of it in a buffer that the runtime fixes.
+pub const SESSION_UNCOUNTED_BYTES: usize = 128 << 10;
+
 // Sessions.
 
-/// Clients connected at once, if the system allows as many. The longest silent makes way.
-/// Each takes up to 128 KiB that is not counted, half of it in a buffer that the runtime fixes.
+/// Clients connected at once, if the system and the memory allow as many. The longest silent makes way.
 pub const SESSIONS_MAX: usize = 8_192;
 /// One part in this many of those seats is never taken from the sessions that spoke first.
 pub const SEATS_KEPT_PARTS: usize = 4;
@@ -113,8 +123,8 @@ pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
 pub const DISK_FREE_BYTES_MIN: u64 = 8_000_000_000;
 /// With less, requests are turned away. It is room for the lanes under way, and for a checkpoint's tail.
 pub const DISK_MARGIN_BYTES: u64 = 1_000_000_000;
-/// So it does with more memory in use. The index grows by a quarter at a time.
-pub const MEMORY_USED_PERCENT_MAX: u64 = 60;
+/// `status` warns with more of the machine's or the container's memory in use.
+pub const MEMORY_USED_PERCENT_MAX: u64 = 85;
 /// Guesses at the password are not slowed, so it has to be long.
 pub const PASSWORD_CHARS_MIN: usize = 16;
 

@@ -43,6 +43,8 @@ pub(crate) struct Metrics {
     pub live: Gauge,
     pub unsecured_blocks: Gauge,
     pub position: Gauge,
+    pub index_bytes: Gauge,
+    pub page_reads: Counter,
     pub certified_epoch: Gauge,
     pub quarantine_files: Gauge,
     pub quarantine_bytes: Gauge,
@@ -86,6 +88,8 @@ impl Metrics {
             unsecured_blocks: context
                 .gauge("unsecured_blocks", "Blocks answered from since its row at the reserve"),
             live: context.gauge("live", "1 while this guardian votes and answers"),
+            index_bytes: context.gauge("index_bytes", "Memory that the index of spent notes holds"),
+            page_reads: context.counter("page_reads", "Pages that look-ups have read from files"),
             position: context.gauge("position", "Changes applied to the ledger"),
             certified_epoch: context.gauge("certified_epoch", "The newest checkpoint on disk"),
             quarantine_files: context.gauge("quarantine_files", "Files that were moved aside"),

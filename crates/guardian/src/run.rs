@@ -28,7 +28,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Monitor, RunFile, WorkerList, amend,
+    Channels, Checkpoint, Error, Memory, Monitor, RunFile, WorkerList, amend,
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
@@ -51,6 +51,7 @@ use crate::{
     },
     lock::WriterFirst,
     lost_history::{self, LostHistory},
+    memory,
     metrics::Metrics,
     payouts::{self, PayoutRoom},
     pin, quarantine, readiness,
@@ -97,6 +98,8 @@ pub struct Setup<R> {
     pub cores: NonZeroUsize,
     /// The machines that may do it too.
     pub workers: watch::Receiver<WorkerList>,
+    /// How much memory it may use.
+    pub memory: Memory,
     /// How many clients may be connected at once.
     pub sessions_max: usize,
     /// The time that they may take each second, beyond what accepted requests have earned them.
@@ -149,7 +152,8 @@ pub async fn run_on<E: Runtime>(
 
     // The state starts out empty. `follow` fills it from the newest checkpoint.
     let files = Files::open_with(context.child("store"), quarantine.clone()).await?;
-    let store = Store::open(context.child("salt"), files.clone(), &Manifest::default()).await?;
+    let (empty, index_bytes) = (Manifest::default(), setup.memory.index_bytes);
+    let store = Store::open(context.child("salt"), files.clone(), &empty, index_bytes).await?;
     let metrics = Arc::new(Metrics::new(&context));
     let gauges = Arc::new(readiness::Gauges::new(&context));
     let (shared_batches, staked) = mpsc::channel(SHARED_QUEUE_REQUESTS_MAX);
@@ -213,6 +217,7 @@ pub async fn run_on<E: Runtime>(
         timing: setup.timing,
         window: checkpoint::window(federation.charter().epochs),
         quarantine: quarantine.clone(),
+        undelivered_bytes_max: setup.memory.part(8, ordering::limits::UNDELIVERED_BYTES_MAX),
     };
     let validator = Validator(Arc::new(Validation {
         context: context.child("validate"),
@@ -263,8 +268,12 @@ pub async fn run_on<E: Runtime>(
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
-    let commons =
-        Commons::start(front.child("commons"), setup.free_time_per_second, &setup.gateways);
+    let commons = Commons::start(
+        front.child("commons"),
+        setup.free_time_per_second,
+        &setup.gateways,
+        setup.memory,
+    );
     let (go_live, live) = watch::channel(false);
     let (hear_rows, rows) = watch::channel(None);
     let witnesses = Witnesses { run_file: setup.run_file.clone(), answered_height, rows };
@@ -289,6 +298,7 @@ pub async fn run_on<E: Runtime>(
             "quarantine",
             quarantine::run(guardian.clone(), quarantine.clone(), files.clone()),
         ),
+        spawn(&context, "index", memory::show_index(guardian.clone(), files.clone())),
         spawn(&context, "reads", async move { Err(files.failure().await.into()) }),
         spawn(
             &front,

@@ -110,6 +110,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
     signers.sort_by_key(PrivateKey::public_key);
     let config = Config {
         quarantine: Default::default(),
+        undelivered_bytes_max: harbormint_ordering::limits::UNDELIVERED_BYTES_MAX,
         namespace: [0; 32],
         restart: None,
         signer: signers[me].clone(),

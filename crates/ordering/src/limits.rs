@@ -86,8 +86,8 @@ pub(crate) const JOURNAL_PAGE_BYTES: usize = JOURNAL_COPY_BYTES - 8;
 pub(crate) const JOURNAL_PAGE_FOOTER_BYTES: usize = 12;
 /// What may wait for the disk before catching up pauses.
 pub(crate) const UNSYNCED_BYTES_MAX: u64 = 64 << 20;
-/// Committed batches kept in memory for a stalled reader. The rest are read back from the log.
-pub(crate) const UNDELIVERED_BYTES_MAX: usize = 128 << 20;
+/// A good value for [`Config::undelivered_bytes_max`](crate::Config), if there is memory enough.
+pub const UNDELIVERED_BYTES_MAX: usize = 128 << 20;
 /// Events that wait for the reader, and as many again that wait for the disk.
 pub(crate) const EVENTS_MAX: usize = 16;
 

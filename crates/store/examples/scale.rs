@@ -6,7 +6,9 @@
 //! cargo run --release -p harbormint-store --example scale -- FOLDER fetch 50    # million notes
 //! ```
 //!
-//! 300 million notes take 11 GB, and fetching them as much again.
+//! After the size may come the megabytes of memory for the index, by default as many as it has use
+//! for, and then the requests a second, by default 15,000. 300 million notes take 15 GB, and
+//! fetching them 11 GB more.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -32,12 +34,17 @@ use tokio::sync::mpsc;
 /// A million spent notes and their records.
 const SEGMENT_ENTRIES: u64 = 1_200_000;
 /// A hundredth of a second at 15,000 requests a second.
+const BATCH_REQUESTS: u64 = 150;
 const BATCH_INSERTS: u64 = 900;
 const BATCH_LOOKUPS: u64 = 2000;
 
 fn main() -> Result<()> {
     let arguments: Vec<_> = env::args().skip(1).collect();
-    let [folder, step, size] = &arguments[..] else { bail!("usage: FOLDER build|run|fetch SIZE") };
+    let [folder, step, size, options @ ..] = &arguments[..] else {
+        bail!("usage: FOLDER build|run|fetch SIZE [INDEX_MB [REQUESTS_PER_S]]")
+    };
+    let option = |at: usize, usual: u64| options.get(at).map_or(Ok(usual), |it| it.parse());
+    let (index_bytes, rate) = (option(0, 1 << 20)? * 1_000_000, option(1, 15_000)?);
     let (size, saved) = (size.parse()?, Path::new(folder).join("manifest"));
     let config = Config::new().with_storage_directory(folder).with_worker_threads(4);
     Runner::new(config).start(|context| async move {
@@ -45,11 +52,20 @@ fn main() -> Result<()> {
         let manifest = || anyhow::Ok(borsh::from_slice(&fs::read(&saved)?)?);
         match step.as_str() {
             "build" => fs::write(&saved, borsh::to_vec(&build(&files, size).await?)?)?,
-            "run" => run(context, files, manifest()?, size).await?,
-            "fetch" => fetch(context, files, manifest()?, size).await?,
+            "run" | "fetch" => {}
             _ => bail!("no such step: {step}"),
         }
-        Ok(())
+        let (start, manifest) = (Instant::now(), manifest()?);
+        let store =
+            Store::open(context.child("store"), files.clone(), &manifest, index_bytes).await?;
+        println!("opened in {:.2?}; {}", start.elapsed(), memory(&store));
+        match step.as_str() {
+            "run" => {
+                run(context, (files, store), manifest, size * rate / BATCH_REQUESTS, rate).await
+            }
+            "fetch" => fetch(context, files, manifest, size).await,
+            _ => Ok(store.settle().await?),
+        }
     })
 }
 
@@ -63,17 +79,14 @@ async fn build(files: &Files<Context>, millions: u64) -> Result<Manifest> {
     Ok(Manifest { segments, tail: None })
 }
 
-/// Opens the store, and loads it as a guardian does, with a snapshot every ten seconds.
+/// Loads the store as a guardian does, with a snapshot every thousand batches.
 async fn run(
     context: Context,
-    files: Files<Context>,
+    (files, mut store): (Files<Context>, Store<Context>),
     manifest: Manifest,
-    seconds: u64,
+    batches: u64,
+    rate: u64,
 ) -> Result<()> {
-    let start = Instant::now();
-    let mut store = Store::open(context.child("store"), files.clone(), &manifest).await?;
-    println!("opened in {:.1?}; {}", start.elapsed(), memory());
-
     let held = manifest.segments.len() as u64 * SEGMENT_ENTRIES;
     let present: Vec<_> = (0..held).step_by(held as usize / 10_000).map(key).collect();
     let start = Instant::now();
@@ -81,29 +94,43 @@ async fn run(
     println!("a hit takes {:.1?}", start.elapsed() / present.len() as u32);
 
     let (start, mut times) = (context.current(), Vec::new());
-    for batch in 0..seconds * 100 {
+    let (reads, cpu, mut snapshots) = (files.page_reads(), cpu_time(), Vec::new());
+    for batch in 0..batches {
         let first = held + batch * BATCH_LOOKUPS;
         let keys: Vec<_> = (first..first + BATCH_LOOKUPS).map(key).collect();
-        context.sleep_until(start + Duration::from_millis(batch * 10)).await;
+        context
+            .sleep_until(start + Duration::from_secs(batch * BATCH_REQUESTS) / rate as u32)
+            .await;
 
         let begun = Instant::now();
         ensure!(store.lookup(&keys).await?.iter().all(Option::is_none));
         (first..first + BATCH_INSERTS).zip(keys).for_each(|(n, key)| store.insert(key, value(n)));
         if batch % 1000 == 999 {
-            let seal = store.tail_entries() >= 2_000_000;
-            let snapshot = store.snapshot(seal);
-            context.child("report").spawn(move |_| async move {
-                let done = snapshot.await.is_ok();
-                println!("snapshot: seal {seal}, done {done}, {:.2?}", begun.elapsed());
-            });
+            let snapshot = store.snapshot(store.tail_entries() >= 1 << 20);
+            let (files, first) = (files.clone(), manifest.clone());
+            let retain = |_| async move { files.retain(&[first, snapshot.await?]).await };
+            snapshots.push(context.child("snapshot").spawn(retain));
         }
         times.push(begun.elapsed());
     }
-    let last = store.snapshot(false).await?;
+    let (reads, seconds) = (files.page_reads() - reads, context.current().duration_since(start)?);
+    for snapshot in snapshots {
+        snapshot.await??;
+    }
+    store.settle().await?;
+    let requests = batches * BATCH_REQUESTS;
     times.sort();
     let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
-    println!("a batch takes p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}; {}", memory());
-    Ok(files.retain(&[manifest, last]).await?)
+    println!("a batch takes p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}; {}", memory(&store));
+    println!(
+        "{:.0} requests and {:.0} reads a second, {:.2?} of CPU a request",
+        requests as f64 / seconds.as_secs_f64(),
+        reads as f64 / seconds.as_secs_f64(),
+        (cpu_time() - cpu) / requests as u32,
+    );
+    let inserted = Vec::from_iter((0..batches).map(|batch| key(held + batch * BATCH_LOOKUPS)));
+    ensure!(store.lookup(&inserted).await?.iter().all(Option::is_some));
+    Ok(())
 }
 
 /// Fetches from six donors at their default rate, over encrypted loopback links on ports 29400 to
@@ -114,7 +141,6 @@ async fn fetch(
     manifest: Manifest,
     millions: u64,
 ) -> Result<()> {
-    Store::open(context.child("store"), files.clone(), &manifest).await?;
     let key = |guardian: u16| PrivateKey::from_seed(guardian.into());
     let address = |guardian: u16| SocketAddr::from(([127, 0, 0, 1], 29400 + guardian));
     let roster =
@@ -198,9 +224,17 @@ fn value(number: u64) -> &'static [u8] {
     if number.is_multiple_of(6) { &[7; 85] } else { &[] }
 }
 
-fn memory() -> String {
+fn memory(store: &Store<Context>) -> String {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let lines =
         status.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmRSS"));
-    lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" ")
+    let process = lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" ");
+    format!("index {} MB, {process}", store.index_bytes() / 1_000_000)
+}
+
+/// Of all threads. The system counts it in hundredths of a second.
+fn cpu_time() -> Duration {
+    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let user_and_system = stat.split(' ').skip(13).take(2).flat_map(str::parse::<u64>);
+    Duration::from_millis(10 * user_and_system.sum::<u64>())
 }

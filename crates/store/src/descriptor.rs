@@ -75,6 +75,10 @@ impl<E: Runtime> OpenFiles<E> {
 }
 
 impl<E: Runtime> Descriptor<E> {
+    pub fn name(&self) -> &Hash {
+        &self.name
+    }
+
     /// The open file and its length. One that does not exist is made.
     pub async fn open(&self) -> Result<(Arc<E::Blob>, u64), ReadError> {
         let mut state = self.state.lock().await;

@@ -3,8 +3,9 @@
 //!
 //! New entries gather in a memory *tail*. [`Store::snapshot`] writes the tail out and returns a
 //! [`Manifest`] that names the whole map by hash. A snapshot may also *seal* the tail, which then
-//! becomes a *segment*: a sorted file that never changes. An index of fingerprints answers
-//! "absent" from memory, and every hit is confirmed in its segment, so answers are exact.
+//! becomes a *segment*: a sorted file that never changes. An index on disk says which segment may
+//! hold a key, behind a filter that answers "absent" from as much memory as it is given. Every hit
+//! is confirmed in its segment, so answers are exact.
 //!
 //! The store keeps no log and no manifest of its own. Its caller persists the manifest, and after
 //! a crash repeats the inserts that came later. Files that are missing or damaged come from peers,
@@ -14,6 +15,7 @@ mod descriptor;
 mod files;
 mod index;
 pub mod limits;
+mod outline;
 mod page;
 mod remnant;
 mod scrub;

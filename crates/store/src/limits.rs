@@ -21,7 +21,7 @@ pub(crate) const LOADS_MAX: usize = 12;
 /// machine that wait is longer than the work on a chunk.
 pub(crate) const SCAN_BYTES: usize = 32 * CHUNK_BYTES;
 
-/// Files that are kept open, besides those that are being read or written. One that the scrub has
+/// Segments that are kept open, and as many files of the index, besides those that are being read or written. One that the scrub has
 /// read takes two descriptors.
 pub const OPEN_FILES_MAX: usize = 48;
 
@@ -46,9 +46,48 @@ pub(crate) const TAIL_BLOCK_BYTES: usize = 1 << 20;
 /// The tail's map is split this many ways, so that growing one part is a short pause.
 pub(crate) const TAIL_SHARDS: usize = 256;
 
-/// While requests are served, the index rests this long after each 4 MiB that it grows by. Memory that
-/// is touched for the first time is slow, above all in a virtual machine.
-pub(crate) const INDEX_GROWTH_REST: Duration = Duration::from_millis(50);
+/// The most segments. Part of the index's format, as are the next two.
+pub(crate) const SEGMENTS_MAX: usize = 1 << 20;
+
+/// The index is split this many ways by hash.
+pub(crate) const INDEX_SHARDS: usize = 16;
+
+/// What a look-up reads of the index.
+pub(crate) const INDEX_PAGE_BYTES: usize = 4 << 10;
+
+/// With so many planes, one absent key in 65,000 passes a filter.
+pub(crate) const FILTER_PLANES_MAX: usize = 16;
+
+/// Entries whose part of a filter is solved at once, within the processor's cache.
+pub(crate) const FILTER_SLICE_ENTRIES: usize = 32 << 10;
+
+/// Keys whose cache misses are overlapped.
+pub(crate) const PROBED_KEYS_MAX: usize = 128;
+
+/// A larger run goes to a file, however much memory there is. A start reads the segments of the
+/// smaller ones, which come to 8 million entries at most.
+pub(crate) const MEMORY_RUN_ENTRIES_MAX: u64 = 256 << 10;
+
+/// A shard's oldest run is merged with the others once it is only this many times their size.
+pub(crate) const OLDEST_RUN_RATIO: u64 = 4;
+
+/// Pages that a merge reads at once, of all its runs together,
+pub(crate) const MERGE_READ_PAGES: usize = 1024;
+
+/// and at least of each.
+pub(crate) const MERGE_READ_PAGES_MIN: usize = 16;
+
+/// While requests are served, a merge rests this long after each 4 MiB that it writes.
+pub(crate) const MERGE_REST: Duration = Duration::from_millis(10);
+
+/// A merge that has failed is tried again after this time.
+pub(crate) const UPKEEP_RETRY: Duration = Duration::from_secs(5);
+
+/// Each task that reads segments for the index needs this much memory,
+pub(crate) const LOAD_BYTES_MIN: u64 = 64 << 20;
+
+/// and has no use for more than this.
+pub(crate) const LOAD_BYTES_MAX: u64 = 128 << 20;
 
 /// The scrub's rest between two passes over the folder.
 pub(crate) const SCRUB_REST: Duration = Duration::from_secs(10);

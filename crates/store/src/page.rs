@@ -97,7 +97,7 @@ mod fuzz {
     use harbormint_fuzz::Target;
 
     use super::*;
-    use crate::segment::Outline;
+    use crate::outline::Outline;
 
     #[test]
     fn pages() {

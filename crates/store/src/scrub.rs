@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use commonware_runtime::ReadOptions;
+use commonware_utils::SystemTimeExt as _;
 
 use crate::limits::{CHUNK_BYTES, SCRUB_REST};
 use crate::{Files, Runtime};
@@ -18,7 +19,10 @@ impl<E: Runtime> Files<E> {
             self.context().sleep(SCRUB_REST).await;
             self.miss_deleted().await;
             // A pass is long, and must not keep removed files open.
-            let segments: Vec<_> = self.segments().iter().map(Arc::downgrade).collect();
+            let mut segments: Vec<_> = self.segments().iter().map(Arc::downgrade).collect();
+            // A start does not read them, and a pass may take longer than a guardian stays up.
+            let first = self.context().current().epoch_millis() as usize % segments.len().max(1);
+            segments.rotate_left(first);
             for segment in segments.iter().filter_map(Weak::upgrade) {
                 for number in 0..segment.chunk_hashes.len() {
                     // The page cache would hide what the disk really holds.

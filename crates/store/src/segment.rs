@@ -7,7 +7,7 @@
 //! ```
 //!
 //! On disk the pages are followed by the chunk hashes, by which a [remnant](crate::remnant) is
-//! known. The page hashes are not stored: opening a store reads every page anyway, for the index.
+//! known. The page hashes are in its [outline](crate::outline).
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions}
 
 use crate::descriptor::Descriptor;
 use crate::limits::{CHUNK_BYTES, PAGE_BYTES, UNSYNCED_CHUNKS_MAX};
+use crate::outline::Outline;
 use crate::{Error, Hash, Key, Runtime, SegmentRef, page};
 
 const CHUNK_CONTEXT: &str = "harbormint 2027-01 segment chunk";
@@ -27,16 +28,7 @@ pub(crate) struct Segment<E: Runtime> {
     pub reference: SegmentRef,
     pub chunk_hashes: Vec<Hash>,
     descriptor: Arc<Descriptor<E>>,
-    outline: Outline,
-}
-
-/// What is kept in memory of a file: 48 bytes a page.
-#[derive(Default)]
-pub(crate) struct Outline {
-    first_keys: Vec<Key>,
-    page_hashes: Vec<Hash>,
-    len: u64,
-    entries: u64,
+    pub outline: Outline,
 }
 
 /// Why a read gave no bytes.
@@ -56,7 +48,8 @@ impl From<RuntimeError> for ReadError {
 }
 
 impl<E: Runtime> Segment<E> {
-    pub fn new(descriptor: Arc<Descriptor<E>>, outline: Outline) -> Self {
+    pub fn new(descriptor: Arc<Descriptor<E>>, mut outline: Outline) -> Self {
+        outline.shrink_to_fit();
         Self {
             reference: outline.reference(),
             chunk_hashes: outline.chunk_hashes(),
@@ -67,8 +60,7 @@ impl<E: Runtime> Segment<E> {
 
     /// Finds `key` with at most one read, however the keys are spread.
     pub async fn get(&self, key: &Key) -> Result<Option<Bytes>, ReadError> {
-        let later_page = self.outline.first_keys.partition_point(|first| first <= key);
-        let Some(number) = later_page.checked_sub(1) else { return Ok(None) };
+        let Some(number) = self.outline.page_of(key) else { return Ok(None) };
         let page = self.pages(number, 1, ReadOptions::default()).await?;
         let entry = page::entries(&page).find(|(found, _)| found == key);
         Ok(entry.map(|(_, value)| Bytes::copy_from_slice(value)))
@@ -88,37 +80,7 @@ impl<E: Runtime> Segment<E> {
         let offset = (first * PAGE_BYTES) as u64;
         let bytes =
             self.descriptor.read(offset, most * PAGE_BYTES, self.reference.len, options).await?;
-        let mut pages = bytes.chunks(PAGE_BYTES).zip(&self.outline.page_hashes[first..]);
-        if pages.all(|(page, hash)| blake3::hash(page) == *hash) {
-            Ok(bytes)
-        } else {
-            Err(ReadError::Damage)
-        }
-    }
-}
-
-impl Outline {
-    /// Takes in the next pages of the file.
-    pub fn extend(&mut self, pages: &[u8]) {
-        for page in pages.chunks(PAGE_BYTES) {
-            let mut first = u128::MAX;
-            page::entries(page).for_each(|(key, _)| {
-                first = first.min(u128::from_be_bytes(key));
-                self.entries += 1;
-            });
-            self.first_keys.push(first.to_be_bytes());
-            self.page_hashes.push(blake3::hash(page).into());
-        }
-        self.len += pages.len() as u64;
-    }
-
-    pub fn reference(&self) -> SegmentRef {
-        let hash = file_hash(self.chunk_hashes().as_flattened());
-        SegmentRef { hash, len: self.len, entries: self.entries }
-    }
-
-    pub fn chunk_hashes(&self) -> Vec<Hash> {
-        self.page_hashes.chunks(CHUNK_PAGES).map(join_pages).collect()
+        if self.outline.matches(first, &bytes) { Ok(bytes) } else { Err(ReadError::Damage) }
     }
 }
 
@@ -182,6 +144,6 @@ pub(crate) async fn write_chunk(
     Ok(())
 }
 
-fn join_pages(page_hashes: &[Hash]) -> Hash {
+pub(crate) fn join_pages(page_hashes: &[Hash]) -> Hash {
     blake3::derive_key(CHUNK_CONTEXT, page_hashes.as_flattened())
 }

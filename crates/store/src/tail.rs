@@ -3,22 +3,25 @@
 //! They lie in an append-only log, with a map from key to place. A snapshot shares the log's
 //! blocks instead of copying them, and never looks at the map.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::mem;
-
 use ahash::RandomState;
 use bytes::Bytes;
+use hashbrown::{HashTable, hash_table::Entry};
 
 use crate::limits::{TAIL_BLOCK_BYTES, TAIL_SHARDS, VALUE_BYTES_MAX};
 use crate::{Key, page};
 
 pub(crate) struct Tail {
     salt: RandomState,
-    shards: Vec<HashMap<u128, Place, RandomState>>,
+    /// The keys are only in the log, which makes the map a third of the size.
+    shards: Vec<HashTable<Place>>,
+    log: Log,
+    entries: u64,
+}
+
+#[derive(Default)]
+struct Log {
     closed_blocks: Vec<Bytes>,
     open_block: Vec<u8>,
-    entries: u64,
 }
 
 /// A tail's entries as they were at one moment.
@@ -31,21 +34,23 @@ struct Place {
 
 impl Tail {
     pub fn new(salt: &RandomState) -> Self {
-        Self {
-            salt: salt.clone(),
-            shards: (0..TAIL_SHARDS).map(|_| HashMap::with_hasher(salt.clone())).collect(),
-            closed_blocks: Vec::new(),
-            open_block: Vec::new(),
-            entries: 0,
-        }
+        let shards = (0..TAIL_SHARDS).map(|_| HashTable::new()).collect();
+        Self { salt: salt.clone(), shards, log: Log::default(), entries: 0 }
     }
 
     /// An empty tail with room for as many entries as this one has. Keys spread so evenly that the
     /// shards would all grow within the same few blocks.
     pub fn successor(&self) -> Self {
         let mut next = Self::new(&self.salt);
-        next.shards.iter_mut().zip(&self.shards).for_each(|(new, old)| new.reserve(old.len()));
+        next.reserve(self.entries);
         next
+    }
+
+    pub fn reserve(&mut self, entries: u64) {
+        let Self { salt, shards, log, .. } = self;
+        for shard in shards {
+            shard.reserve(entries as usize / TAIL_SHARDS, |place| hash(salt, &log.at(place).0));
+        }
     }
 
     pub fn entries(&self) -> u64 {
@@ -54,48 +59,61 @@ impl Tail {
 
     pub fn insert(&mut self, key: Key, value: &[u8]) {
         assert!(value.len() <= VALUE_BYTES_MAX, "a value of {} bytes is too long", value.len());
-        let number = u128::from_le_bytes(key);
-        let shard = self.shard(number);
-        let Entry::Vacant(vacancy) = self.shards[shard].entry(number) else { return };
-        vacancy.insert(Place {
-            block: self.closed_blocks.len() as u32,
-            offset: self.open_block.len() as u32,
-        });
-        page::put_valued(&mut self.open_block, &key, value);
+        let Self { salt, shards, log, .. } = self;
+        let (hashed, rehash) = (hash(salt, &key), |place: &Place| hash(salt, &log.at(place).0));
+        let entry = shards[shard(hashed)].entry(hashed, |place| log.at(place).0 == key, rehash);
+        let Entry::Vacant(vacancy) = entry else { return };
+        let (block, offset) = (log.closed_blocks.len() as u32, log.open_block.len() as u32);
+        vacancy.insert(Place { block, offset });
+        page::put_valued(&mut log.open_block, &key, value);
         self.entries += 1;
-        if self.open_block.len() >= TAIL_BLOCK_BYTES {
-            self.close_block();
+        if log.open_block.len() >= TAIL_BLOCK_BYTES {
+            log.close_block();
         }
     }
 
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
-        let number = u128::from_le_bytes(*key);
-        let place = self.shards[self.shard(number)].get(&number)?;
-        let block = self.closed_blocks.get(place.block as usize).map_or(&*self.open_block, |b| b);
-        let entry = page::valued_entries(&block[place.offset as usize..]).next();
-        Some(entry.expect("the map points at an entry").1)
+        let hashed = hash(&self.salt, key);
+        let place =
+            self.shards[shard(hashed)].find(hashed, |place| self.log.at(place).0 == *key)?;
+        Some(self.log.at(place).1)
     }
 
     pub fn freeze(&mut self) -> Frozen {
-        if !self.open_block.is_empty() {
-            self.close_block();
+        if !self.log.open_block.is_empty() {
+            self.log.close_block();
         }
-        Frozen(self.closed_blocks.clone())
+        Frozen(self.log.closed_blocks.clone())
     }
 
     /// Like [`Self::freeze`], but it copies the open block.
     pub fn copy(&self) -> Frozen {
-        Frozen([&self.closed_blocks[..], &[Bytes::copy_from_slice(&self.open_block)]].concat())
+        let Log { closed_blocks, open_block } = &self.log;
+        Frozen([&closed_blocks[..], &[Bytes::copy_from_slice(open_block)]].concat())
+    }
+}
+
+impl Log {
+    fn at(&self, place: &Place) -> (Key, &[u8]) {
+        let block = self.closed_blocks.get(place.block as usize).map_or(&*self.open_block, |b| b);
+        let entry = page::valued_entries(&block[place.offset as usize..]).next();
+        entry.expect("the map points at an entry")
     }
 
+    /// The copy is of just its size, and the open block's memory is used again.
     fn close_block(&mut self) {
-        self.closed_blocks.push(mem::take(&mut self.open_block).into_boxed_slice().into());
+        self.closed_blocks.push(Bytes::copy_from_slice(&self.open_block));
+        self.open_block.clear();
     }
+}
 
-    /// Uses the hash's middle bits, because the shard's own map uses both its ends.
-    fn shard(&self, key: u128) -> usize {
-        (self.salt.hash_one(key) >> 32) as usize % TAIL_SHARDS
-    }
+fn hash(salt: &RandomState, key: &Key) -> u64 {
+    salt.hash_one(u128::from_le_bytes(*key))
+}
+
+/// Uses the hash's middle bits, because the shard's own map uses both its ends.
+fn shard(hash: u64) -> usize {
+    (hash >> 32) as usize % TAIL_SHARDS
 }
 
 impl Frozen {
@@ -118,6 +136,6 @@ mod tests {
         let mut tail = Tail::new(&RandomState::with_seeds(1, 2, 3, 4));
         (0..10_000u128).for_each(|number| tail.insert(number.to_le_bytes(), &[0; 256]));
         assert!(tail.shards.iter().all(|shard| !shard.is_empty()));
-        assert_eq!(tail.closed_blocks.len(), 2);
+        assert_eq!(tail.log.closed_blocks.len(), 2);
     }
 }

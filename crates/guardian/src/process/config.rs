@@ -24,8 +24,8 @@ use super::{
     worker_list,
 };
 use crate::{
-    Error, Folder, Monitor, RunFile, Setup,
-    limits::{FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSIONS_MAX},
+    Error, Folder, Memory, Monitor, RunFile, Setup,
+    limits::{FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSION_UNCOUNTED_BYTES, SESSIONS_MAX},
 };
 
 /// A guardian's folders and addresses.
@@ -96,6 +96,11 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_WORKERS", value_name = "FILE")]
     pub workers: Option<PathBuf>,
 
+    /// How much memory to use. With less, a long ledger costs more reads of the disk [default:
+    /// three quarters of what the machine or the container has].
+    #[arg(long, env = "HARBORMINT_MEMORY_MB", value_name = "MB")]
+    pub memory_mb: Option<u64>,
+
     /// The most to send each second to guardians that are catching up [default: 40000000].
     #[arg(long, env = "HARBORMINT_DONATE_BYTES_PER_S", value_name = "BYTES")]
     pub donate_bytes_per_s: Option<NonZeroU64>,
@@ -124,6 +129,8 @@ impl Config {
         }
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let cores = self.threads.unwrap_or_else(all_cores);
+        let memory = Memory::of(self.memory_mb)?;
+        let sessions_max = memory.part(3, usize::MAX) / SESSION_UNCOUNTED_BYTES;
         let listen_http = listen(self.listen_http, &public.url, "listen-http")?;
         tracing::info!(guardian = %me, name = public.name, curve = bls::backend_name(), federation = %federation.id(), "starting");
         let setup = Setup {
@@ -140,10 +147,11 @@ impl Config {
             workers: worker_list::follow(
                 self.workers.clone().unwrap_or_else(|| self.keys.with_added_extension("workers")),
             ),
+            memory,
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
             // The rest is for the status pages and the peers' port.
             sessions_max: (descriptors_max().saturating_sub(OWN_DESCRIPTORS) / 4 * 3)
-                .clamp(16, SESSIONS_MAX),
+                .clamp(16, sessions_max.min(SESSIONS_MAX)),
             timing: Timing::default(),
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
             monitor: Monitor::new(&federation),

@@ -76,7 +76,12 @@ pub(crate) struct Metered<I> {
 }
 
 impl Commons {
-    pub fn start(context: impl Runtime, time_per_second: Duration, gateways: &[PublicKey]) -> Self {
+    pub fn start(
+        context: impl Runtime,
+        time_per_second: Duration,
+        gateways: &[PublicKey],
+        memory: crate::Memory,
+    ) -> Self {
         let budget = |name, per_second| {
             Budget::start(context.child(name), Size { per_second, burst: per_second })
         };
@@ -87,7 +92,7 @@ impl Commons {
             listed: Arc::new(gateways.iter().map(|key| (*key, credit())).collect()),
             time,
             reserve,
-            memory: [(); 2].map(|()| Quota::new(SESSION_BYTES_MAX)),
+            memory: [(); 2].map(|()| Quota::new(memory.part(8, SESSION_BYTES_MAX))),
         }
     }
 

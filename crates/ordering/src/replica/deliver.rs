@@ -10,7 +10,7 @@ use super::archive::Archive;
 use crate::{
     Anchor, Batch, Block, Error, Event, Evidence,
     batch::weight,
-    limits::{EVENTS_MAX, UNDELIVERED_BYTES_MAX},
+    limits::EVENTS_MAX,
     log::{Location, Log, Reader},
 };
 
@@ -27,6 +27,7 @@ pub(super) struct Delivery<C> {
     /// Batches by height, which save reading the log and keep the validator's work.
     in_memory: BTreeMap<u64, Vec<Batch<C>>>,
     in_memory_weight: usize,
+    in_memory_weight_max: usize,
     /// Bounded, since each kind is reported once for each guardian.
     evidence: VecDeque<Evidence>,
 }
@@ -41,6 +42,7 @@ impl<C: Send + 'static> Delivery<C> {
     pub fn new<B: Blob>(
         height: u64,
         replay_height: u64,
+        in_memory_weight_max: usize,
         reader: Reader<B>,
         events: mpsc::Sender<Event<C>>,
     ) -> (Self, impl Future<Output = Result<(), Error>> + use<B, C>) {
@@ -54,6 +56,7 @@ impl<C: Send + 'static> Delivery<C> {
             replay_height: Some(replay_height),
             in_memory: BTreeMap::new(),
             in_memory_weight: 0,
+            in_memory_weight_max,
             evidence: VecDeque::new(),
         };
         (delivery, run(queued, reader, events, publish))
@@ -72,7 +75,7 @@ impl<C: Send + 'static> Delivery<C> {
     }
 
     pub fn remember(&mut self, height: u64, batches: Vec<Batch<C>>) {
-        if self.in_memory_weight < UNDELIVERED_BYTES_MAX {
+        if self.in_memory_weight < self.in_memory_weight_max {
             self.in_memory_weight += total_weight(&batches);
             self.in_memory.insert(height, batches);
         }

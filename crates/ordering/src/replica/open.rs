@@ -86,8 +86,13 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             reader.keep_copy(&*context, &config.quarantine, log.end()).await?;
         }
         let first = first.unwrap_or(config.anchor.height);
-        let (delivery, deliver) =
-            Delivery::new(first, found.greatest_height, reader.clone(), events);
+        let (delivery, deliver) = Delivery::new(
+            first,
+            found.greatest_height,
+            config.undelivered_bytes_max,
+            reader.clone(),
+            events,
+        );
         let mut tasks = vec![task, context.child("deliver").spawn(|_| deliver)];
         let mut servers = Vec::new();
         for peer in roster.guardians() {

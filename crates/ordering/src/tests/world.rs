@@ -113,6 +113,7 @@ impl World {
             timing: *timing,
             window: *window,
             quarantine: Default::default(),
+            undelivered_bytes_max: crate::limits::UNDELIVERED_BYTES_MAX,
         };
         let guardian = Guardian { node, memory: memory.clone(), history: self.history.clone() };
         let started = machine.spawn(|machine| guardian.run(machine, config, channels));

@@ -134,7 +134,7 @@ fn a_manifest_that_lacks_an_entry_of_the_tail_is_not_a_later_one() {
 }
 
 #[test]
-fn there_may_be_more_segments_than_one_table_can_number() {
+fn there_may_be_thousands_of_segments() {
     Runner::default().start(|context| async move {
         let files = Files::open(context.child("files")).await.unwrap();
         let mut store = open(&context, &files, &Manifest::default()).await.unwrap();

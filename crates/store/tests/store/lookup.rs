@@ -6,9 +6,8 @@ use harbormint_store::{Files, Manifest};
 
 use crate::{assert_holds, build, insert, key, open};
 
-/// Two keys share a fingerprint once in a million times. A failed advance leaves false hints at will.
 #[test]
-fn a_false_hint_hides_no_key_and_invents_none() {
+fn what_a_failed_advance_has_read_hides_no_key_and_invents_none() {
     Runner::default().start(|context| async move {
         let files = Files::open(context.child("files")).await.unwrap();
         let elsewhere = Files::open_in(context.child("elsewhere"), "elsewhere").await.unwrap();
@@ -16,7 +15,6 @@ fn a_false_hint_hides_no_key_and_invents_none() {
         let first = build(&files, 0..100).await;
         let mut store = open(&context, &files, &manifest(&[first])).await.unwrap();
 
-        // This leaves the hint that the second segment holds 200 to 499.
         let (stray, missing) = (build(&files, 200..500).await, build(&elsewhere, 0..1).await);
         assert!(store.advance(&manifest(&[first, stray, missing])).await.is_err());
 
@@ -24,9 +22,6 @@ fn a_false_hint_hides_no_key_and_invents_none() {
         store.advance(&manifest(&[first, second, third])).await.unwrap();
         insert(&mut store, 300..400);
         assert_holds(&store, 400).await;
-
-        context.storage_fault_config().write().read_rate = Some(probability!(1.0));
-        assert!(store.lookup(&[key(450)]).await.is_err(), "the false hints are there");
     });
 }
 

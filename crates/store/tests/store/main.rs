@@ -6,7 +6,7 @@ mod crash;
 mod damage;
 mod federation;
 mod folder;
-mod growth;
+mod index;
 mod lookup;
 mod model;
 mod pipe;
@@ -33,7 +33,7 @@ async fn open<E: Runtime + Rng>(
     files: &Files<E>,
     manifest: &Manifest,
 ) -> Result<Store<E>, Error> {
-    Store::open(context.child("store"), files.clone(), manifest).await
+    Store::open(context.child("store"), files.clone(), manifest, 1 << 30).await
 }
 
 async fn build<E: Runtime>(files: &Files<E>, numbers: Range<u32>) -> SegmentRef {

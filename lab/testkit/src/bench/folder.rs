@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use harbormint_disk::Partition;
 use harbormint_protocol::{Dealt, GuardianId, hash};
 use harbormint_store::PARTITION;
 use tokio::runtime::Runtime;
@@ -15,6 +16,9 @@ use crate::{
     attackers::redemptions_file,
     local::{Layout, orders_file},
 };
+
+/// What a guardian makes of its segments.
+pub const INDEX_FOLDERS: [&str; 2] = [Partition::INDEX.name, Partition::OUTLINES.name];
 
 /// Named after all that its contents follow from, so that the same command finds it again.
 #[derive(Clone)]
@@ -108,7 +112,7 @@ impl Folder {
     }
 }
 
-/// Copies a data folder. Segments never change, so they are linked instead.
+/// Copies a data folder. Segments and the files of the index never change, so they are linked instead.
 pub fn copy_data(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
@@ -116,7 +120,7 @@ pub fn copy_data(from: &Path, to: &Path) -> io::Result<()> {
         let (source, target) = (entry.path(), to.join(entry.file_name()));
         if source.is_dir() {
             copy_data(&source, &target)?;
-        } else if from.ends_with(PARTITION) {
+        } else if INDEX_FOLDERS.iter().chain([&PARTITION]).any(|kind| from.ends_with(kind)) {
             fs::hard_link(source, target)?;
         } else {
             fs::copy(source, target)?;

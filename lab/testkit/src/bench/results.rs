@@ -86,6 +86,10 @@ pub struct Usage {
     pub stage_cpu_s: BTreeMap<String, f64>,
     /// The most that it ever held.
     pub rss_mb: f64,
+    /// The pages that its look-ups read in measured phases, from the page cache or the disk.
+    pub page_reads: f64,
+    /// All that the system read from a disk for it then, the scrub and read-ahead included.
+    pub disk_read_bytes: f64,
     /// The most that it had when a measured stretch began or ended. Nearly all are connections.
     pub open_files: usize,
     /// What it wrote to and read from its sockets in measured phases, but for HTTP.
@@ -198,7 +202,19 @@ impl ClientResults {
 impl Usage {
     pub fn none(part: Part) -> Self {
         let (cpu_s, stage_cpu_s, rss_mb, open_files, bytes, link_bytes, curve) = Default::default();
-        Self { part, cpu_s, stage_cpu_s, rss_mb, open_files, bytes, link_bytes, curve }
+        let (page_reads, disk_read_bytes) = Default::default();
+        Self {
+            part,
+            cpu_s,
+            stage_cpu_s,
+            rss_mb,
+            page_reads,
+            disk_read_bytes,
+            open_files,
+            bytes,
+            link_bytes,
+            curve,
+        }
     }
 }
 

@@ -133,6 +133,10 @@ impl Cluster {
             sessions_max: 1024,
             gateways: Vec::new(),
             free_time_per_second: Duration::from_millis(250),
+            memory: guardian::Memory {
+                index_bytes: scenario.index_bytes,
+                ..guardian::Memory::AMPLE
+            },
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
             monitor: Monitor::new(&federation),
         };
@@ -316,9 +320,11 @@ impl Cluster {
             && self.federation.guardian_ids().all(is_live)
     }
 
-    /// Damages one of `guardian`'s segments, if it has one.
+    /// Damages one of `guardian`'s segments, if it has one, and with it a file of its index.
     pub fn rot(&mut self, guardian: GuardianId) -> bool {
-        let is_done = self.machine(guardian.0).disk.rot(harbormint_store::PARTITION);
+        let disk = &self.machine(guardian.0).disk;
+        let is_done = disk.rot(harbormint_store::PARTITION);
+        disk.rot(harbormint_disk::Partition::INDEX.name);
         if is_done {
             self.faulty.entry(guardian).or_insert(Faultiness::Rotten);
         }

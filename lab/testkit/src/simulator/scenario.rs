@@ -26,6 +26,8 @@ pub struct Scenario {
     pub n: usize,
     /// Tiny, so that every run seals, checkpoints and prunes.
     pub epochs: EpochRules,
+    /// The memory of each guardian's index. With little, it builds and merges files at every seal.
+    pub index_bytes: u64,
     /// What each new note costs.
     pub note_fee: NoteFee,
     /// The guardians' timeouts.
@@ -102,6 +104,7 @@ impl Scenario {
             .with_stalls(seed)
             .with_hindrances(seed)
             .with_slow_links(seed)
+            .with_little_memory(seed, 0.3)
             .with_restored_reserve(seed, 0.1)
             .with_workers(seed, 0.2)
     }
@@ -124,6 +127,16 @@ impl Scenario {
         if self.starts_calm && rng.random_bool(chance) {
             let count = rng.random_range(1..=2);
             self.reserve_mishaps = ReserveMishap::draw(rng, count, self.storm);
+        }
+        self
+    }
+
+    /// The same, with this `chance` of an index that is all in files, and has few planes or none.
+    pub(super) fn with_little_memory(mut self, seed: u64, chance: f64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(46);
+        if rng.random_bool(chance) {
+            self.index_bytes = pick(rng, &[0, 10_000]);
         }
         self
     }
@@ -214,6 +227,7 @@ impl Scenario {
         Self {
             n,
             epochs: pick(rng, &EPOCHS),
+            index_bytes: harbormint_guardian::Memory::AMPLE.index_bytes,
             note_fee: NoteFee::default(),
             timing: Timing { block_gap: ms(pick(rng, &[20, 50, 100])), ..Timing::default() },
             weather: Weather {

@@ -459,6 +459,7 @@ impl World {
             sessions_max: 1024,
             gateways: Vec::new(),
             free_time_per_second: FREE_TIME_PER_SECOND,
+            memory: harbormint_guardian::Memory::AMPLE,
             donate_bytes_per_s: NonZeroU64::new(1 << 20).unwrap(),
             monitor: Monitor::new(&federation),
         });

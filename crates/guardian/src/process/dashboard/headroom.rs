@@ -1,12 +1,15 @@
 //! How much disk and memory are left. The ledger grows for ever, and alike at every guardian, so
 //! all of them would run out together.
 
-use std::{fs, path::Path, sync::Arc, thread};
+use std::{path::Path, sync::Arc, thread};
 
 use commonware_utils::sync::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX, SAMPLE_INTERVAL};
+use crate::{
+    limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX, SAMPLE_INTERVAL},
+    memory::{allowed_bytes, field_bytes},
+};
 
 /// What the guardian's machine has left. A figure that the system does not give is `None`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,12 +41,11 @@ impl Headroom {
 
     pub(crate) fn measure(data: Option<&Path>) -> Self {
         let disk = data.and_then(|data| rustix::fs::statvfs(data).ok());
-        let allowed = [field_bytes("/proc/meminfo", "MemTotal:"), group_bytes_max()];
-        let memory = field_bytes("/proc/self/status", "VmRSS:").zip(allowed.iter().flatten().min());
+        let memory = field_bytes("/proc/self/status", "VmRSS:").zip(allowed_bytes());
         Self {
             disk_free_bytes: disk.as_ref().map(|it| it.f_bavail.saturating_mul(it.f_frsize)),
             disk_bytes: disk.map(|it| it.f_blocks.saturating_mul(it.f_frsize)),
-            memory_used_percent: memory.and_then(|(used, all)| (100 * used).checked_div(*all)),
+            memory_used_percent: memory.and_then(|(used, all)| (100 * used).checked_div(all)),
         }
     }
 
@@ -55,20 +57,6 @@ impl Headroom {
         let memory = memory.map(|used| format!("this guardian uses {used}% of its memory"));
         disk.into_iter().chain(memory).collect()
     }
-}
-
-/// Reads a line such as `MemTotal: 8000 kB`.
-fn field_bytes(file: &str, field: &str) -> Option<u64> {
-    let text = fs::read_to_string(file).ok()?;
-    let line = text.lines().find_map(|line| line.strip_prefix(field))?;
-    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
-/// The limit of a container, or of a systemd unit.
-fn group_bytes_max() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
-    fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).ok()?.trim().parse().ok()
 }
 
 #[cfg(test)]
@@ -105,8 +93,8 @@ mod tests {
             Headroom { disk_free_bytes, memory_used_percent: Some(used), disk_bytes: None }
                 .warnings()
         };
-        assert!(warnings(13, 45).is_empty());
-        let expected = ["only 4000 MB of disk are left", "this guardian uses 65% of its memory"];
-        assert_eq!(warnings(4, 65), expected);
+        assert!(warnings(13, 75).is_empty());
+        let expected = ["only 4000 MB of disk are left", "this guardian uses 90% of its memory"];
+        assert_eq!(warnings(4, 90), expected);
     }
 }

@@ -5,7 +5,7 @@ use std::fs;
 
 use anyhow::Result;
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
-use harbormint_guardian::{Checkpoint, initialize_from};
+use harbormint_guardian::{Checkpoint, Memory, initialize_from};
 use harbormint_ledger::Books;
 use harbormint_protocol::{Amount, Dealt, Federation, GuardianId, Nonce};
 use harbormint_reserve::{SignedTransfer, Transfer};
@@ -13,11 +13,14 @@ use harbormint_store::{Manifest, PARTITION};
 
 use super::preload;
 use crate::{
-    bench::{Seed, Setup, folder::Folder},
+    bench::{
+        Seed, Setup,
+        folder::{Folder, INDEX_FOLDERS, copy_data},
+    },
     local::Node,
 };
 
-/// Makes the data folders of `guardians`, which share their segments by hard links.
+/// Makes the data folders of `guardians`, which share their segments and their index by hard links.
 pub fn initialize_guardians(
     setup: &Setup,
     dealt: &Dealt,
@@ -31,7 +34,11 @@ pub fn initialize_guardians(
     let all = preload::build(setup, federation, most, &folder.preload())?;
     let identities: Vec<_> = dealt.guardians.iter().map(|keys| keys.identity.clone()).collect();
 
-    for &guardian in guardians {
+    // Those that are behind come first, so that the index only grows.
+    let mut guardians = guardians.to_vec();
+    guardians.sort_by_key(|guardian| held_by(*guardian));
+    let (memory, mut indexed) = (Memory::of(workload.guardian_memory_mb)?, 0);
+    for guardian in guardians {
         let notes = held_by(guardian);
         let segments = all[..preload::segments(setup, notes).len()].to_vec();
         let data = folder.layout().data(Node::Guardian(guardian));
@@ -39,6 +46,12 @@ pub fn initialize_guardians(
         fs::create_dir_all(&to)?;
         for name in segments.iter().map(|segment| hex::encode(segment.hash)) {
             fs::hard_link(from.join(&name), to.join(&name))?;
+        }
+        if std::mem::replace(&mut indexed, notes) < notes {
+            preload::index(&segments, memory, &folder.preload())?;
+        }
+        for kind in INDEX_FOLDERS.iter().filter(|kind| folder.preload().join(kind).exists()) {
+            copy_data(&folder.preload().join(kind), &data.join(kind))?;
         }
         // As if each epoch had sealed one segment.
         let epoch = segments.len() as u64 + 1;

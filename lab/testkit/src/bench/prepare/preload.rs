@@ -7,14 +7,15 @@
 use std::{ops::Range, path::Path, sync::Arc};
 
 use anyhow::Result;
-use commonware_runtime::Runner as _;
+use commonware_runtime::{Runner as _, Supervisor as _};
 use futures::{StreamExt, TryStreamExt, stream};
+use harbormint_guardian::Memory;
 use harbormint_protocol::{
     Acceptance, Denomination, Digest, Federation, KeysetId, LedgerKey, Position, Record, RequestId,
     Serial, encode,
 };
 use harbormint_runtime as runtime;
-use harbormint_store::{Files, SegmentRef};
+use harbormint_store::{Files, Manifest, SegmentRef, Store};
 use rand::RngExt;
 
 use super::{
@@ -51,6 +52,16 @@ pub fn build(
         let built = stream::iter(segments(setup, notes)).map(build);
         let at_once = rayon::current_num_threads().min(SEGMENTS_BUILT_AT_ONCE);
         Ok(built.buffered(at_once).try_collect().await?)
+    })
+}
+
+/// Leaves in `folder` the index that a guardian with this memory would have of the segments there.
+pub fn index(segments: &[SegmentRef], memory: Memory, folder: &Path) -> Result<()> {
+    let manifest = Manifest { segments: segments.to_vec(), tail: None };
+    let config = runtime::Config::new().with_storage_directory(folder);
+    runtime::Runner::new(config).start(|context| async move {
+        let files = Files::open(context.child("files")).await?;
+        Ok(Store::open(context, files, &manifest, memory.index_bytes).await?.settle().await?)
     })
 }
 

@@ -55,6 +55,8 @@ pub struct Report {
     pub guardian_cpu_us_per_request: Option<f64>,
     pub stage_cpu_us_per_request: BTreeMap<String, f64>,
     pub guardian_rss_mb: Option<f64>,
+    pub guardian_page_reads_per_request: Option<f64>,
+    pub guardian_disk_read_bytes_per_request: Option<f64>,
     pub gateway_cpu_us_per_request: Option<f64>,
     #[serde(flatten)]
     cost: Cost,
@@ -105,6 +107,7 @@ impl Report {
         let per_s = |count: u64| ratio(count as f64, seconds);
         let requests: u64 = tally.kinds.values().map(|count| count.sent).sum();
         let us_per_request = |cpu_s: f64| ratio(cpu_s * 1e6, requests as f64);
+        let per_request = |all: f64| Some(us_per_request(all)? / 1e6);
 
         let Count { sent, answered, excused } = honest(&tally.kinds);
         let loaded = workload.measured_under_load().into_iter();
@@ -149,6 +152,10 @@ impl Report {
                 .filter_map(|(stage, cpu_s)| Some((stage.clone(), us_per_request(*cpu_s)?)))
                 .collect(),
             guardian_rss_mb: worst(guardians().map(|usage| usage.rss_mb)),
+            guardian_page_reads_per_request: worst(guardians().map(|usage| usage.page_reads))
+                .and_then(per_request),
+            guardian_disk_read_bytes_per_request: worst(guardians().map(|it| it.disk_read_bytes))
+                .and_then(per_request),
             gateway_cpu_us_per_request: (gateways().map(|usage| usage.cpu_s))
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),

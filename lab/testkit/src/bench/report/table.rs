@@ -52,6 +52,8 @@ impl fmt::Display for Report {
         for usage in self.processes.iter().filter(|usage| usage.part.guardian().is_some()) {
             row(&format!("  {}", usage.part), Some(usage.rss_mb), 0, "MB")?;
         }
+        row("a guardian's page reads", self.guardian_page_reads_per_request, 3, "a request")?;
+        row("  from the disk", self.guardian_disk_read_bytes_per_request, 0, "bytes a request")?;
         row("gateways' CPU", self.gateway_cpu_us_per_request, 0, "µs a request")?;
         row("  for each served", self.cost.gateway_cpu_us_per_served, 0, "µs")?;
         row("each gateway's open files", self.gateway_open_files, 0, "at least")?;

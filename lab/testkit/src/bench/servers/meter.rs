@@ -19,14 +19,25 @@ pub struct Meter {
     cpu_s: f64,
     stage_cpu_s: BTreeMap<String, f64>,
     bytes: Bytes,
+    page_reads: f64,
+    disk_read_bytes: f64,
     /// The last reading of its host's link, which outlasts a restart.
     link_bytes: Bytes,
 }
 
 impl Meter {
     pub fn new(part: Part) -> Self {
-        let (cpu_s, stage_cpu_s, bytes, link_bytes) = Default::default();
-        Self { usage: Usage::none(part), cpu_s, stage_cpu_s, bytes, link_bytes }
+        let (cpu_s, stage_cpu_s, bytes, link_bytes, page_reads, disk_read_bytes) =
+            Default::default();
+        Self {
+            usage: Usage::none(part),
+            cpu_s,
+            stage_cpu_s,
+            bytes,
+            page_reads,
+            disk_read_bytes,
+            link_bytes,
+        }
     }
 
     /// Takes a reading. What was used since the last one is kept only if it `counts`.
@@ -45,6 +56,13 @@ impl Meter {
         if let Some(bytes) = metrics.and_then(bytes) {
             self.usage.bytes.advance(&mut self.bytes, bytes, counts);
         }
+        if let Some(reads) = metrics.and_then(|it| value(it, "harbormint_page_reads_total ")) {
+            self.usage.page_reads += advance(&mut self.page_reads, reads);
+        }
+        let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+        if let Some(bytes) = value(&io, "read_bytes: ") {
+            self.usage.disk_read_bytes += advance(&mut self.disk_read_bytes, bytes);
+        }
         self.usage.rss_mb = self.usage.rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
         let open_files = fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count);
         self.usage.open_files = self.usage.open_files.max(open_files);
@@ -58,6 +76,7 @@ impl Meter {
     /// The next reading is of a new process.
     pub fn restart(&mut self) {
         (self.cpu_s, self.stage_cpu_s, self.bytes) = Default::default();
+        (self.page_reads, self.disk_read_bytes) = Default::default();
     }
 
     pub fn usage(&self, log: &Path) -> Usage {
@@ -81,11 +100,14 @@ fn peak_rss_mb(pid: u32) -> Option<f64> {
 
 /// What the process has written to and read from its connections with guardians and their clients.
 fn bytes(metrics: &str) -> Option<Bytes> {
-    let value = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
     Some(Bytes {
-        sent: value("runtime_outbound_bandwidth_total ")?,
-        received: value("runtime_inbound_bandwidth_total ")?,
+        sent: value(metrics, "runtime_outbound_bandwidth_total ")?,
+        received: value(metrics, "runtime_inbound_bandwidth_total ")?,
     })
+}
+
+fn value<T: std::str::FromStr>(lines: &str, name: &str) -> Option<T> {
+    lines.lines().find_map(|line| line.strip_prefix(name)?.parse().ok())
 }
 
 /// The curve back end that a guardian named when it started.

@@ -128,6 +128,10 @@ impl<'a> Servers<'a> {
                     .command_line(node)
                     .extend(["--threads".into(), (&threads).into()]);
             }
+            if let (Node::Guardian(_), Some(mb)) = (node, setup.workload.guardian_memory_mb) {
+                let flag = format!("--memory-mb={mb}");
+                servers.processes.local.command_line(node).push(flag.into());
+            }
             if !matches!(node, Node::Guardian(id) if setup.workload.missed_by(id).is_some()) {
                 servers.processes.start(node)?;
             }

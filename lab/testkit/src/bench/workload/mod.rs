@@ -38,6 +38,7 @@ pub struct Workload {
     pub members: u64,
     #[serde(default)]
     pub preloaded_spent: u64,
+    pub guardian_memory_mb: Option<u64>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     pub mix: std::collections::BTreeMap<Kind, f64>,

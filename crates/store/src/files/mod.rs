@@ -6,9 +6,11 @@
 //! A file that was once whole is copied to the quarantine before it is replaced. One that never was
 //! is only an unfinished write or fetch, so no peer can fill the quarantine by cutting fetches short.
 
+mod outlines;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, ReadOptions, WriteOptions};
@@ -18,8 +20,9 @@ use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::descriptor::{Descriptor, OpenFiles};
 use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
+use crate::outline::{self, Outline};
 use crate::remnant::Remnant;
-use crate::segment::{self, Outline, ReadError, Segment};
+use crate::segment::{self, ReadError, Segment};
 use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
 
 /// The storage partition that holds the files. On a real disk it is a folder of this name, in
@@ -39,6 +42,9 @@ struct Folder<E: Runtime> {
     unclaimed: Mutex<Vec<Hash>>,
     /// Files that were here at the start, and that nobody has named or written since.
     strays: Mutex<BTreeSet<Hash>>,
+    /// Files whose outlines have been saved.
+    outlined: Mutex<BTreeSet<Hash>>,
+    page_reads: AtomicU64,
     damaged: watch::Sender<Vec<SegmentRef>>,
     /// The first read of a file in use that the system refused.
     failure: watch::Sender<Option<Error>>,
@@ -90,7 +96,10 @@ impl<E: Runtime> Files<E> {
         let names = partition.names(&context).await?;
         let hashes: BTreeSet<_> = names.into_iter().flat_map(Hash::try_from).collect();
         let files = hashes.iter().map(|&hash| (hash, File::new(hash, Disk::Unopened))).collect();
+        let outlined = outline::PARTITION.names(&context).await?;
         Ok(Self(Arc::new(Folder {
+            outlined: Mutex::new(outlined.into_iter().flat_map(Hash::try_from).collect()),
+            page_reads: AtomicU64::new(0),
             open_files: OpenFiles::new(context.child("open"), partition, quarantine.clone()),
             context,
             partition,
@@ -223,6 +232,20 @@ impl<E: Runtime> Files<E> {
             Ok(())
         })
         .await
+    }
+
+    /// How many pages look-ups have read, of segments and of the index. The page cache may have had them.
+    pub fn page_reads(&self) -> u64 {
+        self.0.page_reads.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_page_read(&self) {
+        self.0.page_reads.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// For the files of another partition on the same disk.
+    pub(crate) fn open_files_in(&self, partition: Partition<'static>) -> Arc<OpenFiles<E>> {
+        OpenFiles::new(self.0.context.child("index"), partition, self.0.quarantine.clone())
     }
 
     pub(crate) fn context(&self) -> &E {
@@ -529,6 +552,7 @@ impl<E: Runtime> Files<E> {
     }
 
     async fn remove(&self, file: &File<E>, disk: &mut Disk<E>) -> Result<(), Error> {
+        self.forget_outline(file).await?;
         if !matches!(disk, Disk::Absent) {
             disk.retire().await;
             self.0.partition.remove(&self.0.context, &file.hash).await?;

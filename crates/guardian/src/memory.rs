@@ -1,0 +1,131 @@
+//! How much memory a guardian may use, and how it is shared out.
+
+use std::{convert::Infallible, fs, path::Path, sync::Arc};
+
+use harbormint_store::Files;
+
+use crate::{
+    Error, Runtime,
+    guardian::Guardian,
+    limits::{MEMORY_DEFAULT_PERCENT, MEMORY_MB_MIN, MEMORY_REST_BYTES, SAMPLE_INTERVAL},
+    metrics::show,
+};
+
+/// A guardian's memory. With less it is slower, and never wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Memory {
+    /// For the index of spent notes, which takes as much of it as makes look-ups faster.
+    pub index_bytes: u64,
+    /// For all else: the newest entries of the ledger, the lanes, the sessions and their queues.
+    pub rest_bytes: u64,
+}
+
+impl Memory {
+    /// As much as any queue or index has use for.
+    pub const AMPLE: Self = Self { index_bytes: 1 << 40, rest_bytes: 1 << 40 };
+
+    /// What `--memory-mb` stands for. Without it, that is a safe part of what this process may have.
+    pub fn of(setting_mb: Option<u64>) -> Result<Self, Error> {
+        let bytes = match setting_mb {
+            Some(..MEMORY_MB_MIN) => {
+                return Err(Error::Config(format!("`memory-mb` must be at least {MEMORY_MB_MIN}")));
+            }
+            Some(mb) => mb.saturating_mul(1_000_000),
+            None => allowed_bytes().unwrap_or(0) / 100 * MEMORY_DEFAULT_PERCENT,
+        };
+        let bytes = bytes.max(MEMORY_MB_MIN * 1_000_000);
+        let rest_bytes = (MEMORY_REST_BYTES + bytes / 8).min(bytes / 4 * 3);
+        Ok(Self { index_bytes: bytes - rest_bytes, rest_bytes })
+    }
+
+    /// The bound of a queue that may have one part in `parts` of the rest, and has no use for more than `most`.
+    pub fn part(&self, parts: u64, most: usize) -> usize {
+        (self.rest_bytes / parts).min(most as u64) as usize
+    }
+}
+
+/// Shows what the index holds, and what it costs in reads that it holds no more.
+pub(crate) async fn show_index<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    files: Files<E>,
+) -> Result<Infallible, Error> {
+    loop {
+        let page_reads = &guardian.metrics.page_reads;
+        page_reads.inc_by(files.page_reads() - page_reads.get());
+        show(&guardian.metrics.index_bytes, guardian.state.read().await.store.index_bytes());
+        guardian.context.sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+/// The machine's memory, or the limit of this process's container or systemd unit if that is less.
+pub(crate) fn allowed_bytes() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limit = group_bytes_max(&groups, Path::new("/sys/fs/cgroup"));
+    limit.into_iter().chain(field_bytes("/proc/meminfo", "MemTotal:")).min()
+}
+
+/// Reads a line such as `MemTotal: 8000 kB`.
+pub(crate) fn field_bytes(file: &str, field: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(field))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The least limit of the cgroups that `groups` names, in version 1 or 2, and of their ancestors.
+///
+/// A container may have its own group mounted as the root, where the path that is named leads nowhere.
+fn group_bytes_max(groups: &str, root: &Path) -> Option<u64> {
+    let limits = groups.lines().filter_map(|line| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, files) = match controllers {
+            "" => (root.to_owned(), &["memory.max", "memory.high"][..]),
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                (root.join("memory"), &["memory.limit_in_bytes"][..])
+            }
+            _ => return None,
+        };
+        let folders = Path::new(group).ancestors().map(|folder| root.join(folder));
+        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+    });
+    limits.min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_limit_counts_also_if_it_is_inherited_or_of_version_1() {
+        let limit = |groups, files: &[(&str, &str)]| {
+            let root = tempfile::tempdir().unwrap();
+            for (file, text) in files {
+                let path = root.path().join(file);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, format!("{text}\n")).unwrap();
+            }
+            group_bytes_max(groups, root.path())
+        };
+        let (unit, slice) = ("a.slice/b.service/memory.max", "a.slice/memory.max");
+        let group = "0::/a.slice/b.service\n";
+        assert_eq!(limit(group, &[(unit, "max"), (slice, "max")]), None);
+        assert_eq!(limit(group, &[(unit, "700"), (slice, "900")]), Some(700));
+        assert_eq!(limit(group, &[(unit, "max"), (slice, "900")]), Some(900));
+        assert_eq!(limit(group, &[(unit, "700"), ("memory.high", "600")]), Some(600));
+        assert_eq!(limit("0::/\n", &[("memory.max", "500")]), Some(500));
+        let old = "5:cpu:/other\n4:memory:/docker/1f\n0::/\n";
+        assert_eq!(limit(old, &[("memory/docker/1f/memory.limit_in_bytes", "400")]), Some(400));
+        assert_eq!(limit(old, &[("memory/memory.limit_in_bytes", "300")]), Some(300));
+        assert_eq!(limit(old, &[("memory/other/memory.limit_in_bytes", "200")]), None);
+    }
+
+    #[test]
+    fn the_setting_is_shared_out_whole_and_one_too_small_is_refused() {
+        for mb in [MEMORY_MB_MIN, 2048, 1 << 20] {
+            let memory = Memory::of(Some(mb)).unwrap();
+            assert_eq!(memory.index_bytes + memory.rest_bytes, mb * 1_000_000);
+            assert!(memory.index_bytes >= mb * 250_000);
+        }
+        assert!(Memory::of(Some(2)).unwrap_err().to_string().contains("at least"));
+    }
+}
