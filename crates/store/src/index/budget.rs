@@ -1,11 +1,11 @@
 //! How the index spends its memory.
 
+use super::View;
 use super::filter::Filter;
 use super::run::Run;
 use super::table::PAGE_ENTRIES;
+use crate::Runtime;
 use crate::limits::{FILTER_PLANES_MAX, INDEX_SHARDS, MEMORY_RUN_ENTRIES_MAX};
-use crate::outline::Outline;
-use crate::{Runtime, SegmentRef};
 
 /// All the bytes that the index and the segments' outlines may hold.
 #[derive(Clone, Copy)]
@@ -16,6 +16,7 @@ pub(super) struct Budget(pub u64);
 pub(super) struct Cost {
     table_bytes: u64,
     plane_bytes: u64,
+    planes_max: usize,
 }
 
 impl Budget {
@@ -29,15 +30,26 @@ impl Budget {
         (self.0 / (32 * 20 * INDEX_SHARDS as u64)).clamp(1, MEMORY_RUN_ENTRIES_MAX)
     }
 
-    /// What the runs of one shard may take.
-    pub fn shard_bytes(self, segments: impl Iterator<Item = SegmentRef>) -> u64 {
-        let outlines: u64 = segments.map(|segment| Outline::memory_bytes(segment.len)).sum();
-        (self.0 - self.working_bytes()).saturating_sub(outlines) / INDEX_SHARDS as u64
+    /// How many planes each run of `view` may have in memory, shard by shard.
+    pub fn allot<E: Runtime>(self, view: &View<E>) -> Vec<Vec<usize>> {
+        let cost = |run: &Run<E>| Cost { planes_max: run.planes_made(), ..Cost::of(run) };
+        let costs = Vec::from_iter(view.shards.iter().flatten().map(cost));
+        let mut planes = allot(&costs, self.runs_bytes(view)).into_iter();
+        view.shards.iter().map(|runs| planes.by_ref().take(runs.len()).collect()).collect()
+    }
+
+    /// The same for runs that share a shard's even part of the memory, some still to be made.
+    pub fn allot_in_shard<E: Runtime>(self, view: &View<E>, costs: &[Cost]) -> Vec<usize> {
+        allot(costs, self.runs_bytes(view) / INDEX_SHARDS as u64)
     }
 
     /// Of a run that is still to be made.
     pub fn cost(self, entries: u64) -> Cost {
         Cost::new(entries, entries >= self.file_entries_min())
+    }
+
+    fn runs_bytes<E: Runtime>(self, view: &View<E>) -> u64 {
+        (self.0 - self.working_bytes()).saturating_sub(view.outline_bytes())
     }
 }
 
@@ -49,25 +61,39 @@ impl Cost {
     /// It goes by the count alone, so a run costs the same once it has been made.
     fn new(entries: u64, is_on_disk: bool) -> Self {
         let table_bytes = 8 * if is_on_disk { entries / PAGE_ENTRIES as u64 + 1 } else { entries };
-        Self { table_bytes, plane_bytes: Filter::plane_bytes(entries) }
+        Self {
+            table_bytes,
+            plane_bytes: Filter::plane_bytes(entries),
+            planes_max: FILTER_PLANES_MAX,
+        }
     }
 }
 
-/// How many planes each of a shard's runs may have, so that the fewest absent keys pass.
+/// How many planes to make for a run that has been allotted so many. Memory that is too little to
+/// give each shard another plane goes to some of them, so its file has one to spare.
+pub(super) fn with_spare(planes: usize) -> usize {
+    FILTER_PLANES_MAX.min(planes + 1)
+}
+
+/// How many planes each run may have, so that the fewest absent keys pass.
 ///
-/// Every run is asked for every key, and a small run's planes are cheap, so it gets more of them
-/// (Dayan, Athanassoulis and Idreos, "Monkey", 2017).
-pub(super) fn allot(costs: &[Cost], bytes: u64) -> Vec<usize> {
+/// Every run of a shard is asked for each of its keys, and a small run's planes are cheap, so it gets
+/// more of them (Dayan, Athanassoulis and Idreos, "Monkey", 2017).
+fn allot(costs: &[Cost], bytes: u64) -> Vec<usize> {
     let mut left = bytes.saturating_sub(costs.iter().map(|cost| cost.table_bytes).sum());
+    let prices = |(run, cost): (usize, &Cost)| {
+        let plane_bytes = cost.plane_bytes;
+        (0..cost.planes_max).map(move |plane| (plane_bytes << plane, run))
+    };
+    let mut offers = Vec::from_iter(costs.iter().enumerate().flat_map(prices));
+    offers.sort_unstable();
     let mut planes = vec![0; costs.len()];
-    loop {
-        let can_grow =
-            |run: &usize| planes[*run] < FILTER_PLANES_MAX && costs[*run].plane_bytes <= left;
-        let price = |run: &usize| costs[*run].plane_bytes << planes[*run];
-        let Some(best) = (0..costs.len()).filter(can_grow).min_by_key(price) else { return planes };
-        planes[best] += 1;
-        left -= costs[best].plane_bytes;
+    for (_, run) in offers {
+        if let Some(rest) = left.checked_sub(costs[run].plane_bytes) {
+            (left, planes[run]) = (rest, planes[run] + 1);
+        }
     }
+    planes
 }
 
 #[cfg(test)]
@@ -76,7 +102,11 @@ mod tests {
 
     #[test]
     fn a_run_half_the_size_gets_one_plane_more_and_all_stay_within_the_bytes() {
-        let costs = [800, 400, 100].map(|plane_bytes| Cost { table_bytes: 10, plane_bytes });
+        let costs = [800, 400, 100].map(|plane_bytes| Cost {
+            table_bytes: 10,
+            plane_bytes,
+            planes_max: FILTER_PLANES_MAX,
+        });
         assert_eq!(allot(&costs, 30 + 5 * 800 + 6 * 400 + 8 * 100), [5, 6, 8]);
         assert_eq!(allot(&costs, u64::MAX), [FILTER_PLANES_MAX; 3]);
         assert_eq!(allot(&costs, 0), [0; 3]);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::budget::{Cost, allot};
+use super::budget::{Cost, with_spare};
 use super::build::{self, Sorter, Wanted};
 use super::merge::{Output, merge};
 use super::run::Run;
@@ -30,7 +30,7 @@ impl<E: Runtime> Index<E> {
         let mut sorter = Sorter::new(new.salt, wanted, segment.entries);
         sorter.add(first, keys);
         for (shard, (entries, segments)) in sorter.finish().enumerate() {
-            let planes = index.make_room(&new, shard, entries.len() as u64);
+            let planes = with_spare(index.allot_with(&new, shard, entries.len() as u64).1);
             let label = new.label(shard, segments.clone());
             let output = Output { label, planes, file: None, rest: Duration::ZERO };
             let source = Source { table: Arc::new(Table::Memory(entries)), segments };
@@ -75,26 +75,31 @@ impl<E: Runtime> Index<E> {
         let known = &new;
         let complete = |(shard, (sources, wanted)): (usize, (Vec<Source<E>>, Range<u32>))| {
             let entries = sources.iter().map(|source| source.table.entries()).sum();
-            let planes = index.make_room(known, shard, entries);
+            let (planes, last) = index.allot_with(known, shard, entries);
+            // Our runs make room first, since the new ones may be as large.
+            index.update(|view| {
+                let runs = view.shards[shard].iter_mut();
+                runs.zip(&planes).for_each(|(run, planes)| run.filter.planes.truncate(*planes));
+            });
             let output = Output {
                 label: known.label(shard, wanted),
-                planes,
+                planes: with_spare(last),
                 file: index.file_for(entries),
                 rest: Duration::ZERO,
             };
-            let (mut runs, bytes) = (known.shards[shard].clone(), index.shard_bytes(known));
-            let index = index.clone();
+            let (mut runs, index) = (known.shards[shard].clone(), index.clone());
             self.0.files.offload(move |files| async move {
-                if !output.label.segments.is_empty() {
-                    runs.push(merge(files.context(), &sources, output).await?);
-                }
-                drop(sources);
-                index.folder.sweep(files.context()).await?;
-                let planes = allot(&Vec::from_iter(runs.iter().map(Cost::of)), bytes);
+                // Runs are adopted only when we have none, so either these or ours are in `planes`.
                 for (run, planes) in runs.iter_mut().zip(planes) {
                     run.load_planes(planes).await;
                 }
-                Ok(runs)
+                if !output.label.segments.is_empty() {
+                    let mut run = merge(files.context(), &sources, output).await?;
+                    run.filter.planes.truncate(last);
+                    runs.push(run);
+                }
+                drop(sources);
+                index.folder.sweep(files.context()).await.map(|()| runs)
             })
         };
         if !more.is_empty() {
@@ -129,15 +134,14 @@ impl<E: Runtime> Shared<E> {
         (new, view.segments.len() as u32)
     }
 
-    /// How many planes a run of so many entries may have after those of `new`. Ours give way to it.
-    fn make_room(&self, new: &View<E>, shard: usize, entries: u64) -> usize {
-        let mut view = self.view.lock();
-        let runs = &mut Arc::make_mut(&mut view).shards[shard];
-        let costs = runs.iter().chain(&new.shards[shard]).map(Cost::of);
+    /// How many planes our runs of a shard and those of `new` may have, and a last run of so many entries.
+    fn allot_with(&self, new: &View<E>, shard: usize, entries: u64) -> (Vec<usize>, usize) {
+        let ours = self.view();
+        let costs = ours.shards[shard].iter().chain(&new.shards[shard]).map(Cost::of);
         let costs = Vec::from_iter(costs.chain([self.budget.cost(entries)]));
-        let planes = allot(&costs, self.shard_bytes(new));
-        runs.iter_mut().zip(&planes).for_each(|(run, planes)| run.filter.planes.truncate(*planes));
-        planes[planes.len() - 1]
+        let mut planes = self.budget.allot_in_shard(new, &costs);
+        let last = planes.pop().expect("it has one for each cost");
+        (planes, last)
     }
 }
 

@@ -32,7 +32,7 @@ use crate::files::File;
 use crate::limits::{INDEX_SHARDS, LOAD_BYTES_MAX, LOADS_MAX, PROBED_KEYS_MAX};
 use crate::outline::Outline;
 use crate::{Error, Files, Key, Runtime, SegmentRef};
-use budget::{Budget, Cost, allot};
+use budget::Budget;
 use entry::Salt;
 use folder::Folder;
 use run::{Label, Run};
@@ -164,26 +164,16 @@ impl<E: Runtime> Shared<E> {
         let before = newest.clone();
         let view = Arc::make_mut(&mut newest);
         change(view);
-        let bytes = self.shard_bytes(view);
-        for runs in &mut view.shards {
-            let planes = allot(&Vec::from_iter(runs.iter().map(Cost::of)), bytes);
-            runs.iter_mut()
-                .zip(planes)
-                .for_each(|(run, planes)| run.filter.planes.truncate(planes));
-        }
+        let planes = self.budget.allot(view).into_iter().flatten();
+        let runs = view.shards.iter_mut().flatten();
+        runs.zip(planes).for_each(|(run, planes)| run.filter.planes.truncate(planes));
         drop(newest);
         drop(before);
     }
 
-    fn shard_bytes(&self, view: &View<E>) -> u64 {
-        self.budget.shard_bytes(view.segments.iter().map(|segment| segment.reference))
-    }
-
     fn memory_bytes(&self) -> u64 {
         let view = self.view();
-        let outlines = view.segments.iter().map(|it| Outline::memory_bytes(it.reference.len));
-        let runs = view.shards.iter().flatten().map(Run::memory_bytes);
-        outlines.chain(runs).sum()
+        view.outline_bytes() + view.shards.iter().flatten().map(Run::memory_bytes).sum::<u64>()
     }
 
     /// What a sort may use. At a first start that is the whole budget, if it has use for so much.
@@ -201,6 +191,10 @@ impl<E: Runtime> Shared<E> {
 impl<E: Runtime> View<E> {
     fn empty(salt: Salt) -> Self {
         Self { salt, segments: Arc::default(), shards: vec![Vec::new(); INDEX_SHARDS] }
+    }
+
+    fn outline_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| Outline::memory_bytes(segment.reference.len)).sum()
     }
 
     fn label(&self, shard: usize, Range { start, end }: Range<u32>) -> Label {

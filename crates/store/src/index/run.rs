@@ -131,6 +131,11 @@ impl<E: Runtime> Run<E> {
         self.source.table.entries()
     }
 
+    /// How many planes it has, in memory or in its file.
+    pub fn planes_made(&self) -> usize {
+        self.plane_hashes.len().max(self.filter.planes.len())
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         let planes = self.filter.planes.iter().map(|plane| 8 * plane.capacity() as u64);
         self.source.table.memory_bytes() + planes.sum::<u64>()

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::budget::{Budget, Cost, allot};
+use super::budget::{Budget, Cost, with_spare};
 use super::build;
 use super::merge::{Output, merge};
 use super::run::Run;
@@ -67,10 +67,10 @@ impl<E: Runtime> Shared<E> {
     /// The smallest first, so that runs do not pile up in memory behind 16 long merges.
     fn next_job(&self) -> Option<(Job, usize, Range<usize>)> {
         let view = self.view();
-        let bytes = self.shard_bytes(&view);
-        let jobs = view.shards.iter().enumerate().filter_map(|(shard, runs)| {
-            due(runs, self.budget, bytes).map(|(job, runs)| (job, shard, runs))
-        });
+        let jobs =
+            self.budget.allot(&view).into_iter().enumerate().filter_map(|(shard, planes)| {
+                due(&view, shard, self.budget, &planes).map(|(job, runs)| (job, shard, runs))
+            });
         jobs.min_by_key(|(job, shard, runs)| {
             (*job, view.shards[*shard][runs.clone()].iter().map(Run::entries).sum::<u64>())
         })
@@ -78,19 +78,19 @@ impl<E: Runtime> Shared<E> {
 
     async fn work(&self, job: Job, shard: usize, runs: Range<usize>) -> Result<Run<E>, Error> {
         let view = self.view();
-        let (old, bytes) = (&view.shards[shard][runs.clone()], self.shard_bytes(&view));
-        let mut costs = Vec::from_iter(view.shards[shard].iter().map(Cost::of));
+        let old = &view.shards[shard][runs.clone()];
         if job == Job::LoadPlanes {
             let mut run = old[0].clone();
-            run.load_planes(allot(&costs, bytes)[runs.start]).await;
+            run.load_planes(self.budget.allot(&view)[shard][runs.start]).await;
             return Ok(run);
         }
         let entries = old.iter().map(Run::entries).sum();
+        let mut costs = Vec::from_iter(view.shards[shard].iter().map(Cost::of));
         costs.splice(runs.clone(), [self.budget.cost(entries)]);
         let covered = old[0].source.segments.start..old[old.len() - 1].source.segments.end;
         let output = Output {
             label: view.label(shard, covered.clone()),
-            planes: allot(&costs, bytes)[runs.start],
+            planes: with_spare(self.budget.allot_in_shard(&view, &costs)[runs.start]),
             file: self.file_for(entries),
             rest: MERGE_REST,
         };
@@ -124,34 +124,32 @@ impl<E: Runtime> Shared<E> {
     }
 }
 
-/// The job that is due in a shard whose runs may take so many bytes.
+/// The job that is due in a shard whose runs may have so many planes.
 ///
 /// A run is merged with all later ones once they are as large as it. So an entry is written once for
 /// each doubling. The oldest is merged sooner, since a filter does best if one run has most keys.
-fn due<E: Runtime>(runs: &[Run<E>], budget: Budget, bytes: u64) -> Option<(Job, Range<usize>)> {
-    let planes = allot(&Vec::from_iter(runs.iter().map(Cost::of)), bytes);
-    let first = |job, is_due: &dyn Fn(&Run<E>, usize) -> bool| {
-        let at = runs.iter().zip(&planes).position(|(run, planes)| is_due(run, *planes))?;
+fn due<E: Runtime>(
+    view: &View<E>,
+    shard: usize,
+    budget: Budget,
+    planes: &[usize],
+) -> Option<(Job, Range<usize>)> {
+    let runs = &view.shards[shard];
+    let first = |job, is_due: &dyn Fn(usize, &Run<E>) -> bool| {
+        let at = runs.iter().enumerate().position(|(at, run)| is_due(at, run))?;
         Some((job, at..at + 1))
     };
-    let is_outgrown = |at: &usize| {
+    let is_outgrown = |at: usize, run: &Run<E>| {
         let later: u64 = runs[at + 1..].iter().map(Run::entries).sum();
-        later * if *at == 0 { OLDEST_RUN_RATIO } else { 1 } >= runs[*at].entries()
+        at + 1 < runs.len() && later * if at == 0 { OLDEST_RUN_RATIO } else { 1 } >= run.entries()
     };
-    let planes_made = |run: &Run<E>| run.plane_hashes.len().max(run.filter.planes.len());
-    first(Job::Rebuild, &|run, _| run.source.table.is_damaged())
-        .or_else(|| {
-            Some((Job::Merge, (0..runs.len().checked_sub(1)?).find(is_outgrown)?..runs.len()))
-        })
-        .or_else(|| {
-            first(Job::LoadPlanes, &|run, planes| {
-                run.filter.planes.len() < planes.min(planes_made(run))
-            })
-        })
-        .or_else(|| {
-            first(Job::Merge, &|run, planes| {
-                let is_large = run.entries() >= budget.file_entries_min();
-                is_large && (!run.source.is_on_disk() || planes_made(run) + 2 <= planes)
-            })
-        })
+    let possible = budget.allot_in_shard(view, &Vec::from_iter(runs.iter().map(Cost::of)));
+    let is_outdated = |at: usize, run: &Run<E>| {
+        let is_large = run.entries() >= budget.file_entries_min();
+        is_large && (!run.source.is_on_disk() || run.planes_made() < possible[at])
+    };
+    first(Job::Rebuild, &|_, run| run.source.table.is_damaged())
+        .or_else(|| first(Job::Merge, &is_outgrown).map(|(job, at)| (job, at.start..runs.len())))
+        .or_else(|| first(Job::LoadPlanes, &|at, run| run.filter.planes.len() < planes[at]))
+        .or_else(|| first(Job::Merge, &is_outdated))
 }
