@@ -30,7 +30,7 @@ fi
 sed "s/^preloaded_spent = .*/preloaded_spent = ${notes}000000/" workloads/long_history.toml >"$folder/workload.toml"
 keep_cold
 target/release/harbormint-lab bench "$folder/workload.toml" --work-dir "$folder" \
-    --report "$folder/report.json" "$@" 2>&1 | sed -n '/^FAILED\|^PASSED\|^error/,$p' >&2 || true
+    --report "$folder/report.json" "$@" >&2 || true
 python3 -c '
 import json, sys
 report = json.load(open(sys.argv[2]))

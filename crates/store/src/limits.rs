@@ -55,8 +55,8 @@ pub(crate) const INDEX_SHARDS: usize = 16;
 /// What a look-up reads of the index.
 pub(crate) const INDEX_PAGE_BYTES: usize = 4 << 10;
 
-/// With so many planes, one absent key in 65,000 passes a filter.
-pub(crate) const FILTER_PLANES_MAX: usize = 16;
+/// So many layers are 16 planes, which one absent key in 65,000 passes.
+pub(crate) const FILTER_LAYERS_MAX: usize = 13;
 
 /// Entries whose part of a filter is solved at once, within the processor's cache.
 pub(crate) const FILTER_SLICE_ENTRIES: usize = 32 << 10;

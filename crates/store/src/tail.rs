@@ -12,7 +12,7 @@ use crate::{Key, page};
 
 pub(crate) struct Tail {
     salt: RandomState,
-    /// The keys are only in the log, which makes the map a third of the size.
+    /// The keys are only in the log, which makes the map half the size.
     shards: Vec<HashTable<Place>>,
     log: Log,
     entries: u64,
@@ -28,6 +28,8 @@ struct Log {
 pub(crate) struct Frozen(Vec<Bytes>);
 
 struct Place {
+    /// Of its key, so that the log is read only for a key that is there.
+    hash: u32,
     block: u32,
     offset: u32,
 }
@@ -47,9 +49,8 @@ impl Tail {
     }
 
     pub fn reserve(&mut self, entries: u64) {
-        let Self { salt, shards, log, .. } = self;
-        for shard in shards {
-            shard.reserve(entries as usize / TAIL_SHARDS, |place| hash(salt, &log.at(place).0));
+        for shard in &mut self.shards {
+            shard.reserve(entries as usize / TAIL_SHARDS, |place| widened(place.hash));
         }
     }
 
@@ -60,11 +61,12 @@ impl Tail {
     pub fn insert(&mut self, key: Key, value: &[u8]) {
         assert!(value.len() <= VALUE_BYTES_MAX, "a value of {} bytes is too long", value.len());
         let Self { salt, shards, log, .. } = self;
-        let (hashed, rehash) = (hash(salt, &key), |place: &Place| hash(salt, &log.at(place).0));
-        let entry = shards[shard(hashed)].entry(hashed, |place| log.at(place).0 == key, rehash);
+        let (shard, hash) = shard_and_hash(salt, &key);
+        let is_same = |place: &Place| place.hash == hash && log.at(place).0 == key;
+        let entry = shards[shard].entry(widened(hash), is_same, |place| widened(place.hash));
         let Entry::Vacant(vacancy) = entry else { return };
         let (block, offset) = (log.closed_blocks.len() as u32, log.open_block.len() as u32);
-        vacancy.insert(Place { block, offset });
+        vacancy.insert(Place { hash, block, offset });
         page::put_valued(&mut log.open_block, &key, value);
         self.entries += 1;
         if log.open_block.len() >= TAIL_BLOCK_BYTES {
@@ -73,10 +75,9 @@ impl Tail {
     }
 
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
-        let hashed = hash(&self.salt, key);
-        let place =
-            self.shards[shard(hashed)].find(hashed, |place| self.log.at(place).0 == *key)?;
-        Some(self.log.at(place).1)
+        let (shard, hash) = shard_and_hash(&self.salt, key);
+        let is_same = |place: &Place| place.hash == hash && self.log.at(place).0 == *key;
+        self.shards[shard].find(widened(hash), is_same).map(|place| self.log.at(place).1)
     }
 
     pub fn freeze(&mut self) -> Frozen {
@@ -107,13 +108,14 @@ impl Log {
     }
 }
 
-fn hash(salt: &RandomState, key: &Key) -> u64 {
-    salt.hash_one(u128::from_le_bytes(*key))
+fn shard_and_hash(salt: &RandomState, key: &Key) -> (usize, u32) {
+    let hash = salt.hash_one(u128::from_le_bytes(*key));
+    ((hash >> 32) as usize % TAIL_SHARDS, hash as u32)
 }
 
-/// Uses the hash's middle bits, because the shard's own map uses both its ends.
-fn shard(hash: u64) -> usize {
-    (hash >> 32) as usize % TAIL_SHARDS
+/// The map uses both ends of 64 bits.
+fn widened(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Frozen {

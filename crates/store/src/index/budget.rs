@@ -1,11 +1,11 @@
 //! How the index spends its memory.
 
 use super::View;
-use super::filter::Filter;
+use super::filter::{Filter, planes_of};
 use super::run::Run;
 use super::table::PAGE_ENTRIES;
 use crate::Runtime;
-use crate::limits::{FILTER_PLANES_MAX, INDEX_SHARDS, MEMORY_RUN_ENTRIES_MAX};
+use crate::limits::{FILTER_LAYERS_MAX, INDEX_SHARDS, MEMORY_RUN_ENTRIES_MAX};
 
 /// All the bytes that the index and the segments' outlines may hold.
 #[derive(Clone, Copy)]
@@ -16,7 +16,7 @@ pub(super) struct Budget(pub u64);
 pub(super) struct Cost {
     table_bytes: u64,
     plane_bytes: u64,
-    planes_max: usize,
+    layers_max: usize,
 }
 
 impl Budget {
@@ -30,12 +30,12 @@ impl Budget {
         (self.0 / (32 * 20 * INDEX_SHARDS as u64)).clamp(1, MEMORY_RUN_ENTRIES_MAX)
     }
 
-    /// How many planes each run of `view` may have in memory, shard by shard.
+    /// How many layers each run of `view` may have in memory, shard by shard.
     pub fn allot<E: Runtime>(self, view: &View<E>) -> Vec<Vec<usize>> {
-        let cost = |run: &Run<E>| Cost { planes_max: run.planes_made(), ..Cost::of(run) };
+        let cost = |run: &Run<E>| Cost { layers_max: run.layers_made(), ..Cost::of(run) };
         let costs = Vec::from_iter(view.shards.iter().flatten().map(cost));
-        let mut planes = allot(&costs, self.runs_bytes(view)).into_iter();
-        view.shards.iter().map(|runs| planes.by_ref().take(runs.len()).collect()).collect()
+        let mut layers = allot(&costs, self.runs_bytes(view)).into_iter();
+        view.shards.iter().map(|runs| layers.by_ref().take(runs.len()).collect()).collect()
     }
 
     /// The same for runs that share a shard's even part of the memory, some still to be made.
@@ -64,36 +64,39 @@ impl Cost {
         Self {
             table_bytes,
             plane_bytes: Filter::plane_bytes(entries),
-            planes_max: FILTER_PLANES_MAX,
+            layers_max: FILTER_LAYERS_MAX,
         }
     }
 }
 
-/// How many planes to make for a run that has been allotted so many. Memory that is too little to
-/// give each shard another plane goes to some of them, so its file has one to spare.
-pub(super) fn with_spare(planes: usize) -> usize {
-    FILTER_PLANES_MAX.min(planes + 1)
+/// How many layers to make for a run that has been allotted so many. Memory that is too little to
+/// give each shard another layer goes to some of them, so its file has one to spare.
+pub(super) fn with_spare(layers: usize) -> usize {
+    FILTER_LAYERS_MAX.min(layers + 1)
 }
 
-/// How many planes each run may have, so that the fewest absent keys pass.
+/// How many layers each run may have, so that the fewest absent keys pass.
 ///
-/// Every run of a shard is asked for each of its keys, and a small run's planes are cheap, so it gets
+/// Every run of a shard is asked for each of its keys, and a small run's layers are cheap, so it gets
 /// more of them (Dayan, Athanassoulis and Idreos, "Monkey", 2017).
 fn allot(costs: &[Cost], bytes: u64) -> Vec<usize> {
     let mut left = bytes.saturating_sub(costs.iter().map(|cost| cost.table_bytes).sum());
     let prices = |(run, cost): (usize, &Cost)| {
         let plane_bytes = cost.plane_bytes;
-        (0..cost.planes_max).map(move |plane| (plane_bytes << plane, run))
+        // Its bytes, over the share of absent keys that it stops.
+        let price = move |layer| plane_bytes << planes_of(layer).start.max(1);
+        (0..cost.layers_max).map(move |layer| (price(layer), run, layer))
     };
     let mut offers = Vec::from_iter(costs.iter().enumerate().flat_map(prices));
     offers.sort_unstable();
-    let mut planes = vec![0; costs.len()];
-    for (_, run) in offers {
-        if let Some(rest) = left.checked_sub(costs[run].plane_bytes) {
-            (left, planes[run]) = (rest, planes[run] + 1);
+    let mut layers = vec![0; costs.len()];
+    for (_, run, layer) in offers {
+        let bytes = costs[run].plane_bytes * planes_of(layer).len() as u64;
+        if let Some(rest) = left.checked_sub(bytes).filter(|_| layers[run] == layer) {
+            (left, layers[run]) = (rest, layers[run] + 1);
         }
     }
-    planes
+    layers
 }
 
 #[cfg(test)]
@@ -101,20 +104,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_run_half_the_size_gets_one_plane_more_and_all_stay_within_the_bytes() {
+    fn a_run_half_the_size_gets_one_layer_more_and_all_stay_within_the_bytes() {
         let costs = [800, 400, 100].map(|plane_bytes| Cost {
             table_bytes: 10,
             plane_bytes,
-            planes_max: FILTER_PLANES_MAX,
+            layers_max: FILTER_LAYERS_MAX,
         });
-        assert_eq!(allot(&costs, 30 + 5 * 800 + 6 * 400 + 8 * 100), [5, 6, 8]);
-        assert_eq!(allot(&costs, u64::MAX), [FILTER_PLANES_MAX; 3]);
+        assert_eq!(allot(&costs, 30 + 5 * 800 + 6 * 400 + 8 * 100), [2, 3, 5]);
+        assert_eq!(allot(&costs, u64::MAX), [FILTER_LAYERS_MAX; 3]);
         assert_eq!(allot(&costs, 0), [0; 3]);
         for bytes in (30..25_000).step_by(7) {
             let taken = costs
                 .iter()
                 .zip(allot(&costs, bytes))
-                .map(|(cost, it)| cost.plane_bytes * it as u64);
+                .map(|(cost, it)| cost.plane_bytes * planes_of(it).start as u64);
             assert!(30 + taken.sum::<u64>() <= bytes);
         }
     }

@@ -30,9 +30,9 @@ impl<E: Runtime> Index<E> {
         let mut sorter = Sorter::new(new.salt, wanted, segment.entries);
         sorter.add(first, keys);
         for (shard, (entries, segments)) in sorter.finish().enumerate() {
-            let planes = with_spare(index.allot_with(&new, shard, entries.len() as u64).1);
+            let layers = with_spare(index.allot_with(&new, shard, entries.len() as u64).1);
             let label = new.label(shard, segments.clone());
-            let output = Output { label, planes, file: None, rest: Duration::ZERO };
+            let output = Output { label, layers, file: None, rest: Duration::ZERO };
             let source = Source { table: Arc::new(Table::Memory(entries)), segments };
             new.shards[shard].push(merge(index.files.context(), &[source], output).await?);
         }
@@ -75,27 +75,27 @@ impl<E: Runtime> Index<E> {
         let known = &new;
         let complete = |(shard, (sources, wanted)): (usize, (Vec<Source<E>>, Range<u32>))| {
             let entries = sources.iter().map(|source| source.table.entries()).sum();
-            let (planes, last) = index.allot_with(known, shard, entries);
+            let (layers, last) = index.allot_with(known, shard, entries);
             // Our runs make room first, since the new ones may be as large.
             index.update(|view| {
                 let runs = view.shards[shard].iter_mut();
-                runs.zip(&planes).for_each(|(run, planes)| run.filter.planes.truncate(*planes));
+                runs.zip(&layers).for_each(|(run, layers)| run.filter.layers.truncate(*layers));
             });
             let output = Output {
                 label: known.label(shard, wanted),
-                planes: with_spare(last),
+                layers: with_spare(last),
                 file: index.file_for(entries),
                 rest: Duration::ZERO,
             };
             let (mut runs, index) = (known.shards[shard].clone(), index.clone());
             self.0.files.offload(move |files| async move {
-                // Runs are adopted only when we have none, so either these or ours are in `planes`.
-                for (run, planes) in runs.iter_mut().zip(planes) {
-                    run.load_planes(planes).await;
+                // Runs are adopted only when we have none, so either these or ours are in `layers`.
+                for (run, layers) in runs.iter_mut().zip(layers) {
+                    run.load_layers(layers).await;
                 }
                 if !output.label.segments.is_empty() {
                     let mut run = merge(files.context(), &sources, output).await?;
-                    run.filter.planes.truncate(last);
+                    run.filter.layers.truncate(last);
                     runs.push(run);
                 }
                 drop(sources);
@@ -134,14 +134,14 @@ impl<E: Runtime> Shared<E> {
         (new, view.segments.len() as u32)
     }
 
-    /// How many planes our runs of a shard and those of `new` may have, and a last run of so many entries.
+    /// How many layers our runs of a shard and those of `new` may have, and a last run of so many entries.
     fn allot_with(&self, new: &View<E>, shard: usize, entries: u64) -> (Vec<usize>, usize) {
         let ours = self.view();
         let costs = ours.shards[shard].iter().chain(&new.shards[shard]).map(Cost::of);
         let costs = Vec::from_iter(costs.chain([self.budget.cost(entries)]));
-        let mut planes = self.budget.allot_in_shard(new, &costs);
-        let last = planes.pop().expect("it has one for each cost");
-        (planes, last)
+        let mut layers = self.budget.allot_in_shard(new, &costs);
+        let last = layers.pop().expect("it has one for each cost");
+        (layers, last)
     }
 }
 
@@ -166,7 +166,7 @@ async fn adopt<E: Runtime>(index: &Shared<E>, view: &mut View<E>) -> Result<(), 
             .filter(|(label, _)| label.salt == view.salt && usize::from(label.shard) == shard)
             .map(|(_, run)| run)
             .filter(|run| run.source.segments.contains(&next))
-            .max_by_key(|run| (run.source.segments.end, run.plane_hashes.len()))
+            .max_by_key(|run| (run.source.segments.end, run.layer_hashes.len()))
         {
             let mut run = run.clone();
             (run.source.segments.start, next) = (next, run.source.segments.end);

@@ -3,30 +3,34 @@
 //! It is a homogeneous ribbon filter (Dillinger and Walzer, "Ribbon filter: practically smaller than
 //! Bloom and Xor", 2021). A hash picks some of 64 neighbouring bits of a *plane*, and the plane is
 //! solved so that for each present hash an even number of those are set. So a plane takes 1.1 bits
-//! for a key and stops half of the absent ones, whatever the other planes do. A filter gives up
-//! memory by dropping planes, and needs no rebuilding for that.
+//! for a key and stops half of the absent ones, whatever the other planes do. Planes are kept
+//! in *layers*, and a filter gives up memory by dropping layers, with no rebuilding. The first layer
+//! has four planes, word by word, so that one cache miss stops nearly every absent hash. Each other has one.
 //!
 //! Its hashes are cut by their high bits into *slices*, which are solved one by one as they stream by.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::entry::{mix, without_segment};
-use crate::limits::{FILTER_PLANES_MAX, FILTER_SLICE_ENTRIES};
+use crate::limits::{FILTER_LAYERS_MAX, FILTER_SLICE_ENTRIES};
 
-pub(super) type Plane = Arc<Vec<u64>>;
+const FIRST_PLANES: usize = 4;
 
-/// With no planes, everything passes.
+type Layer = Arc<Vec<u64>>;
+
+/// With no layers, everything passes.
 #[derive(Clone)]
 pub(super) struct Filter {
     /// The word of a plane at which each slice begins, and then a plane's length.
     pub bounds: Arc<Vec<u32>>,
-    pub planes: Vec<Plane>,
+    pub layers: Vec<Layer>,
 }
 
-/// One hash on its way through the planes of one filter.
+/// One hash on its way through the layers of one filter.
 #[derive(Clone, Copy)]
 pub(super) struct Probe<'a> {
-    planes: &'a [Plane],
+    layers: &'a [Layer],
     first_bit: usize,
     picked: u64,
 }
@@ -34,15 +38,20 @@ pub(super) struct Probe<'a> {
 pub(super) struct Builder {
     slices: usize,
     bounds: Vec<u32>,
-    planes: Vec<Vec<u64>>,
+    layers: Vec<Vec<u64>>,
     /// For each bit of a slice, the equation that begins there, or 0.
     rows: Vec<u64>,
+}
+
+/// The numbers of a layer's planes.
+pub(super) const fn planes_of(layer: usize) -> Range<usize> {
+    (if layer == 0 { 0 } else { FIRST_PLANES + layer - 1 })..FIRST_PLANES + layer
 }
 
 impl Filter {
     /// About what a plane for so many entries takes.
     pub fn plane_bytes(entries: u64) -> u64 {
-        8 * words(entries as usize, FILTER_PLANES_MAX / 2) as u64
+        8 * words(entries as usize, 8) as u64
     }
 
     pub fn plane_words(&self) -> usize {
@@ -53,17 +62,17 @@ impl Filter {
         let slice = slice_of(entry, self.bounds.len() - 1);
         let (begin, end) = (self.bounds[slice] as usize, self.bounds[slice + 1] as usize);
         let (first_bit, picked) = equation(entry, self.bounds.len() - 1, end - begin);
-        Probe { planes: &self.planes, first_bit: 64 * begin + first_bit, picked }
+        Probe { layers: &self.layers, first_bit: 64 * begin + first_bit, picked }
     }
 }
 
-/// Keeps the probes that pass. It goes plane by plane, so that their cache misses overlap.
+/// Keeps the probes that pass. It goes layer by layer, so that their cache misses overlap.
 pub(super) fn retain_passing<T: Copy>(probes: &mut Vec<(Probe, T)>) {
     let mut passes = Vec::with_capacity(probes.len());
-    for plane in 0..FILTER_PLANES_MAX {
+    for layer in 0..FILTER_LAYERS_MAX {
         passes.clear();
-        passes.extend(probes.iter().map(|(probe, _)| probe.passes(plane)));
-        // Half of them pass, so a branch here would be mispredicted as often.
+        passes.extend(probes.iter().map(|(probe, _)| probe.passes(layer)));
+        // A branch here would often be mispredicted.
         let mut kept = 0;
         for (next, passes) in passes.iter().enumerate() {
             probes[kept] = probes[next];
@@ -74,22 +83,29 @@ pub(super) fn retain_passing<T: Copy>(probes: &mut Vec<(Probe, T)>) {
 }
 
 impl Probe<'_> {
-    fn passes(&self, plane: usize) -> bool {
-        self.planes.get(plane).is_none_or(|plane| {
-            let words = &plane[self.first_bit / 64..][..2];
-            let both = u128::from(words[1]) << 64 | u128::from(words[0]);
-            parity((both >> (self.first_bit % 64)) as u64 & self.picked) == 0
+    fn passes(&self, layer: usize) -> bool {
+        self.layers.get(layer).is_none_or(|words| match layer {
+            0 => self.is_even::<FIRST_PLANES>(words),
+            _ => self.is_even::<1>(words),
         })
+    }
+
+    fn is_even<const PLANES: usize>(&self, words: &[u64]) -> bool {
+        let both = &words.as_chunks::<PLANES>().0[self.first_bit / 64..][..2];
+        let picked = u128::from(self.picked) << (self.first_bit % 64);
+        let (low, high) = (picked as u64, (picked >> 64) as u64);
+        (0..PLANES).fold(0, |odd, at| odd | parity(both[0][at] & low ^ both[1][at] & high)) == 0
     }
 }
 
 impl Builder {
     /// For a filter of at most so many entries.
-    pub fn new(entries: u64, planes: usize) -> Self {
+    pub fn new(entries: u64, layers: usize) -> Self {
         let slices = (entries as usize).div_ceil(FILTER_SLICE_ENTRIES).max(1);
-        let words = words(entries as usize, planes) + 2 * (slices - 1);
-        let planes = (0..planes).map(|_| Vec::with_capacity(words)).collect();
-        Self { slices, bounds: vec![0], planes, rows: Vec::new() }
+        let words = words(entries as usize, planes_of(layers).start) + 2 * (slices - 1);
+        let layers =
+            (0..layers).map(|it| Vec::with_capacity(words * planes_of(it).len())).collect();
+        Self { slices, bounds: vec![0], layers, rows: Vec::new() }
     }
 
     /// Says whether an entry lies before the end of the next slice. `None` once all have been added.
@@ -100,7 +116,8 @@ impl Builder {
 
     pub fn add_slice(&mut self, entries: &[u64]) {
         let begin = self.bounds[self.bounds.len() - 1] as usize;
-        let words = words(entries.len(), self.planes.len());
+        let planes = planes_of(self.layers.len()).start;
+        let words = words(entries.len(), planes);
         self.bounds.push((begin + words) as u32);
         self.rows.clear();
         self.rows.resize(64 * words, 0);
@@ -117,8 +134,10 @@ impl Builder {
         }
 
         // Back substitution, in all planes at once. A bit at which no equation begins is random.
-        self.planes.iter_mut().for_each(|plane| plane.resize(begin + words, 0));
-        let windows = &mut [0_u64; FILTER_PLANES_MAX][..self.planes.len()];
+        for (layer, all) in self.layers.iter_mut().enumerate() {
+            all.resize((begin + words) * planes_of(layer).len(), 0);
+        }
+        let windows = &mut [0_u64; planes_of(FILTER_LAYERS_MAX).start][..planes];
         for (word, rows) in self.rows.as_chunks::<64>().0.iter().enumerate().rev() {
             for (bit, &row) in rows.iter().enumerate().rev() {
                 windows.iter_mut().for_each(|it| *it = *it << 1 | parity(*it << 1 & row));
@@ -127,14 +146,17 @@ impl Builder {
                     (0..).zip(&mut *windows).for_each(|(plane, it)| *it |= random >> plane & 1);
                 }
             }
-            self.planes.iter_mut().zip(&*windows).for_each(|(it, bits)| it[begin + word] = *bits);
+            for (layer, all) in self.layers.iter_mut().enumerate() {
+                let bits = &windows[planes_of(layer)];
+                all[(begin + word) * bits.len()..][..bits.len()].copy_from_slice(bits);
+            }
         }
     }
 
     pub fn finish(self) -> Filter {
         Filter {
             bounds: Arc::new(self.bounds),
-            planes: self.planes.into_iter().map(Arc::new).collect(),
+            layers: self.layers.into_iter().map(Arc::new).collect(),
         }
     }
 }
@@ -167,9 +189,9 @@ fn parity(bits: u64) -> u64 {
 mod tests {
     use super::*;
 
-    fn filter(mut entries: Vec<u64>, planes: usize) -> Filter {
+    fn filter(mut entries: Vec<u64>, layers: usize) -> Filter {
         entries.sort_unstable();
-        let (mut builder, mut rest) = (Builder::new(entries.len() as u64, planes), &entries[..]);
+        let (mut builder, mut rest) = (Builder::new(entries.len() as u64, layers), &entries[..]);
         while let Some(is_within) = builder.next_slice() {
             let slice;
             (slice, rest) = rest.split_at(rest.partition_point(is_within));
@@ -191,19 +213,22 @@ mod tests {
         for spread in spreads {
             for count in [0, 1, 2, 63, 64, 65, 1000, 3 * FILTER_SLICE_ENTRIES] {
                 let entries = Vec::from_iter((0..count as u64).map(spread));
-                assert_eq!(passing(&filter(entries.clone(), FILTER_PLANES_MAX), entries), count);
+                assert_eq!(passing(&filter(entries.clone(), FILTER_LAYERS_MAX), entries), count);
             }
         }
     }
 
     #[test]
     fn each_plane_halves_the_absent_hashes_that_pass_and_takes_little_over_a_bit_for_a_key() {
-        let mut filter = filter((0..200_000).map(mix).collect(), 10);
+        let mut filter = filter((0..200_000).map(mix).collect(), 7);
         assert!(64 * filter.plane_words() < 222_000);
-        for planes in (0..=10).rev() {
-            filter.planes.truncate(planes);
+        for layers in (0..=7).rev() {
+            filter.layers.truncate(layers);
             let passed = passing(&filter, (200_000..400_000).map(mix));
-            assert!(passed <= (260_000 >> planes), "{passed} pass {planes} planes");
+            assert!(
+                passed <= (260_000 >> planes_of(layers).start),
+                "{passed} pass {layers} layers"
+            );
         }
     }
 }

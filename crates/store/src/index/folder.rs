@@ -30,6 +30,10 @@ impl<E: Runtime> Folder<E> {
         Ok(Self { open_files, files: Mutex::new(files), found, last_name: Mutex::new(seed) })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.files.lock().is_empty()
+    }
+
     /// A file that is made when it is first opened.
     pub fn new_file(&self) -> Arc<Descriptor<E>> {
         let (mut files, mut name) = (self.files.lock(), self.last_name.lock());

@@ -16,7 +16,7 @@ use crate::{Error, Runtime};
 /// What a merge is to make.
 pub(super) struct Output<E: Runtime> {
     pub label: Label,
-    pub planes: usize,
+    pub layers: usize,
     /// Without one, the run stays in memory.
     pub file: Option<Arc<Descriptor<E>>>,
     /// After each write, which leaves the disk to the journals.
@@ -34,7 +34,7 @@ struct Cursor<'a, E: Runtime> {
 pub(super) async fn merge<E: Runtime>(
     clock: &E,
     sources: &[Source<E>],
-    Output { label, planes, file, rest }: Output<E>,
+    Output { label, layers, file, rest }: Output<E>,
 ) -> Result<Run<E>, Error> {
     let most: u64 = sources.iter().map(|source| source.table.entries()).sum();
     let pages_at_once = (MERGE_READ_PAGES / sources.len().max(1)).max(MERGE_READ_PAGES_MIN);
@@ -45,7 +45,7 @@ pub(super) async fn merge<E: Runtime>(
         None => None,
     };
 
-    let mut filter = Builder::new(most, planes);
+    let mut filter = Builder::new(most, layers);
     let mut unwritten = Vec::with_capacity(if writer.is_some() { 0 } else { most as usize });
     let (mut entries, mut fences) = (0, Vec::new());
     while let Some(is_within) = filter.next_slice() {
@@ -75,7 +75,7 @@ pub(super) async fn merge<E: Runtime>(
     let Some(writer) = writer else {
         let segments = label.first_segment..label.first_segment + label.segments.len() as u32;
         let source = Source { table: Arc::new(Table::Memory(unwritten)), segments };
-        return Ok(Run { source, filter: filter.finish(), plane_hashes: Arc::default() });
+        return Ok(Run { source, filter: filter.finish(), layer_hashes: Arc::default() });
     };
     Run::finish(writer, label, (entries, fences), filter.finish()).await
 }

@@ -157,16 +157,16 @@ impl<E: Runtime> Shared<E> {
         self.view.lock().clone()
     }
 
-    /// Changes the view, and drops the planes for which there is no longer room.
+    /// Changes the view, and drops the layers for which there is no longer room.
     fn update(&self, change: impl FnOnce(&mut View<E>)) {
         let mut newest = self.view.lock();
         // What is dropped is freed with this, and not while look-ups wait for the lock.
         let before = newest.clone();
         let view = Arc::make_mut(&mut newest);
         change(view);
-        let planes = self.budget.allot(view).into_iter().flatten();
+        let layers = self.budget.allot(view).into_iter().flatten();
         let runs = view.shards.iter_mut().flatten();
-        runs.zip(planes).for_each(|(run, planes)| run.filter.planes.truncate(planes));
+        runs.zip(layers).for_each(|(run, layers)| run.filter.layers.truncate(layers));
         drop(newest);
         drop(before);
     }

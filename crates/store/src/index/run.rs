@@ -1,7 +1,7 @@
 //! A *run*: one shard's entries for some segments that follow each other, and a filter of them.
 //!
 //! ```text
-//! file = pages | the filter's planes | footer | its length (u64) | its hash
+//! file = pages | the filter's layers | footer | its length (u64) | its hash
 //! ```
 //!
 //! The footer is written once all else is fsynced, so a file with a sound footer was once whole.
@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::{Blob, ReadOptions, WriteOptions};
 
 use super::entry::Salt;
-use super::filter::Filter;
+use super::filter::{Filter, planes_of};
 use super::table::{Pages, Source, Table, Writer};
 use crate::descriptor::Descriptor;
 use crate::limits::{INDEX_PAGE_BYTES, SCAN_BYTES, SEGMENTS_MAX};
@@ -25,10 +25,10 @@ const FOOTER_BYTES_MAX: u64 = 64 * SEGMENTS_MAX as u64;
 
 pub(super) struct Run<E: Runtime> {
     pub source: Source<E>,
-    /// As many of its planes as memory allows.
+    /// As many of its layers as memory allows.
     pub filter: Filter,
-    /// Of each plane in its file.
-    pub plane_hashes: Arc<Vec<Hash>>,
+    /// Of each layer in its file.
+    pub layer_hashes: Arc<Vec<Hash>>,
 }
 
 /// What a run is of.
@@ -47,7 +47,7 @@ struct Footer {
     entries: u64,
     fences: Vec<u64>,
     bounds: Vec<u32>,
-    plane_hashes: Vec<Hash>,
+    layer_hashes: Vec<Hash>,
 }
 
 impl<E: Runtime> Run<E> {
@@ -58,11 +58,11 @@ impl<E: Runtime> Run<E> {
         (entries, fences): (u64, Vec<u64>),
         filter: Filter,
     ) -> Result<Self, Error> {
-        let (mut offset, mut plane_hashes) = (writer.end(), Vec::new());
+        let (mut offset, mut layer_hashes) = (writer.end(), Vec::new());
         let mut unsynced = 0;
-        for plane in &filter.planes {
+        for layer in &filter.layers {
             let mut hasher = blake3::Hasher::new();
-            for words in plane.chunks(SCAN_BYTES / 16) {
+            for words in layer.chunks(SCAN_BYTES / 16) {
                 let bytes =
                     Vec::from_iter(words.iter().map(|it| it.to_le_bytes())).into_flattened();
                 hasher.update(&bytes);
@@ -73,12 +73,12 @@ impl<E: Runtime> Run<E> {
                     writer.blob.sync().await.map(|()| unsynced = 0)?;
                 }
             }
-            plane_hashes.push(hasher.finalize().into());
+            layer_hashes.push(hasher.finalize().into());
         }
         writer.blob.sync().await?;
 
         let footer =
-            Footer { label, entries, fences, bounds: filter.bounds.to_vec(), plane_hashes };
+            Footer { label, entries, fences, bounds: filter.bounds.to_vec(), layer_hashes };
         let mut bytes = borsh::to_vec(&footer).expect("it goes to memory");
         let (len, hash) = (bytes.len() as u64, blake3::keyed_hash(writer.file.name(), &bytes));
         bytes.extend(len.to_le_bytes().iter().chain(hash.as_bytes()));
@@ -89,7 +89,7 @@ impl<E: Runtime> Run<E> {
         Ok(Self { filter, ..Self::of(writer.file, footer).1 })
     }
 
-    /// Reads a file's footer, and no plane yet. `None` if it is unfinished or damaged.
+    /// Reads a file's footer, and no layer yet. `None` if it is unfinished or damaged.
     pub async fn open(file: Arc<Descriptor<E>>) -> Option<(Label, Self)> {
         let (blob, file_len) = file.open().await.ok()?;
         let read = |offset, len| file.read(offset, len, file_len, ReadOptions::default());
@@ -105,25 +105,27 @@ impl<E: Runtime> Run<E> {
         Some(Self::of(file.clone(), borsh::from_slice(footer).ok()?))
     }
 
-    /// Reads planes from its file until it has `count`, or all that are there and sound.
-    pub async fn load_planes(&mut self, count: usize) {
+    /// Reads layers from its file until it has `count`, or all that are there and sound.
+    pub async fn load_layers(&mut self, count: usize) {
         let Table::Disk(pages) = &*self.source.table else { return };
         let (words, first) = (self.filter.plane_words(), pages.fences.len() * INDEX_PAGE_BYTES);
-        for number in self.filter.planes.len()..count.min(self.plane_hashes.len()) {
-            let (mut plane, mut hasher) = (Vec::with_capacity(words), blake3::Hasher::new());
-            let (start, end) = (first + 8 * words * number, first + 8 * words * (number + 1));
+        for number in self.filter.layers.len()..count.min(self.layer_hashes.len()) {
+            let planes = planes_of(number);
+            let (start, end) = (first + 8 * words * planes.start, first + 8 * words * planes.end);
+            let (mut layer, mut hasher) =
+                (Vec::with_capacity((end - start) / 8), blake3::Hasher::new());
             for offset in (start..end).step_by(SCAN_BYTES / 8) {
                 let options = ReadOptions::DONT_CACHE;
                 let read = pages.file.read(offset as u64, SCAN_BYTES / 8, end as u64, options);
                 let bytes = read.await.unwrap_or_default();
                 hasher.update(&bytes);
-                plane.extend(bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
+                layer.extend(bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
             }
-            if hasher.finalize() != self.plane_hashes[number] {
+            if hasher.finalize() != self.layer_hashes[number] {
                 pages.damage();
                 return;
             }
-            self.filter.planes.push(Arc::new(plane));
+            self.filter.layers.push(Arc::new(layer));
         }
     }
 
@@ -131,31 +133,31 @@ impl<E: Runtime> Run<E> {
         self.source.table.entries()
     }
 
-    /// How many planes it has, in memory or in its file.
-    pub fn planes_made(&self) -> usize {
-        self.plane_hashes.len().max(self.filter.planes.len())
+    /// How many layers it has, in memory or in its file.
+    pub fn layers_made(&self) -> usize {
+        self.layer_hashes.len().max(self.filter.layers.len())
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let planes = self.filter.planes.iter().map(|plane| 8 * plane.capacity() as u64);
-        self.source.table.memory_bytes() + planes.sum::<u64>()
+        let layers = self.filter.layers.iter().map(|layer| 8 * layer.capacity() as u64);
+        self.source.table.memory_bytes() + layers.sum::<u64>()
     }
 
     fn of(file: Arc<Descriptor<E>>, footer: Footer) -> (Label, Self) {
-        let Footer { label, entries, mut fences, bounds, plane_hashes } = footer;
+        let Footer { label, entries, mut fences, bounds, layer_hashes } = footer;
         fences.shrink_to_fit();
         let pages =
             Pages { file, first_page: 0, entries, fences, is_damaged: AtomicBool::new(false) };
         let segments = label.first_segment..label.first_segment + label.segments.len() as u32;
         let source = Source { table: Arc::new(Table::Disk(pages)), segments };
-        let filter = Filter { bounds: Arc::new(bounds), planes: Vec::new() };
-        (label, Self { source, filter, plane_hashes: Arc::new(plane_hashes) })
+        let filter = Filter { bounds: Arc::new(bounds), layers: Vec::new() };
+        (label, Self { source, filter, layer_hashes: Arc::new(layer_hashes) })
     }
 }
 
 impl<E: Runtime> Clone for Run<E> {
     fn clone(&self) -> Self {
         let (source, filter) = (self.source.clone(), self.filter.clone());
-        Self { source, filter, plane_hashes: self.plane_hashes.clone() }
+        Self { source, filter, layer_hashes: self.layer_hashes.clone() }
     }
 }

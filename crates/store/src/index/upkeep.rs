@@ -18,9 +18,9 @@ use crate::{Error, Runtime};
 /// What is to be done to some runs of a shard.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
-    /// Memory has room for more of the planes in its file.
-    LoadPlanes,
-    /// One run alone is merged to move it to a file, or to give it more planes.
+    /// Memory has room for more of the layers in its file.
+    LoadLayers,
+    /// One run alone is merged to move it to a file, or to give it more layers.
     Merge,
     /// It is damaged, so its segments are read again.
     Rebuild,
@@ -29,7 +29,8 @@ enum Job {
 impl<E: Runtime> Shared<E> {
     /// Sees to it that all jobs that are due get done.
     pub fn wake(self: &Arc<Self>) {
-        if self.is_awaited.swap(true, SeqCst) {
+        let is_idle = self.folder.is_empty() && self.next_job().is_none();
+        if is_idle || self.is_awaited.swap(true, SeqCst) {
             return;
         }
         let index = self.clone();
@@ -68,8 +69,8 @@ impl<E: Runtime> Shared<E> {
     fn next_job(&self) -> Option<(Job, usize, Range<usize>)> {
         let view = self.view();
         let jobs =
-            self.budget.allot(&view).into_iter().enumerate().filter_map(|(shard, planes)| {
-                due(&view, shard, self.budget, &planes).map(|(job, runs)| (job, shard, runs))
+            self.budget.allot(&view).into_iter().enumerate().filter_map(|(shard, layers)| {
+                due(&view, shard, self.budget, &layers).map(|(job, runs)| (job, shard, runs))
             });
         jobs.min_by_key(|(job, shard, runs)| {
             (*job, view.shards[*shard][runs.clone()].iter().map(Run::entries).sum::<u64>())
@@ -79,9 +80,9 @@ impl<E: Runtime> Shared<E> {
     async fn work(&self, job: Job, shard: usize, runs: Range<usize>) -> Result<Run<E>, Error> {
         let view = self.view();
         let old = &view.shards[shard][runs.clone()];
-        if job == Job::LoadPlanes {
+        if job == Job::LoadLayers {
             let mut run = old[0].clone();
-            run.load_planes(self.budget.allot(&view)[shard][runs.start]).await;
+            run.load_layers(self.budget.allot(&view)[shard][runs.start]).await;
             return Ok(run);
         }
         let entries = old.iter().map(Run::entries).sum();
@@ -90,12 +91,12 @@ impl<E: Runtime> Shared<E> {
         let covered = old[0].source.segments.start..old[old.len() - 1].source.segments.end;
         let output = Output {
             label: view.label(shard, covered.clone()),
-            planes: with_spare(self.budget.allot_in_shard(&view, &costs)[runs.start]),
+            layers: with_spare(self.budget.allot_in_shard(&view, &costs)[runs.start]),
             file: self.file_for(entries),
             rest: MERGE_REST,
         };
         let mut sources = Vec::from_iter(old.iter().map(|run| run.source.clone()));
-        // Planes that are dropped meanwhile must not stay in memory for our sake.
+        // Layers that are dropped meanwhile must not stay in memory for our sake.
         let (salt, segments) = (view.salt, view.segments.clone());
         drop(view);
         if job == Job::Rebuild {
@@ -124,7 +125,7 @@ impl<E: Runtime> Shared<E> {
     }
 }
 
-/// The job that is due in a shard whose runs may have so many planes.
+/// The job that is due in a shard whose runs may have so many layers.
 ///
 /// A run is merged with all later ones once they are as large as it. So an entry is written once for
 /// each doubling. The oldest is merged sooner, since a filter does best if one run has most keys.
@@ -132,7 +133,7 @@ fn due<E: Runtime>(
     view: &View<E>,
     shard: usize,
     budget: Budget,
-    planes: &[usize],
+    layers: &[usize],
 ) -> Option<(Job, Range<usize>)> {
     let runs = &view.shards[shard];
     let first = |job, is_due: &dyn Fn(usize, &Run<E>) -> bool| {
@@ -146,10 +147,10 @@ fn due<E: Runtime>(
     let possible = budget.allot_in_shard(view, &Vec::from_iter(runs.iter().map(Cost::of)));
     let is_outdated = |at: usize, run: &Run<E>| {
         let is_large = run.entries() >= budget.file_entries_min();
-        is_large && (!run.source.is_on_disk() || run.planes_made() < possible[at])
+        is_large && (!run.source.is_on_disk() || run.layers_made() < possible[at])
     };
     first(Job::Rebuild, &|_, run| run.source.table.is_damaged())
         .or_else(|| first(Job::Merge, &is_outgrown).map(|(job, at)| (job, at.start..runs.len())))
-        .or_else(|| first(Job::LoadPlanes, &|at, run| run.filter.planes.len() < planes[at]))
+        .or_else(|| first(Job::LoadLayers, &|at, run| run.filter.layers.len() < layers[at]))
         .or_else(|| first(Job::Merge, &is_outdated))
 }

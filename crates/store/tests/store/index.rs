@@ -76,7 +76,8 @@ async fn flip(context: &Context, partition: Partition<'_>, name: &[u8], at: impl
 fn less_memory_costs_reads_and_no_answer_and_more_wins_them_back() {
     Runner::default().start(|context| async move {
         let manifest = history(&context, 20).await;
-        for (bytes, reads_max) in [(BYTES, 300), (BYTES / 2, 9000), (0, 100_000), (4 * BYTES, 20)] {
+        for (bytes, reads_max) in [(BYTES, 300), (BYTES / 2, 15_000), (0, 100_000), (4 * BYTES, 20)]
+        {
             let (files, store) = start(&context, &manifest, bytes).await;
             assert!(store.index_bytes() <= bytes.max(BYTES / 12), "{}", store.index_bytes());
             assert_holds(&store, 20 * SEGMENT).await;
@@ -131,7 +132,7 @@ fn an_index_that_reaches_beyond_the_manifest_or_is_of_another_history_misleads_n
 
 #[test]
 fn a_flipped_bit_in_any_part_of_every_file_hides_no_key_and_is_repaired() {
-    // A page, its padding, its checksum, the last plane, the footer, its length and its hash.
+    // A page, its padding, its checksum, a later page, the footer, its length and its hash.
     let places: [fn(u64) -> u64; 7] = [
         |_| 21,
         |_| 4080,
@@ -141,8 +142,8 @@ fn a_flipped_bit_in_any_part_of_every_file_hides_no_key_and_is_repaired() {
         |len| len - 33,
         |len| len - 1,
     ];
-    let first_plane = |len: u64| len / 4096 * 4096 + 3;
-    for at in places.into_iter().chain([first_plane as fn(u64) -> u64]) {
+    let first_layer = |len: u64| len / 4096 * 4096 + 3;
+    for at in places.into_iter().chain([first_layer as fn(u64) -> u64]) {
         Runner::default().start(|context| async move {
             let manifest = history(&context, 2).await;
             let damaged = names(&context, Partition::INDEX).await;

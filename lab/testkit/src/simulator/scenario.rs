@@ -131,7 +131,7 @@ impl Scenario {
         self
     }
 
-    /// The same, with this `chance` of an index that is all in files, and has few planes or none.
+    /// The same, with this `chance` of an index that is all in files, and has small filters or none.
     pub(super) fn with_little_memory(mut self, seed: u64, chance: f64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(46);
