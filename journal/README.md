@@ -64,6 +64,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [benchmark-runs](benchmark-runs.md): the runs up to the first release.
 - [earlier-runs](earlier-runs.md): what earlier versions measured, back to the first.
 - [ifma](ifma.md): curve arithmetic on eight points at once.
+- [curves](curves.md): one set of algorithms on three fields, and what each gains.
 - [pairings](pairings.md): the fixed cost of a batch.
 - [wire-and-batches](wire-and-batches.md): what a request costs besides the curve.
 - [gateway-cost](gateway-cost.md): what it costs the gateway and the load generator.

@@ -1,5 +1,7 @@
 # Eight points at once
 
+The algorithms here have since been [written once for three fields](curves.md).
+
 **Problem.** At the baseline a guardian spent 2,850 µs on a retail request on our fastest machines, and
 2,400 of them were curve arithmetic. Eight cores at 15,000 a second leave 533 for everything. No
 arrangement of blst calls closes that gap: signing the eight outputs alone takes 670.
