@@ -101,6 +101,10 @@ pub(crate) const FETCH_CHUNKS_MAX: usize = 32;
 /// Unanswered asks to one donor: enough for 100 MB/s at a round trip of 80 ms.
 pub(crate) const WINDOW_MAX: usize = 32;
 
+/// Unanswered asks to all donors together, at first and on a slow link. So many chunks take 6 s at
+/// 1 Mbit/s, and a connection ends when no whole message comes in 10.
+pub(crate) const LINK_WINDOW_MIN: usize = 3;
+
 /// An answer within this time widens the donor's window. A later one narrows it.
 pub(crate) const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 

@@ -4,11 +4,14 @@
 //! missing answer narrows it by one. So work flows to the good donors, and a bad one soon holds a
 //! single ask, which another donor is given too after a short while.
 //!
+//! All donors share our link, so one more window of the same kind bounds all their asks together.
+//!
 //! An ask that is overdue gives up its place in the window, but its answer is still taken. On a
 //! slow link of our own every answer is late, and asking again would only make the next ones later.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
 use commonware_cryptography::PublicKey;
@@ -22,29 +25,43 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::wire::{self, Message, Part};
 use crate::limits::{
-    ASK_AGAIN_AFTER, ASK_ANOTHER_AFTER, PATIENCE_MAX, PATIENCE_MIN, PROMPT_ANSWER, WINDOW_MAX,
+    ASK_AGAIN_AFTER, ASK_ANOTHER_AFTER, LINK_WINDOW_MIN, PATIENCE_MAX, PATIENCE_MIN, PROMPT_ANSWER,
+    WINDOW_MAX,
 };
 
 pub(super) struct Donors<E, S: Sender> {
     clock: E,
     sender: S,
     donors: Vec<Donor<S::PublicKey>>,
+    link: Window,
+}
+
+/// How many asks may be under way.
+struct Window {
+    size: Mutex<usize>,
+    sizes: RangeInclusive<usize>,
+    /// The part that is not in use.
+    free: Semaphore,
+}
+
+/// One place in a window. Dropping it resizes the window.
+struct Place<'a> {
+    window: &'a Window,
+    resize: isize,
 }
 
 struct Donor<P> {
     key: P,
-    window: Mutex<usize>,
-    /// The part of the window that is not in use.
-    free: Semaphore,
+    window: Window,
     /// How long an ask gets at least. It follows the time that right answers have taken.
     patience: Mutex<Duration>,
     awaited: Mutex<BTreeMap<Part, oneshot::Sender<Option<Vec<u8>>>>>,
 }
 
-/// One place in a donor's window. Dropping it resizes the window.
+/// Leave to ask a donor: a place in its window, and one in the link's.
 struct Slot<'a, P> {
     donor: &'a Donor<P>,
-    resize: isize,
+    places: [Place<'a>; 2],
 }
 
 /// A part whose answers are taken. Dropping it forgets every ask for the part.
@@ -65,12 +82,12 @@ impl<E: Clock, S: Sender> Donors<E, S> {
     pub fn new(clock: E, sender: S, peers: &[S::PublicKey]) -> Self {
         let donor = |key: &S::PublicKey| Donor {
             key: key.clone(),
-            window: Mutex::new(1),
-            free: Semaphore::new(1),
+            window: Window::new(1..=WINDOW_MAX),
             patience: Mutex::new(PATIENCE_MIN),
             awaited: Mutex::default(),
         };
-        Self { clock, sender, donors: peers.iter().map(donor).collect() }
+        let link = Window::new(LINK_WINDOW_MIN..=LINK_WINDOW_MIN.max(peers.len() * WINDOW_MAX));
+        Self { clock, sender, donors: peers.iter().map(donor).collect(), link }
     }
 
     /// Hands over what peer `number` answered. What nobody waits for is dropped.
@@ -86,7 +103,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         let _wanted = Wanted { donors: &self.donors, part };
         // A donor that was asked goes to the back, or two liars could pass a part to and fro.
         let mut unasked: Vec<_> = self.donors.iter().collect();
-        unasked.sort_by_key(|donor| Reverse(donor.free.available_permits()));
+        unasked.sort_by_key(|donor| Reverse(donor.window.free.available_permits()));
         let (mut asks, mut resting) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut overdue = FuturesUnordered::new();
         let mut next_ask = self.clock.current();
@@ -131,7 +148,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
 
     /// The first slot that is free at one of `donors`, no sooner than `not_before`.
     async fn free_slot<'a>(
-        &self,
+        &'a self,
         donors: Vec<&'a Donor<S::PublicKey>>,
         not_before: SystemTime,
     ) -> Slot<'a, S::PublicKey> {
@@ -141,7 +158,10 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         if self.clock.current() < not_before {
             self.clock.sleep_until(not_before).await;
         }
-        future::select_all(donors.into_iter().map(|donor| Box::pin(donor.slot()))).await.0
+        let free =
+            |donor: &'a Donor<_>| Box::pin(async move { (donor, donor.window.take().await) });
+        let (donor, own) = future::select_all(donors.into_iter().map(free)).await.0;
+        Slot { donor, places: [own, self.link.take().await] }
     }
 
     async fn ask(
@@ -152,6 +172,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         is_right: impl Fn(&[u8]) -> bool,
     ) -> Answer {
         let donor = slot.donor;
+        slot.resize(-1);
         let patience = patience.max(*donor.patience.lock());
         let (waiter, mut answer) = oneshot::channel();
         donor.awaited.lock().insert(part, waiter);
@@ -166,7 +187,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             Ok(Some(bytes)) if is_right(&bytes) => {
                 donor.answered(asked_at, self.clock.current());
                 if self.clock.current() <= asked_at + PROMPT_ANSWER {
-                    slot.resize = 1;
+                    slot.resize(1);
                 }
                 Answer::Given(bytes)
             }
@@ -178,7 +199,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 Answer::Nothing
             }
             Ok(None) => {
-                slot.resize = 0;
+                slot.resize(0);
                 Answer::Lacking
             }
             Err(_) => Answer::Nothing,
@@ -187,11 +208,6 @@ impl<E: Clock, S: Sender> Donors<E, S> {
 }
 
 impl<P: PublicKey> Donor<P> {
-    async fn slot(&self) -> Slot<'_, P> {
-        self.free.acquire().await.expect("it is never closed").forget();
-        Slot { donor: self, resize: -1 }
-    }
-
     /// Notes a right answer. A quick one only halves the patience, since it may have been short.
     fn answered(&self, asked_at: SystemTime, now: SystemTime) {
         let round_trip = now.duration_since(asked_at).unwrap_or_default();
@@ -208,12 +224,30 @@ impl<P> Drop for Wanted<'_, P> {
     }
 }
 
-impl<P> Drop for Slot<'_, P> {
+impl<P> Slot<'_, P> {
+    fn resize(&mut self, by: isize) {
+        self.places.iter_mut().for_each(|place| place.resize = by);
+    }
+}
+
+impl Window {
+    fn new(sizes: RangeInclusive<usize>) -> Self {
+        Self { size: Mutex::new(*sizes.start()), free: Semaphore::new(*sizes.start()), sizes }
+    }
+
+    async fn take(&self) -> Place<'_> {
+        self.free.acquire().await.expect("it is never closed").forget();
+        Place { window: self, resize: 0 }
+    }
+}
+
+impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let mut window = self.donor.window.lock();
-        let resized = window.saturating_add_signed(self.resize).clamp(1, WINDOW_MAX);
-        self.donor.free.add_permits(resized + 1 - *window);
-        *window = resized;
+        let Window { size, sizes, free } = self.window;
+        let mut size = size.lock();
+        let resized = size.saturating_add_signed(self.resize).clamp(*sizes.start(), *sizes.end());
+        free.add_permits(resized + 1 - *size);
+        *size = resized;
     }
 }
 

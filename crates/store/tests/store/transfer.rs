@@ -106,17 +106,15 @@ fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
 /// A real connection ends when no whole message comes in 10 s. The simulated one does not.
 #[test]
 fn a_chunk_comes_before_its_connection_ends_on_a_link_of_1_mbit_per_s() {
-    harbormint_known_bug::fails(105, "no whole chunk came in 10 s", || {
-        runner().start(|context| async move {
-            let federation =
-                Federation::start(&context, &[Conduct::Honest; 6], probability!(1.0)).await;
-            federation.narrow_link(125_000).await;
-            let fetch = federation.fetcher.fetch(&[build(&federation.donated, 0..90_000).await]);
-            let progress = fetch.progress();
-            let _ = context.timeout(Duration::from_secs(10), fetch).await;
-            let done_bytes = progress.borrow().done_bytes;
-            assert!(done_bytes >= CHUNK_BYTES as u64, "no whole chunk came in 10 s");
-        });
+    runner().start(|context| async move {
+        let federation =
+            Federation::start(&context, &[Conduct::Honest; 6], probability!(1.0)).await;
+        federation.narrow_link(125_000).await;
+        let fetch = federation.fetcher.fetch(&[build(&federation.donated, 0..90_000).await]);
+        let progress = fetch.progress();
+        let _ = context.timeout(Duration::from_secs(10), fetch).await;
+        let done_bytes = progress.borrow().done_bytes;
+        assert!(done_bytes >= CHUNK_BYTES as u64, "no whole chunk came in 10 s");
     });
 }
 
