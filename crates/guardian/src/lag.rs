@@ -11,20 +11,19 @@ use std::{
 
 use commonware_macros::select;
 use commonware_runtime::Clock;
-use futures::FutureExt as _;
-use harbormint_ordering::Status;
-use tokio::sync::watch;
+use harbormint_ordering::{Handle, Status};
+use tokio::sync::{Notify, watch};
 
 use crate::limits::{QUIET_INTERVALS, STALE_BLOCKS};
 
 /// Ordering's word on what is final, which f guardians cannot raise.
 #[derive(Clone, Default)]
-pub(crate) struct Lag(Arc<OnceLock<watch::Receiver<Status>>>);
+pub(crate) struct Lag(Arc<OnceLock<(watch::Receiver<Status>, Arc<Notify>)>>);
 
 impl Lag {
     /// Until then nothing is stale.
-    pub fn attach(&self, ordering: watch::Receiver<Status>) {
-        self.0.get_or_init(|| ordering);
+    pub fn attach<C>(&self, ordering: &Handle<C>) {
+        self.0.get_or_init(|| (ordering.status(), ordering.woken()));
     }
 
     /// Whether the block at `height` is far below what is final.
@@ -35,7 +34,7 @@ impl Lag {
     /// Waits until it is.
     pub async fn until_stale(&self, height: u64) {
         let is_stale = |status: &Status| status.finalized_height > height + STALE_BLOCKS;
-        if let Some(mut ordering) = self.0.get().cloned()
+        if let Some((mut ordering, _)) = self.0.get().cloned()
             && ordering.wait_for(is_stale).await.is_ok()
         {
             return;
@@ -62,10 +61,10 @@ impl Lag {
     ///
     /// It is for a task that polls for what only blocks can bring about.
     pub async fn pause(&self, clock: &impl Clock, interval: Duration) {
-        let (mut ordering, since) = (self.0.get().cloned(), clock.current());
-        if let Some(ordering) = ordering.as_mut().filter(|it| it.borrow().is_quiet) {
+        let (woken, since) = (self.0.get().map(|(_, woken)| woken.notified()), clock.current());
+        if let Some(woken) = woken.filter(|_| self.holds(|status| status.is_quiet)) {
             select! {
-                () = ordering.wait_for(|status| !status.is_quiet).map(drop) => {},
+                () = woken => {},
                 () = clock.sleep(interval * QUIET_INTERVALS) => return,
             }
         }
@@ -73,6 +72,6 @@ impl Lag {
     }
 
     fn holds(&self, test: impl FnOnce(&Status) -> bool) -> bool {
-        self.0.get().is_some_and(|ordering| test(&ordering.borrow()))
+        self.0.get().is_some_and(|(ordering, _)| test(&ordering.borrow()))
     }
 }

@@ -231,7 +231,7 @@ pub async fn run_on<E: Runtime>(
     }));
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
-    guardian.lag.attach(ordering.status());
+    guardian.lag.attach(&ordering);
     let metrics = Arc::downgrade(&guardian.metrics);
     let ledger = Arc::<Guardian<E>>::downgrade(&guardian);
     let muted_until = channels.checkpoints.1.muter().policer().muted_until();

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{Anchor, AppendError, Error, Evidence, FinalBlock, limits::PAYLOAD_BYTES_MAX};
 
@@ -14,6 +14,7 @@ pub struct Handle<C> {
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) heard: watch::Receiver<Vec<Option<Heard>>>,
+    pub(crate) woken: Arc<Notify>,
     pub(crate) first_height: u64,
     pub(crate) recalled_height: u64,
 }
@@ -91,6 +92,11 @@ impl<C> Handle<C> {
     /// What ordering is doing, now and as it changes.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
+    }
+
+    /// Notifies its waiters whenever [`Status::is_quiet`] ends, in the order in which they came.
+    pub fn woken(&self) -> Arc<Notify> {
+        self.woken.clone()
     }
 
     /// What each guardian last reported, in roster order. It is for showing, not for deciding.

@@ -14,7 +14,7 @@ use commonware_p2p::Sender;
 use commonware_runtime::telemetry::metrics::GaugeExt as _;
 use commonware_utils::ordered::Set;
 use futures::{StreamExt as _, stream::FuturesUnordered};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use super::{
@@ -56,6 +56,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub metrics: Arc<Metrics>,
     pub status: watch::Sender<Status>,
     pub heard: watch::Sender<Vec<Option<Heard>>>,
+    pub woken: Arc<Notify>,
     pub replica: Replica<V, S>,
 
     pub standing: Standing<E>,
@@ -532,7 +533,11 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             is_quiet: self.quiescence.is_quiet(),
             kept: self.replica.kept(),
         };
+        let wakes = self.status.borrow().is_quiet && !status.is_quiet;
         self.status.send_if_modified(|old| std::mem::replace(old, status.clone()) != status);
+        if wakes {
+            self.woken.notify_waiters();
+        }
     }
 }
 

@@ -157,7 +157,7 @@ fn a_disk_that_is_slow_to_make_files_is_soon_of_use() {
         world.wait_until(60, "another block", |world| world.height() > height).await;
         crate::elapsed(began, world.context.current())
     });
-    assert!(took < ms(7500), "{took:?}");
+    assert!(took < ms(3600), "{took:?}");
 }
 
 #[test]

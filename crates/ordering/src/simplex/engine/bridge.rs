@@ -17,7 +17,7 @@ use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::{NZUsize, channel::ring, ordered::Set, sync::Mutex};
 use harbormint_transport::policer::Muter;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::{
     Digest, Evidence,
@@ -63,6 +63,8 @@ pub(crate) struct Progress {
     pub finalization: Option<Finalization>,
     /// A verified finalization that the engine may not have come to yet.
     pub overheard: Option<Finalization>,
+    /// Whether the engine has fallen far behind that, and not drawn level since.
+    pub is_leaping: bool,
 }
 
 impl Progress {
@@ -85,6 +87,8 @@ impl Progress {
 pub(crate) struct Bridge {
     pub questions: mpsc::Sender<Question>,
     pub progress: watch::Sender<Progress>,
+    /// Signals each new finalization. A watch would wake its waiters in an order that no seed fixes.
+    pub advanced: Arc<Notify>,
     /// Not yet verified.
     pub evidence: mpsc::Sender<Evidence>,
     /// The engine starts from this view's finalization, and reports only that one before its fsync.
@@ -100,9 +104,11 @@ impl Bridge {
             if is_news {
                 progress.term = progress.term.max(term_of(view + 1));
                 progress.finalization = Some(finalization);
+                progress.is_leaping &= progress.newest().is_some_and(|it| it.view().get() > view);
             }
             is_news
         });
+        self.advanced.notify_waiters();
     }
 
     async fn ask<T>(

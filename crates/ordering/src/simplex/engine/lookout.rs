@@ -19,7 +19,10 @@ use rand_chacha::ChaCha20Rng;
 use tokio::sync::watch;
 
 use super::bridge::Progress;
-use crate::{limits::ENGINE_LAG_VIEWS_MAX, simplex::votes::Finalization};
+use crate::{
+    limits::{ENGINE_LAG_VIEWS_MAX, OPTIMISTIC_VIEWS},
+    simplex::votes::Finalization,
+};
 
 pub(crate) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
 
@@ -47,7 +50,11 @@ impl Receiver for Lookout {
                     self.receiver.muter().mute(&peer, FALSE_FINALIZATION);
                     continue;
                 }
-                self.progress.send_modify(|progress| progress.overheard = Some(finalization));
+                self.progress.send_modify(|progress| {
+                    let far = progress.finalized_view() + OPTIMISTIC_VIEWS;
+                    progress.is_leaping |= finalization.view().get() > far;
+                    progress.overheard = Some(finalization);
+                });
             }
             return Ok((peer, bytes));
         }
@@ -59,10 +66,12 @@ impl Receiver for Lookout {
 }
 
 impl Lookout {
-    /// While the engine keeps up, nothing is verified twice.
+    /// While the engine keeps up, nothing is verified twice. Once it has to leap, it leaps all the way.
     fn is_far_ahead(&self, finalization: &Finalization) -> bool {
-        let known = self.progress.borrow().newest().map_or(0, |newest| newest.view().get());
-        finalization.view().get() > known + ENGINE_LAG_VIEWS_MAX
+        let progress = self.progress.borrow();
+        let known = progress.newest().map_or(0, |newest| newest.view().get());
+        let lag_max = if progress.is_leaping { 0 } else { ENGINE_LAG_VIEWS_MAX };
+        finalization.view().get() > known + lag_max
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub(super) mod bridge;
 pub(super) mod clock;
+mod leap;
 pub(super) mod lookout;
 pub(super) mod questions;
 pub(super) mod reminder;
@@ -9,7 +10,7 @@ pub(super) mod slowed;
 
 use std::time::Duration;
 
-use commonware_codec::Decode as _;
+use commonware_codec::{Decode as _, DecodeExt as _};
 use commonware_consensus::{
     Viewable as _,
     simplex::{
@@ -22,6 +23,7 @@ use commonware_cryptography::{Sha256, blake3, certificate::Verifier as _, ed2551
 use commonware_macros::select;
 use commonware_p2p::{Message, Receiver as _, Sender};
 use commonware_parallel::Sequential;
+use commonware_runtime::IoBuf;
 use commonware_utils::{NZU32, NZUsize, NonZeroDuration};
 use harbormint_disk::Partition;
 use harbormint_transport::policer::Inbox;
@@ -32,6 +34,7 @@ use tokio::sync::oneshot;
 use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
+    leap::Leaping,
     lookout::{FALSE_FINALIZATION, Lookout},
     slowed::Slowed,
 };
@@ -40,7 +43,7 @@ use crate::{
     limits::{ENGINE_BACKLOG_MESSAGES_MAX, OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
     simplex::{
         vote_log::journal::{BUFFER_BYTES, page_cache},
-        votes::Finalization,
+        votes::{Finalization, Vote},
         witness::Witnessed,
     },
 };
@@ -82,6 +85,14 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             progress: self.bridge.progress.clone(),
             rng: ChaCha20Rng::from_rng(&mut context),
         };
+        let (bridge, codec) = (&self.bridge, self.scheme.certificate_codec_config());
+        let votes = Leaping::votes(self.votes.1, bridge.clone(), |bytes: IoBuf| {
+            Some(Vote::decode(bytes).ok()?.view().get())
+        });
+        let certificates = Leaping::certificates(lookout, bridge.clone(), move |bytes: IoBuf| {
+            let certificate = Certificate::<Scheme, blake3::Digest>::decode_cfg(bytes, &codec);
+            Some(certificate.ok()?.view().get())
+        });
         let timeout = self.leader_timeout;
         let config = simplex::Config {
             scheme: self.scheme,
@@ -115,7 +126,9 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         };
         let resolver = (Retimed(self.resolver.0, context.clock().dial.clone()), self.resolver.1);
         let engine = simplex::Engine::new(context, config);
-        let _ = engine.start(self.votes, (self.certificates.0, lookout), resolver).await;
+        let _ = engine
+            .start((self.votes.0, votes), (self.certificates.0, certificates), resolver)
+            .await;
         Err(Error::Engine)
     }
 

@@ -22,12 +22,17 @@ pub(crate) struct Stock<E: Runtime> {
 struct State<B: Send + 'static> {
     /// No section of a later view is open, here or in the library.
     last_view: u64,
+    /// The view of the last leap within a term.
+    leap_view: Option<u64>,
     ahead: BTreeMap<u64, Handle<Opened<B>>>,
 }
 
 impl<E: Runtime> Stock<E> {
     pub fn new(context: E) -> Self {
-        Self { context, state: Mutex::new(State { last_view: 0, ahead: BTreeMap::new() }) }
+        Self {
+            context,
+            state: Mutex::new(State { last_view: 0, leap_view: None, ahead: BTreeMap::new() }),
+        }
     }
 
     /// The section of `view`, and its length.
@@ -36,14 +41,15 @@ impl<E: Runtime> Stock<E> {
             let state = &mut *self.state.lock();
             let is_leap = view > state.last_view + 1 && term_of(view) == term_of(view - 1);
             state.last_view = state.last_view.max(view);
-            (state.ahead.remove(&view), is_leap)
+            state.leap_view = is_leap.then_some(view).or(state.leap_view);
+            (state.ahead.remove(&view), state.leap_view.is_some_and(|leap| view <= leap + 1))
         };
         let (section, length, is_new) = match made {
             Some(made) => made.await??,
             None => open(&self.context, view).await?,
         };
         // A start opens all that there are, and must not add to them each time. An engine that leaps
-        // is too slow already, and would leap over these too.
+        // is too slow already, and would leap over these too. It times out in the view after a leap.
         if is_new && !is_leap {
             self.make_up_to(view + JOURNAL_SECTIONS_AHEAD);
         }
