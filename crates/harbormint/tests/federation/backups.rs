@@ -16,7 +16,7 @@ use harbormint_protocol::*;
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    harness::{Member, PATIENCE, PROGRAM, guardian, payout, with_federation},
+    harness::{Member, PATIENCE, PROGRAM, guardian, payout, with_federation, with_no_client},
     line::Heard,
     restart::restart,
     shell::{Shell, wait_until},
@@ -27,7 +27,7 @@ pub const GATEWAY: Node = Node::Gateway(0);
 /// Nobody shows a receipt, so the lost spend is noticed only when the books run out.
 #[test]
 fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
-    with_federation(7, async |local, _| {
+    with_no_client(7, |local| {
         let (shell, invite) = (Shell::new(), invite(local));
         let wallet = |owner, line: &str| shell.wallet(owner, line);
         for owner in ["alice", "bob", "carol"] {

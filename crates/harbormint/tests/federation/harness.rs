@@ -45,11 +45,23 @@ pub fn with_program(
     rules: EpochRules,
     test: impl AsyncFnOnce(&mut Local, Member),
 ) {
+    let (_folder, mut local) = found(program, n, rules);
+    with_new_member(&mut local, test);
+}
+
+/// For a test that forks the mint on purpose. A client that heard both histories would rightly convict.
+pub fn with_no_client(n: usize, test: impl FnOnce(&mut Local)) {
+    let (_folder, mut local) = found(Path::new(PROGRAM), n, EpochRules::default());
+    local.start_all().unwrap();
+    test(&mut local);
+    assert_sound(&mut local);
+}
+
+fn found(program: &Path, n: usize, rules: EpochRules) -> (Folder, Local) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local =
-        Local::found(program, layout, ports, n, |charter| charter.epochs = rules).unwrap();
-    with_new_member(&mut local, test);
+    let local = Local::found(program, layout, ports, n, |charter| charter.epochs = rules).unwrap();
+    (folder, local)
 }
 
 /// Starts `local`, and runs `test` with a client that has seen nothing of its past.
@@ -61,7 +73,10 @@ pub fn with_new_member(local: &mut Local, test: impl AsyncFnOnce(&mut Local, Mem
         assert_eq!(member.quorum.convictions(), []);
     })
     .unwrap();
+    assert_sound(local);
+}
 
+fn assert_sound(local: &mut Local) {
     local.check_running().unwrap();
     for guardian in local.guardians().filter(|guardian| local.pid(*guardian).is_some()) {
         local.status(guardian).inspect(|status| assert_eq!(status.convicted, [])).ok();
