@@ -131,8 +131,8 @@ impl Wallet {
         Ok(self.store.is_marked_copy()? || !self.store.is_anchored()?)
     }
 
-    /// The folder on this machine that these files are a copy of, if it still holds a wallet. A
-    /// restore here would empty that one, and take back the tokens that it has made since.
+    /// The other folder that these files are a copy of, if that is known. It may be another machine's.
+    /// A restore here would empty that one, and take back the tokens that it has made since.
     pub fn original(&self) -> Result<Option<PathBuf>, Error> {
         if self.is_copy()? { self.store.original() } else { Ok(None) }
     }

@@ -103,12 +103,11 @@ impl Visit<'_> {
     /// What it leaves unfinished shows in the balance, and pays nobody.
     async fn update_copy(&mut self, is_check: bool) -> Result<(), Error> {
         // Nobody can be asked, and the original may be in use.
-        if self.audience != Audience::Person {
-            match self.wallet.original()? {
-                Some(original) => return Err(Error::CopyOf(original)),
-                None if is_check => return Err(Error::StaleCopy),
-                None => {}
-            }
+        if self.audience != Audience::Person
+            && let Some(original) = self.wallet.original()?
+            && (is_check || Wallet::exists(&original))
+        {
+            return Err(Error::CopyOf(original));
         }
         self.audience.agree(Some(Proposal::updating_copy(&self.wallet))).await?;
         let progress = self.wallet.restore(&self.network, &[]).await?;

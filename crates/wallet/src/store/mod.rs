@@ -215,13 +215,13 @@ impl Store {
         Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
     }
 
-    /// The other folder that these files were last used in, if it still holds a wallet.
+    /// The other folder that these files were last used in, if that is known.
     pub fn original(&self) -> Result<Option<PathBuf>, Error> {
         let home: Option<Vec<u8>> =
             self.connection.query_row("SELECT home FROM wallet", (), |row| row.get(0))?;
         let here = fs::canonicalize(&self.folder)?;
         let home = home.map(|bytes| PathBuf::from(OsString::from_vec(bytes)));
-        Ok(home.filter(|home| *home != here && home.join(FILE).exists()))
+        Ok(home.filter(|home| *home != here))
     }
 
     /// Outside a transaction only. If it fails, the next opening tries again.
