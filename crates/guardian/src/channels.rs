@@ -51,7 +51,10 @@ pub struct Channels<S, R> {
 }
 
 /// Each guardian's key, and where to dial it.
-fn addresses(federation: &Federation, overrides: Option<&[String]>) -> Vec<(PublicKey, String)> {
+pub(crate) fn addresses(
+    federation: &Federation,
+    overrides: Option<&[String]>,
+) -> Vec<(PublicKey, String)> {
     let roster = federation.roster().into_iter().enumerate();
     let address = |(number, it): (usize, Guardian)| {
         (it.identity, overrides.map_or(it.peer_address, |all| all[number].clone()))

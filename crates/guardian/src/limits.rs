@@ -25,6 +25,8 @@ pub const SESSION_UNCOUNTED_BYTES: usize = 128 << 10;
 pub const SESSIONS_MAX: usize = 8_192;
 /// One part in this many of those seats is never taken from the sessions that spoke first.
 pub const SEATS_KEPT_PARTS: usize = 4;
+/// A start that waits longer for the disk says so.
+pub const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
 pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.

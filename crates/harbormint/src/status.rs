@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, Write},
+    net::ToSocketAddrs,
     path::PathBuf,
     process::ExitCode,
 };
@@ -11,7 +12,7 @@ use clap::Args;
 use harbormint_guardian::{
     Totals,
     dashboard::{
-        Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict, Worker,
+        Backing, Charge, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample, Verdict, Worker,
     },
 };
 use harbormint_protocol::GuardianId;
@@ -52,7 +53,8 @@ impl Command {
         if self.json {
             writeln!(out, "{}", serde_json::to_string(&overview)?)?;
         } else {
-            describe(&overview).iter().try_for_each(|line| writeln!(out, "{}", harmless(line)))?;
+            let lines = [describe(&overview), unresolved(&overview)].concat();
+            lines.iter().try_for_each(|line| writeln!(out, "{}", harmless(line)))?;
         }
         Ok(if overview.health == Health::Failing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
@@ -118,6 +120,16 @@ fn links(Overview { guardians, client_links, me, .. }: &Overview) -> impl Iterat
         format!("  {:<14} {address}: {}", "link from", link(Some(*report)))
     };
     peers.chain(client_links.iter().map(client))
+}
+
+/// Names are looked up here, which is usually the guardian's machine.
+fn unresolved(overview: &Overview) -> Vec<String> {
+    let down = overview.guardians.iter().filter(|peer| peer.state == PeerState::Down);
+    let warning = |Peer { address, .. }: &Peer| {
+        let error = address.to_socket_addrs().err().filter(|_| !address.is_empty())?;
+        Some(format!("  warning: this machine cannot look up {address}: {error}."))
+    };
+    down.filter_map(warning).collect()
 }
 
 fn link(report: Option<LinkReport>) -> String {

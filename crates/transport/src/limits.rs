@@ -13,6 +13,12 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Covers resolving a name, connecting and the handshake.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A client calls a name's next address when the last has not answered for this long.
+pub const ADDRESS_HEAD_START: Duration = Duration::from_millis(250);
+
+/// How many of a name's addresses it calls.
+pub const ADDRESSES_RACED_MAX: usize = 16;
+
 /// How often a guardian shows each peer that it is alive.
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 

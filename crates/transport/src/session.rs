@@ -6,15 +6,17 @@
 //! A session sends no pings. The real network closes one that has been silent for a minute.
 
 use bytes::Bytes;
+use commonware_macros::select;
 use commonware_p2p::Ingress;
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
 use commonware_stream::{Upgrader, cups, sake, utils::codec::Error as FrameError};
+use futures::{StreamExt, stream::FuturesUnordered};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_runtime::{Link, Trust};
 use rand_core::CryptoRng;
 
 use crate::handshake::{Cipher, before, handshake};
-use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::limits::{ADDRESS_HEAD_START, ADDRESSES_RACED_MAX, DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
 use crate::version::{self, Greeted, Verdict};
 use crate::{Error, address, keys};
 
@@ -159,19 +161,25 @@ impl<I: Stream> Receiver<I> {
     }
 }
 
-/// Tries each address of a name in turn: `localhost` often has two, and a listener on only one.
-async fn connect<E: Network + Resolver>(
+/// Races a name's addresses, each a little after the one before, as in RFC 8305.
+async fn connect<E: Clock + Network + Resolver>(
     context: &E,
     address: &Ingress,
 ) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
+    let mut sockets = address.resolve(context).await?.take(ADDRESSES_RACED_MAX);
+    let mut calls = FuturesUnordered::new();
     let mut failure = commonware_runtime::Error::ConnectionFailed;
-    for socket in address.resolve(context).await? {
-        match context.dial(socket).await {
-            Ok(connection) => return Ok(connection),
-            Err(error) => failure = error,
+    loop {
+        calls.extend(sockets.next().map(|socket| context.dial(socket)));
+        select! {
+            ended = calls.next() => match ended {
+                Some(Ok(connection)) => return Ok(connection),
+                Some(Err(error)) => failure = error,
+                None => return Err(failure.into()),
+            },
+            () = context.sleep(ADDRESS_HEAD_START) => {},
         }
     }
-    Err(failure.into())
 }
 
 /// Keeps a handshake with a client apart from one between peers.

@@ -19,7 +19,7 @@ use std::{
 };
 
 use commonware_macros::select;
-use commonware_runtime::{Runner, Spawner, Supervisor};
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime::{self as runtime, Context};
@@ -35,7 +35,7 @@ use space::Space;
 
 use crate::{
     Certified, Error, Monitor, Setup, connect, initialize_folder,
-    limits::{FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
+    limits::{FLUSH_PATIENCE, FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
     readiness::watchdog,
     run_on,
 };
@@ -99,7 +99,16 @@ impl Config {
         })?;
         let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
         let (front, end_front) = start_front((threads / 2).max(2))?;
+        // The runtime begins by flushing the folder's whole file system, with others' files too.
+        let flushing = front.child("flush").spawn(async |clock| {
+            clock.sleep(FLUSH_PATIENCE).await;
+            tracing::warn!(
+                "waiting until the disk has saved all that any program has written to the data \
+                 folder's file system. Give the folder a file system of its own"
+            );
+        });
         let failure = runner(&self.data, threads).start(|context| async move {
+            flushing.abort();
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let dashboard = dashboard::start(context.child("harbormint"), &setup, door);

@@ -56,7 +56,7 @@ pub const EARNED_WINDOW_BYTES: u32 = 2 << 20;
 /// How many of those others may use QUIC at one port,
 pub const EARNED_LINKS_MAX: usize = 32;
 
-/// and how many of them from one IPv4 address or IPv6 /64.
+/// and how many of them from one IPv4 address or IPv6 /48.
 pub const EARNED_LINKS_PER_SOURCE_MAX: usize = 4;
 
 /// Asked for each link's UDP socket. The kernel grants at most `net.core.rmem_max`.

@@ -258,7 +258,8 @@ impl Shared {
             let round_trip = match self.tcp_info() {
                 Some(tcp) => detector.observe(&tcp, Instant::now()).then_some(tcp.least_round_trip),
                 // To move a clean link costs some CPU, and to leave a lossy one costs most of the rate.
-                None => (!self.remote.ip().is_loopback()).then_some(quic::ROUND_TRIP_GUESS),
+                None => (!self.remote.ip().to_canonical().is_loopback())
+                    .then_some(quic::ROUND_TRIP_GUESS),
             };
             if let Some(round_trip) = round_trip {
                 self.is_lossy.store(true, Relaxed);

@@ -1,7 +1,9 @@
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Listener, Network, Runner, Spawner, Supervisor};
+use commonware_runtime::{Error as IoError, SinkOf, StreamOf};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_runtime as runtime;
 use harbormint_transport::{Error, session};
@@ -119,5 +121,38 @@ fn neither_side_waits_for_ever_on_a_silent_one() {
                 .await;
         assert!(matches!(result, Err(Error::Timeout)));
         assert!(matches!(ask(&context, "127.0.0.1:1", vec![]).await, Err(Error::Timeout)));
+    });
+}
+
+/// A network on which calls to one host get no answer at all.
+struct BlackHole(Context, std::net::IpAddr);
+
+impl Network for BlackHole {
+    type Listener = <Context as Network>::Listener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, IoError> {
+        self.0.bind(address).await
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), IoError> {
+        if address.ip() == self.1 {
+            std::future::pending().await
+        } else {
+            self.0.dial(address).await
+        }
+    }
+}
+
+#[test]
+fn a_name_whose_first_address_is_dead_costs_under_a_second() {
+    simulate(|context: Context| async move {
+        echo(&context, 1).await;
+        let (dead, refusing) = ([10, 0, 0, 1].into(), [10, 0, 0, 2].into());
+        context.resolver_register("alpha", Some(vec![dead, refusing, local(1).ip()]));
+        let network = BlackHole(context.child("network"), dead);
+        let (client, start) = (runtime::Overlay::new(context.child("client")), context.current());
+        let client = client.with_network(network);
+        session::dial(client, NAMESPACE, "alpha:1", guardian().public(), 1000).await.unwrap();
+        assert!(context.current() < start + Duration::from_secs(1));
     });
 }

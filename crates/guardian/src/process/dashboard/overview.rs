@@ -77,6 +77,9 @@ pub struct Peer {
     pub silent_ms: Option<u64>,
     /// Whether it has just sent false signed data, and is not listened to where it did.
     pub muted: bool,
+    /// Where this guardian would dial it.
+    #[serde(default)]
+    pub address: String,
     /// The connection that carries its votes,
     pub votes_link: Option<LinkReport>,
     /// and the one for batches and segments.
@@ -150,6 +153,7 @@ impl Peer {
             lag_blocks,
             silent_ms,
             muted: false,
+            address: String::new(),
             votes_link: None,
             bulk_link: None,
         }

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Conviction, Monitor, Phase, Setup, Status,
-    channels::Class,
+    channels::{Class, addresses},
     limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, INQUIRY_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
     lost_history::roll_call::RollCall,
     metrics::show,
@@ -37,6 +37,7 @@ pub(super) struct Recorder {
     federation: Arc<Federation>,
     fingerprint: Digest,
     me: GuardianId,
+    peer_overrides: Option<Vec<String>>,
     monitor: Monitor,
     history: Mutex<VecDeque<Sample>>,
     reading: Mutex<Option<Reading>>,
@@ -104,6 +105,7 @@ impl Recorder {
             federation: federation.clone(),
             fingerprint: federation.fingerprint(),
             me: federation.charter().find(&keys.identity.public()).expect("the keys are checked"),
+            peer_overrides: setup.peers.clone(),
             monitor: monitor.clone(),
             history: Mutex::default(),
             reading: Mutex::default(),
@@ -116,9 +118,11 @@ impl Recorder {
     pub fn overview(&self) -> Overview {
         let (status, backing) = (self.monitor.status(), self.backing());
         let (mut guardians, quorum) = (self.guardians(&status), self.federation.t());
-        for (peer, listed) in guardians.iter_mut().zip(&self.federation.charter().guardians) {
+        let addresses = addresses(&self.federation, self.peer_overrides.as_deref());
+        for (peer, (identity, address)) in guardians.iter_mut().zip(addresses) {
+            peer.address = address;
             [peer.votes_link, peer.bulk_link] = [Class::Votes, Class::Bulk]
-                .map(|class| self.monitor.links.peer(listed.identity, class as u8));
+                .map(|class| self.monitor.links.peer(identity, class as u8));
         }
         let (health, headline) = judge(&status, &guardians, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {

@@ -109,7 +109,7 @@ impl Admissions {
 
     fn permit(self: &Arc<Self>, address: IpAddr) -> Option<Permit> {
         let source = match address.to_canonical() {
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 80 << 80).into(),
             ip => ip,
         };
         let mut earned = self.earned.lock();
@@ -154,7 +154,7 @@ mod tests {
     fn one_source_gets_few_permits_and_all_together_a_fixed_number() {
         let admissions = Arc::<Admissions>::default();
         let from = |subnet: u16, host| {
-            admissions.permit(Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host).into())
+            admissions.permit(Ipv6Addr::new(0x2001, 0xdb8, subnet, host, 0, 0, 0, 1).into())
         };
         let mut held: Vec<_> = (0..100).filter_map(|host| from(0, host)).collect();
         assert_eq!(held.len(), EARNED_LINKS_PER_SOURCE_MAX);
