@@ -1,11 +1,10 @@
-//! A congestion window that ignores random loss, and backs off on queueing delay and on heavy loss.
+//! A congestion window that tells random loss from a full link by the queue that comes with it.
 //!
-//! It grows until a whole round trip has seen a queue of [`QUEUE_MAX`]. Then it falls to a little
-//! less than the path has just delivered. All flows on a link see that queue together, so it
-//! empties, and each sees the bare round trip again. Nothing has to stop sending to measure that.
+//! It is cut after a round trip that has both lost a packet and seen a queue of [`QUEUE_MAX`]
+//! throughout, as in TCP Veno (Fu and Liew, 2003), or when loss is heavy. A queue alone only slows
+//! its growth: a window that yields to delay starves beside any TCP flow.
 //!
-//! The idea is TCP Vegas's (Brakmo and Peterson, 1995), with BBR's cut to the delivered rate. Small
-//! changes here have had large effects: journal/quic.md lists the cases to run again.
+//! Small changes here have had large effects. journal/quic.md lists the cases to run again.
 
 use std::{
     any::Any,
@@ -32,26 +31,24 @@ const LOSS_BORNE: f64 = 0.05;
 const LOSS_SLACK: f64 = 8.0 * PACKET;
 /// The window grows to this many times what is in use, and stays there while idle.
 const HEADROOM: f64 = 3.0;
-/// The share of the delivered rate that is kept after a cut.
+/// A cut keeps this share of the delivered rate,
 const KEPT: f64 = 0.9;
-/// A queue that outlasts this many cuts is someone else's, or a longer route. They are undone.
-const CUTS_IN_VAIN: u32 = 2;
+/// and at least this share of what was in flight, as CUBIC does.
+const KEPT_IN_FLIGHT: f64 = 0.7;
 /// After this many calm rounds the window doubles in each.
 const CALM_MAX: u32 = 16;
 /// On a link with no queue, it takes this many rounds to win back what a cut gave up.
 const WARY_ROUNDS: u32 = 30;
 
 #[derive(Clone)]
-struct DelayWindow {
+struct Veno {
     shared: super::Window,
     bytes: f64,
     /// Where a cut ends, and how much of the window each byte that leaves the network takes along.
     /// A cut all at once would stop votes too, until enough had been acknowledged.
     falling: Option<(f64, f64)>,
     cut_at: Instant,
-    cuts: u32,
-    /// The rate before a queue formed.
-    rate_before: f64,
+    /// Rounds without a queue. The more there are, the faster it grows.
     calm: u32,
     excess_loss: f64,
     lossy_at: Option<Instant>,
@@ -74,29 +71,28 @@ struct Round {
     used: f64,
     /// Of the packets sent since the last cut.
     quickest: Option<Duration>,
+    has_loss: bool,
 }
 
 impl Round {
     fn new(start: Instant) -> Self {
-        Self { start, delivered: 0.0, used: 0.0, quickest: None }
+        Self { start, delivered: 0.0, used: 0.0, quickest: None, has_loss: false }
     }
 }
 
 impl ControllerFactory for super::Window {
     fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
-        Box::new(DelayWindow::new(Arc::unwrap_or_clone(self), now))
+        Box::new(Veno::new(Arc::unwrap_or_clone(self), now))
     }
 }
 
-impl DelayWindow {
+impl Veno {
     fn new(shared: super::Window, now: Instant) -> Self {
         Self {
             shared,
             bytes: FIRST,
             falling: None,
             cut_at: now,
-            cuts: 0,
-            rate_before: 0.0,
             calm: CALM_MAX,
             excess_loss: 0.0,
             lossy_at: None,
@@ -118,6 +114,23 @@ impl DelayWindow {
         self.bare[0].min(self.bare[1])
     }
 
+    fn acknowledge(&mut self, now: Instant, sent: Instant, bytes: f64) {
+        if sent > self.round.start && now - self.round.start >= ROUND {
+            self.end_round(now);
+        }
+        self.round.delivered += bytes;
+        if sent >= self.cut_at {
+            let trip = now - sent;
+            self.round.quickest = Some(self.round.quickest.map_or(trip, |it| it.min(trip)));
+            self.excess_loss = (self.excess_loss - bytes * LOSS_BORNE).max(0.0);
+        }
+        if self.falling.is_some() {
+            self.fall(bytes);
+        } else if self.bytes < HEADROOM * self.used.max(self.round.used) {
+            self.grow(bytes);
+        }
+    }
+
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         // What came back in this round was sent in the one before.
@@ -136,23 +149,12 @@ impl DelayWindow {
 
         let queue = trip.saturating_sub(self.bare());
         let assured = LEAST.max(RATE_ASSURED * trip.min(4 * ROUND).as_secs_f64());
-        if queue < QUEUE_MAX {
-            (self.cuts, self.rate_before) = (0, self.rate);
-            if queue < QUEUE_MAX / 2 && self.wary == 0 && self.excess_loss < LOSS_SLACK / 2.0 {
-                self.calm = (self.calm + 1).min(CALM_MAX);
-            } else if self.is_full() {
-                self.calm /= 2;
-            }
-        } else if self.cuts >= CUTS_IN_VAIN {
-            (self.bare, self.bare_since, self.cuts) = ([trip; 2], now, 0);
-            self.bytes = (self.rate_before * trip.as_secs_f64()).max(self.bytes).min(self.most());
-            (self.falling, self.calm) = (None, CALM_MAX * 2 / 3);
-        } else if self.is_full() {
-            self.cuts += 1;
+        if queue < QUEUE_MAX / 2 && self.wary == 0 && self.excess_loss < LOSS_SLACK / 2.0 {
+            self.calm = (self.calm + 1).min(CALM_MAX);
+        } else if self.is_full() && queue >= QUEUE_MAX && round.has_loss {
             self.cut(now, assured.min(self.bytes));
-        } else {
-            // Perhaps jitter. Only the headroom goes.
-            self.bytes = self.used;
+        } else if self.is_full() {
+            self.calm /= 2;
         }
     }
 
@@ -162,7 +164,7 @@ impl DelayWindow {
 
     fn cut(&mut self, now: Instant, least: f64) {
         let goal = KEPT * self.bytes.min(self.rate * self.bare().as_secs_f64());
-        let goal = goal.max(least);
+        let goal = goal.max(least).max(KEPT_IN_FLIGHT * self.bytes.min(self.used));
         self.bytes = self.bytes.min(self.in_flight + 2.0 * PACKET).max(goal);
         self.falling = Some((goal, 1.0 - goal / self.bytes));
         (self.cut_at, self.calm, self.excess_loss) = (now, 0, 0.0);
@@ -185,7 +187,7 @@ impl DelayWindow {
     }
 }
 
-impl Controller for DelayWindow {
+impl Controller for Veno {
     fn window(&self) -> u64 {
         self.bytes as u64
     }
@@ -202,21 +204,7 @@ impl Controller for DelayWindow {
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        let bytes = bytes as f64;
-        if sent > self.round.start && now - self.round.start >= ROUND {
-            self.end_round(now);
-        }
-        self.round.delivered += bytes;
-        if sent >= self.cut_at {
-            let trip = now - sent;
-            self.round.quickest = Some(self.round.quickest.map_or(trip, |it| it.min(trip)));
-            self.excess_loss = (self.excess_loss - bytes * LOSS_BORNE).max(0.0);
-        }
-        if self.falling.is_some() {
-            self.fall(bytes);
-        } else if self.bytes < HEADROOM * self.used.max(self.round.used) {
-            self.grow(bytes);
-        }
+        self.acknowledge(now, sent, bytes as f64);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, persistent: bool, lost: u64) {
@@ -224,6 +212,7 @@ impl Controller for DelayWindow {
         if persistent {
             (self.bytes, self.falling, self.cut_at, self.calm) = (LEAST, None, now, CALM_MAX);
         } else if sent >= self.cut_at {
+            self.round.has_loss = true;
             // No bytes means a router's mark (ECN), which is never random. One burst is not enough.
             let slack = LOSS_SLACK + self.used / 10.0;
             self.excess_loss += if lost == 0 { slack } else { (lost as f64).min(slack / 4.0) };
@@ -248,5 +237,54 @@ impl Controller for DelayWindow {
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES_MAX: u32 = 2 << 20;
+
+    /// Fills the window for `rounds` round trips of `trip_ms`, and loses every packet whose number
+    /// `lose_every` divides. Returns the window.
+    fn run((window, now): &mut (Veno, Instant), rounds: u32, trip_ms: u64, lose_every: u64) -> u64 {
+        for _ in 0..rounds {
+            let (sent, packets) =
+                (*now + Duration::from_micros(1), window.window() / PACKET as u64);
+            window.on_sent(sent, window.window(), 0);
+            *now = sent + Duration::from_millis(trip_ms);
+            for number in 1..=packets {
+                match number % lose_every {
+                    0 => window.on_congestion_event(*now, sent, false, PACKET as u64),
+                    _ => window.acknowledge(*now, sent, PACKET),
+                }
+            }
+            window.on_end_acks(*now, 0, false, None);
+        }
+        window.window()
+    }
+
+    fn open() -> (Veno, Instant) {
+        let shared = super::super::Window { bytes: Arc::default(), bytes_max: BYTES_MAX };
+        let now = Instant::now();
+        let mut path = (Veno::new(shared, now), now);
+        assert_eq!(run(&mut path, 10, 80, u64::MAX), u64::from(BYTES_MAX));
+        path
+    }
+
+    #[test]
+    fn neither_light_loss_nor_a_queue_cuts_it_alone() {
+        assert_eq!(run(&mut open(), 20, 80, 50), u64::from(BYTES_MAX));
+        assert_eq!(run(&mut open(), 20, 130, u64::MAX), u64::from(BYTES_MAX));
+    }
+
+    #[test]
+    fn both_together_cut_it_and_so_does_heavy_loss_and_then_it_recovers() {
+        for (trip_ms, lose_every) in [(130, 100), (80, 5)] {
+            let path = &mut open();
+            assert!(run(path, 20, trip_ms, lose_every) < u64::from(BYTES_MAX / 4));
+            assert_eq!(run(path, 100, 80, u64::MAX), u64::from(BYTES_MAX));
+        }
     }
 }
