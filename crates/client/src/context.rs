@@ -52,6 +52,7 @@ impl Context {
     pub fn is_strained(&self) -> bool {
         // Every quorum then has a busy guardian in it.
         let free = self.sessions.connected().without(self.pace.resting(self.now));
+        let free = free.without(self.sessions.congested(self.now));
         let backlog_delay =
             self.combinations.delay(self.now).max(self.cross_checks.delay(self.now));
         let t = self.federation.t();

@@ -60,6 +60,7 @@ struct EventLoop<E> {
     throttle: Arc<Mutex<Throttle>>,
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
+    is_gateway: bool,
     sweep_at: SystemTime,
     events: mpsc::UnboundedSender<Event>,
     connected: watch::Sender<usize>,
@@ -131,6 +132,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             throttle,
             finishers: Vec::new(),
             lingering_max: calls_max,
+            is_gateway: !hold.is_zero(),
             sweep_at: now,
             events,
             connected,
@@ -277,6 +279,7 @@ impl<E: Runtime> EventLoop<E> {
                     }
                 });
             } else if let Some(key) = poll::key_of(said.statement()) {
+                self.context.sessions.measured(said.guardian(), said.statement(), at);
                 self.update_poll(key, |poll, context| poll.hear(said, context));
             }
         }
@@ -379,6 +382,9 @@ impl<E: Runtime> EventLoop<E> {
         let connected = context.sessions.connected().len();
         self.connected.send_if_modified(|old| std::mem::replace(old, connected) != connected);
         let waiting = self.requests.len() + self.polls.len() - lingering;
+        if self.is_gateway && waiting > 0 {
+            context.sessions.measure(context.now);
+        }
         let mut throttle = self.throttle.lock();
         throttle.observe(context.now, context.is_strained(), waiting);
         let metrics = &context.metrics;

@@ -33,6 +33,7 @@ mod pending;
 mod pending_requests;
 mod poll;
 mod price;
+mod queue_delay;
 mod quorum;
 mod readings;
 mod receipts;

@@ -145,6 +145,15 @@ pub const DOUBTS_MAX: usize = 256;
 /// Our own workers are strained while shares wait this long for them.
 pub const BACKLOG_DELAY_TOLERATED: Duration = ms(150);
 
+/// A session is strained while its round trip is this much over its least. A lost packet costs less.
+pub const QUEUE_DELAY_TOLERATED: Duration = ms(400);
+
+/// A gateway with calls in flight measures that this often,
+pub const ROUND_TRIP_INTERVAL: Duration = ms(200);
+
+/// and takes the least of so many, so that a route which has become longer is soon taken for that.
+pub const ROUND_TRIPS_KEPT: usize = 32;
+
 /// How often the limit on calls in flight is adjusted: about as long as a change takes to show.
 pub const THROTTLE_PERIOD: Duration = ms(400);
 

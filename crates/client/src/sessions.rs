@@ -1,13 +1,14 @@
 //! The state of the session with each guardian.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use harbormint_protocol::{GuardianId, Query};
+use harbormint_protocol::{GuardianId, Query, Statement};
 
-use crate::{link::Session, price};
+use crate::{link::Session, price, queue_delay::QueueDelay};
 
 pub struct Sessions {
     states: Vec<State>,
+    delays: Vec<QueueDelay>,
     connected: Set,
     reachable: Set,
 }
@@ -27,11 +28,13 @@ impl Sessions {
     pub fn new(n: usize) -> Self {
         let states = (0..n).map(|_| State::Dialling).collect();
         let reachable = (0..).map(GuardianId).take(n).collect();
-        Self { states, connected: Set::default(), reachable }
+        let delays = (0..n).map(|_| QueueDelay::default()).collect();
+        Self { states, delays, connected: Set::default(), reachable }
     }
 
     pub fn set(&mut self, guardian: GuardianId, state: State) {
         self.states[guardian.index()] = state;
+        self.delays[guardian.index()] = QueueDelay::default();
         self.connected = self.those(|state| matches!(state, State::Connected(_)));
         self.reachable = self.those(|state| !matches!(state, State::Unreachable));
     }
@@ -47,6 +50,25 @@ impl Sessions {
         if matches!(state, State::Connected(session) if session.send(query, answer).is_none()) {
             self.set(guardian, State::Dialling);
         }
+    }
+
+    /// Keeps measuring each session's [`QueueDelay`].
+    pub fn measure(&mut self, now: SystemTime) {
+        for guardian in self.connected.iter() {
+            if let Some(read) = self.delays[guardian.index()].ask(now) {
+                self.send(guardian, read);
+            }
+        }
+    }
+
+    /// Takes the answer to such a measurement, and ignores any other statement.
+    pub fn measured(&mut self, guardian: GuardianId, statement: &Statement, now: SystemTime) {
+        self.delays[guardian.index()].hear(statement, now);
+    }
+
+    /// Those that are connected by a link with a long queue.
+    pub fn congested(&self, now: SystemTime) -> Set {
+        self.connected.iter().filter(|it| self.delays[it.index()].is_too_long(now)).collect()
     }
 
     pub fn connected(&self) -> Set {

@@ -1,9 +1,10 @@
 //! Finds how many calls the mint can have in flight, and turns the others away.
 //!
 //! A limit on calls in flight lets one in as another ends, so the mint is fed as fast as it works.
-//! There is no limit until the mint has been *strained* for a while: f+1 guardians say that they are
-//! busy, or our own workers are behind. Slowness alone sets none, since f cheats can cause that. The
-//! limit then falls in each period with strain, and rises ever faster in those without.
+//! There is no limit until the mint is *strained*: f+1 guardians say that they are busy or lie behind
+//! a full link, or our own workers are behind. Slowness alone sets none, since f cheats can cause that.
+//! The first limit comes at once, and leaves room for a short stall. It
+//! then falls in each period with strain, and rises ever faster in those without.
 //!
 //! Those who were turned away come back, and soon outnumber everyone else. So their later tries
 //! have a lower limit, and take only the room that first tries leave.
@@ -32,7 +33,6 @@ pub struct Throttle {
     period: Period,
     /// Calls served in each of the last few periods.
     served: VecDeque<usize>,
-    was_strained: bool,
     /// How often the limit on first tries has risen since there was strain.
     rises: usize,
     /// How long calls have been turned away. The longer, the longer that is likely to go on.
@@ -63,7 +63,6 @@ impl Throttle {
             firsts_in_a_row: 0,
             period: Period::new(now),
             served: VecDeque::from([0; CALM_PERIODS]),
-            was_strained: false,
             rises: 0,
             overloaded_for: Duration::ZERO,
         }
@@ -104,6 +103,11 @@ impl Throttle {
             *self = Self::new(now);
             return;
         }
+        // All that a burst brings before there is a limit must wait, or be refused late.
+        if is_strained && self.first.calls.is_none() {
+            let calls = self.calls_in(LIMIT_WORK_AT_FIRST).max(in_flight);
+            (self.first.calls, self.later.calls) = (Some(calls), Some(calls * LATER_PERCENT / 100));
+        }
         // Early in a period, strain may still be due to the limit before.
         self.period.is_strained |= is_strained && elapsed >= THROTTLE_PERIOD / 3;
         if elapsed >= THROTTLE_PERIOD {
@@ -111,25 +115,21 @@ impl Throttle {
                 mem::replace(&mut self.period, Period::new(now));
             self.served.pop_front();
             self.served.push_back(scale(served, THROTTLE_PERIOD, elapsed));
-            self.adjust(is_strained, served == 0, in_flight);
+            self.adjust(is_strained, served == 0);
         }
     }
 
-    fn adjust(&mut self, is_strained: bool, is_stalled: bool, in_flight: usize) {
+    fn adjust(&mut self, is_strained: bool, is_stalled: bool) {
         let is_later_shut_out = !self.later.has_admitted;
         let (refused_first, refused_later) = (self.first.end_period(), self.later.end_period());
         if self.later.calls.is_none() {
             self.overloaded_for = Duration::ZERO;
         }
-        let was_strained = mem::replace(&mut self.was_strained, is_strained);
         // A stall says nothing of how much the mint can do.
         let cut = |calls| if is_stalled { calls } else { calls - calls * LIMIT_CUT_PERCENT / 100 };
         self.rises = if is_strained { 0 } else { self.rises + usize::from(refused_first) };
 
         let first = match self.first.calls {
-            None if is_strained && was_strained => {
-                Some(self.calls_in(LIMIT_WORK_AT_FIRST).max(in_flight / 2))
-            }
             Some(calls) if refused_first && is_strained => Some(cut(calls)),
             Some(calls) if refused_first => Some(calls + calls * self.rises / 100),
             unchanged => unchanged,
@@ -270,6 +270,12 @@ mod tests {
 
         model.run(5_000, 15, 0, 0..0);
         assert_eq!((model.throttle.first.calls, model.throttle.later.calls), (None, None));
+    }
+
+    #[test]
+    fn the_first_moments_of_a_burst_wait_little_longer_than_the_rest() {
+        let onset = Model::warm().run(3_000, 60, 0, 0..0);
+        assert!(onset.slowest_ms < 1_600, "{}", onset.slowest_ms);
     }
 
     #[test]

@@ -36,9 +36,12 @@ pub const QUESTION_WORK_MAX: Duration = Duration::from_millis(400);
 /// free one whose caller has left.
 pub const QUESTIONS_WAITING_MAX: usize = 3_072;
 
-/// How long a call waits for its turn, and a request that was let in for busy guardians. It
-/// outlasts a leader's death.
+/// How long a call waits for its turn. It outlasts a leader's death.
 pub const HOLD: Duration = Duration::from_secs(1);
+
+/// How long a request that was let in waits for busy guardians. It outlasts all the work that the
+/// throttle lets in, so that refusals come at the door.
+pub const HOLD_FOR_GUARDIANS: Duration = Duration::from_millis(1_600);
 
 /// What the gateway then says.
 pub const BUSY: Error = Error::Busy { retry_after: RETRY_AFTER };

@@ -13,7 +13,7 @@ use harbormint_transport::{
 
 use crate::{
     Config, RateLimit, amendments, key_file,
-    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
+    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD_FOR_GUARDIANS, SPARE_DESCRIPTORS},
     payer::Budgets,
     rate::Limiter,
     receipt_file, routes,
@@ -83,7 +83,7 @@ async fn run(
         }
     }
     tokio::spawn(amendments::keep_up(client.federation.clone(), receipt_file.clone()));
-    client.hold = HOLD;
+    client.hold = HOLD_FOR_GUARDIANS;
     client.asks_ready = true;
     let (address, tls) = (entrance.listener.local_addr()?, entrance.tls.is_some());
     tracing::info!(%address, tls, "gateway listening");

@@ -125,6 +125,28 @@ fn two_guardians_that_claim_to_be_busy_cannot_set_a_limit_and_three_can() {
 }
 
 #[test]
+fn three_full_links_set_a_limit_but_not_two_nor_links_that_are_only_long() {
+    for (full, usual_ms) in [(2, 40), (3, 40), (0, 900)] {
+        simulate_with(
+            |config| config.hold = ms(1_000),
+            async |scene| {
+                scene.fakes.state().delay = [ms(usual_ms); 7];
+                let fill = async {
+                    let mut is_limited = false;
+                    for _ in 0..30 {
+                        scene.sleep(100).await;
+                        scene.fakes.state().delay[..full].iter_mut().for_each(|it| *it += ms(50));
+                        is_limited |= scene.metric("quorum_limit") > 0;
+                    }
+                    is_limited
+                };
+                assert_eq!(join!(scene.load(0..100, 30), fill).1, full == 3);
+            },
+        );
+    }
+}
+
+#[test]
 fn redemptions_that_find_no_room_are_told_so_and_hold_up_no_reissue() {
     simulate_with(
         |config| config.hold = ms(1_000),
