@@ -1,7 +1,7 @@
 //! Work that waits for a thread, and leaves in batches.
 //!
 //! A batch of pairings pays for its keys once, so few large batches beat many small ones. Work that
-//! comes after a pause starts at once all the same.
+//! comes after a pause starts at once all the same, and the busier we are the longer a batch may grow.
 
 use std::{
     collections::VecDeque,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use crate::{
-    limits::{BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
+    limits::{BATCH_GAP_GROWTH_MAX, BATCH_GAP_PER_OUTPUT, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
     pace::since,
 };
 
@@ -19,8 +19,9 @@ pub struct Backlog<T> {
     outputs: usize,
     running: usize,
     workers: usize,
-    /// Between two batches that are not full.
+    /// The least between two batches that are not full.
     gap: Duration,
+    last_outputs: usize,
     last_start: SystemTime,
 }
 
@@ -39,6 +40,7 @@ impl<T> Backlog<T> {
             running: 0,
             workers,
             gap,
+            last_outputs: 0,
             last_start: SystemTime::UNIX_EPOCH,
         }
     }
@@ -68,7 +70,8 @@ impl<T> Backlog<T> {
     pub fn due(&self) -> Option<SystemTime> {
         let oldest = self.waiting.front().filter(|_| self.running < self.workers)?;
         // What the last batch left behind does not wait a whole gap again.
-        Some(self.last_start.min(oldest.since) + self.gap)
+        let growth = (BATCH_GAP_PER_OUTPUT * self.last_outputs as u32).min(BATCH_GAP_GROWTH_MAX);
+        Some(self.last_start.min(oldest.since) + self.gap + growth)
     }
 
     /// The next batch, if it is time for one. It occupies a worker until [`Self::done`].
@@ -80,6 +83,7 @@ impl<T> Backlog<T> {
         let fair_part = self.outputs / (self.workers - self.running);
         let leave =
             self.outputs.saturating_sub(fair_part.clamp(BATCH_OUTPUTS_MIN, BATCH_OUTPUTS_MAX));
+        self.last_outputs = self.outputs - leave;
         let mut batch = Vec::new();
         while self.outputs > leave {
             let Waiting { item, outputs, .. } = self.waiting.pop_front()?;
@@ -114,6 +118,7 @@ mod tests {
         backlog.push(3, 1, now);
         assert_eq!(backlog.take(now), Some(vec![1, 2]));
         assert_eq!(backlog.take(now), None);
-        assert_eq!(backlog.take(now + BATCH_GAP), Some(vec![3]));
+        assert_eq!(backlog.take(now + BATCH_GAP), None, "a large batch is followed by a long gap");
+        assert_eq!(backlog.take(now + BATCH_GAP + BATCH_GAP_GROWTH_MAX), Some(vec![3]));
     }
 }

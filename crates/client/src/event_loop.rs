@@ -26,7 +26,7 @@ use crate::{
     heads::Heads,
     limits::{
         BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
-        RETRY_AFTER, SWEEP_INTERVAL, WRITE_QUERIES_MAX,
+        RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
     link::{Link, News},
     metrics::Metrics,
@@ -155,6 +155,7 @@ impl<E: Runtime> EventLoop<E> {
                 None => _ = receive.await,
             }
             self.context.now = self.runtime.current();
+            let was_full = events.len() == EVENTS_PER_TURN_MAX;
             for event in events.drain(..) {
                 match event {
                     Event::Stop => return,
@@ -177,6 +178,8 @@ impl<E: Runtime> EventLoop<E> {
                 // No sweep is coming, and the gauges would keep their last values.
                 self.sweep();
                 tell_all(std::mem::take(&mut self.finishers), Ok(()));
+            } else if !was_full && self.requests.len() > SWEEP_ALL_MAX {
+                self.runtime.sleep(TURN_GAP).await;
             }
         }
     }

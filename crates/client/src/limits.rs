@@ -25,6 +25,10 @@ pub const CROWD_CALLERS: usize = 8;
 /// Events that the event loop takes in before it looks at the clock and at its backlogs.
 pub const EVENTS_PER_TURN_MAX: usize = 256;
 
+/// With more than [`SWEEP_ALL_MAX`] requests, it pauses this long after a turn that was not full.
+/// Otherwise each call would wake a thread of its own.
+pub const TURN_GAP: Duration = ms(1);
+
 /// The hint given with "try later", unless guardians gave one.
 pub const RETRY_AFTER: Duration = ms(500);
 
@@ -56,7 +60,7 @@ pub const WRITE_QUERIES_MAX: usize = 256;
 pub const UNSENT_BYTES_MAX: usize = 128 << 20;
 
 /// The least time between two frames to one guardian, unless that many queries are waiting.
-pub const WRITE_GAP: Duration = ms(2);
+pub const WRITE_GAP: Duration = ms(4);
 
 /// Frames from one guardian that may wait for the event loop.
 pub const UNREAD_FRAMES_MAX: usize = 8;
@@ -126,16 +130,22 @@ pub const GRACE_MAX: Duration = ms(400);
 // Curve arithmetic.
 
 /// A batch starts once it has this many outputs,
-pub const BATCH_OUTPUTS_MIN: usize = 384;
+pub const BATCH_OUTPUTS_MIN: usize = 800;
 
-/// or this long after the one before.
+/// or this long after the one before,
 pub const BATCH_GAP: Duration = ms(10);
+
+/// and this much longer for each output of that one,
+pub const BATCH_GAP_PER_OUTPUT: Duration = Duration::from_micros(100);
+
+/// up to this.
+pub const BATCH_GAP_GROWTH_MAX: Duration = ms(30);
 
 /// Nobody waits for a cross-check, so those are further apart.
 pub const CROSS_CHECK_GAP: Duration = ms(40);
 
 /// A larger batch saves little more, and all its members wait for the last.
-pub const BATCH_OUTPUTS_MAX: usize = 640;
+pub const BATCH_OUTPUTS_MAX: usize = 1_200;
 
 /// Rejected requests and others' proofs that may wait to be checked.
 pub const DOUBTS_MAX: usize = 256;

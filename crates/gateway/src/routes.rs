@@ -107,10 +107,11 @@ pub fn site(
         .route("/ready", get(ready));
     use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Recall, Submit};
     for endpoint in [Submit, Collect, Check, Find, List, Recall, AttestDeposit, Accuse] {
-        let handler =
-            async move |State(desk): State<Arc<Desk>>, Extension(payer), request: Request| {
-                desk.respond(endpoint, &payer, request).await
-            };
+        let handler = async move |State(desk): State<Arc<Desk>>,
+                                  Extension(payer): Extension<Arc<Payer>>,
+                                  request: Request| {
+            desk.respond(endpoint, &payer, request).await
+        };
         router = router.route(endpoint.path(), post(handler));
     }
     // Nothing here depends on who asks, so any web page may.

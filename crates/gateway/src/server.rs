@@ -98,7 +98,10 @@ async fn run(
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
     let site = routes::site(context, quorum, screen, rate.map(Limiter::new))?;
-    match http::serve(entrance, site, capacity, |address, http| budgets.payer(address, http)).await {}
+    match http::serve(entrance, site, capacity, |address, http| {
+        Arc::new(budgets.payer(address, http))
+    })
+    .await {}
 }
 
 fn read_federation(config: &Config) -> io::Result<Federation> {

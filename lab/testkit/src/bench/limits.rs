@@ -64,10 +64,10 @@ pub const SEGMENT_NOTES: usize = 1_500_000;
 pub const SEGMENTS_BUILT_AT_ONCE: usize = 16;
 
 /// Answers are checked in batches of at most this many, since each waits for its whole batch,
-pub const BATCH_ANSWERS_MAX: usize = 64;
+pub const BATCH_ANSWERS_MAX: usize = 160;
 
 /// and smaller batches are this far apart, since each pays for a pairing with every key.
-pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+pub const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How often a batch that is not full looks for more.
 pub const BATCH_TICK: Duration = Duration::from_millis(2);
