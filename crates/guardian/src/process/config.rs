@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use harbormint_crypto::{bls, ed25519::PublicKey};
+use harbormint_crypto::{bls, ed25519::PublicKey, tweak::BaseKey};
 use harbormint_ordering::Timing;
 use harbormint_protocol::{Federation, FederationId, GuardianId};
 use harbormint_reserve::HttpReserve;
@@ -126,6 +126,12 @@ impl Config {
 
         if self.peers.as_ref().is_some_and(|peers| peers.len() != guardians.len()) {
             return Err(Error::Config(format!("`peers` must have {} addresses", guardians.len())));
+        }
+        // Anyone can prove a key of small order, such as a placeholder of zeros.
+        if let Some(key) = self.gateway_keys.iter().find(|key| BaseKey::decode(**key).is_none()) {
+            return Err(Error::Config(format!(
+                "`gateway-keys` has {key}, which is no gateway's key"
+            )));
         }
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let cores = self.threads.unwrap_or_else(all_cores);
