@@ -65,6 +65,11 @@ impl Signers {
         (prompt.len() >= self.t).then_some(asked)
     }
 
+    /// The guardians whose shares usually come after the grace. They are far away, or short of cores.
+    pub fn late(&self) -> Set {
+        self.late
+    }
+
     /// How long after a request's decision the spares are asked.
     pub fn grace(&self) -> Duration {
         self.grace

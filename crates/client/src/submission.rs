@@ -250,6 +250,8 @@ impl Submission {
         if warm.len() >= context.federation.t() {
             candidates = candidates.narrowed(warm);
         }
+        // Whoever takes a request also verifies and signs it, and its whole lane waits for that.
+        candidates = candidates.narrowed(candidates.without(context.signers.late()));
         let candidates = signers.map_or(candidates, |signers| candidates.narrowed(signers));
         context.pace.choose(candidates, preferred, context.now)
     }

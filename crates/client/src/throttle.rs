@@ -33,6 +33,10 @@ pub struct Throttle {
     period: Period,
     /// Calls served in each of the last few periods.
     served: VecDeque<usize>,
+    /// The limit is at least what the mint serves in this time.
+    work_min: Duration,
+    /// In a row.
+    strained_periods: usize,
     /// How often the limit on first tries has risen since there was strain.
     rises: usize,
     /// How long calls have been turned away. The longer, the longer that is likely to go on.
@@ -63,6 +67,8 @@ impl Throttle {
             firsts_in_a_row: 0,
             period: Period::new(now),
             served: VecDeque::from([0; CALM_PERIODS]),
+            work_min: LIMIT_WORK_MIN,
+            strained_periods: 0,
             rises: 0,
             overloaded_for: Duration::ZERO,
         }
@@ -96,6 +102,14 @@ impl Throttle {
         self.period.served += calls;
     }
 
+    /// Requests that a guardian has taken are answered well within `patience`.
+    ///
+    /// Guardians bound their own queues, so at the mint's limit some are always busy. To cut below
+    /// what is under way at them would leave them idle, and the next cut would follow from that.
+    pub fn expect(&mut self, patience: Duration) {
+        self.work_min = patience.clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
+    }
+
     /// To be called often, while any call is in flight.
     pub fn observe(&mut self, now: SystemTime, is_strained: bool, in_flight: usize) {
         let elapsed = since(self.period.began, now);
@@ -103,10 +117,13 @@ impl Throttle {
             *self = Self::new(now);
             return;
         }
-        // All that a burst brings before there is a limit must wait, or be refused late.
-        if is_strained && self.first.calls.is_none() {
-            let calls = self.calls_in(LIMIT_WORK_AT_FIRST).max(in_flight);
-            (self.first.calls, self.later.calls) = (Some(calls), Some(calls * LATER_PERCENT / 100));
+        // All that a burst brings before there is a limit must wait, or be refused late. But a
+        // gateway that has only just begun to serve does not know yet what the mint can do.
+        let knows_rate = self.served.iter().filter(|served| **served > 0).count() >= 2;
+        if is_strained && self.first.calls.is_none() && (knows_rate || self.strained_periods >= 2) {
+            let calls = self.calls_in(LIMIT_WORK_AT_FIRST).max(in_flight / 2);
+            self.first.calls = Some(calls);
+            self.later.calls.get_or_insert(calls * LATER_PERCENT / 100);
         }
         // Early in a period, strain may still be due to the limit before.
         self.period.is_strained |= is_strained && elapsed >= THROTTLE_PERIOD / 3;
@@ -125,6 +142,7 @@ impl Throttle {
         if self.later.calls.is_none() {
             self.overloaded_for = Duration::ZERO;
         }
+        self.strained_periods = if is_strained { self.strained_periods + 1 } else { 0 };
         // A stall says nothing of how much the mint can do.
         let cut = |calls| if is_stalled { calls } else { calls - calls * LIMIT_CUT_PERCENT / 100 };
         self.rises = if is_strained { 0 } else { self.rises + usize::from(refused_first) };
@@ -134,7 +152,7 @@ impl Throttle {
             Some(calls) if refused_first => Some(calls + calls * self.rises / 100),
             unchanged => unchanged,
         };
-        let least = self.calls_in(LIMIT_WORK_MIN);
+        let least = self.calls_in(self.work_min);
         self.first.calls = first.map(|calls| calls.max(least));
 
         if refused_first || (first.is_some() && self.later.calls.is_none()) {
@@ -202,6 +220,7 @@ mod tests {
         /// When each call in flight was let in.
         in_flight: VecDeque<u64>,
         delay_ms: u64,
+        is_always_strained: bool,
     }
 
     #[derive(Default)]
@@ -215,7 +234,13 @@ mod tests {
     impl Model {
         fn warm() -> Self {
             let (throttle, in_flight) = (Throttle::new(SystemTime::UNIX_EPOCH), VecDeque::new());
-            let mut model = Self { throttle, now_ms: 0, in_flight, delay_ms: NETWORK_MS };
+            let mut model = Self {
+                throttle,
+                now_ms: 0,
+                in_flight,
+                delay_ms: NETWORK_MS,
+                is_always_strained: false,
+            };
             model.run(5_000, 15, 0, 0..0);
             model
         }
@@ -242,7 +267,7 @@ mod tests {
                 seen.served += served;
                 self.throttle.served(served);
                 let now = SystemTime::UNIX_EPOCH + Duration::from_millis(self.now_ms);
-                let is_strained = age_ms > self.delay_ms + STRAIN_MS;
+                let is_strained = self.is_always_strained || age_ms > self.delay_ms + STRAIN_MS;
                 self.throttle.observe(now, is_strained, self.in_flight.len());
             }
             seen
@@ -276,6 +301,14 @@ mod tests {
     fn the_first_moments_of_a_burst_wait_little_longer_than_the_rest() {
         let onset = Model::warm().run(3_000, 60, 0, 0..0);
         assert!(onset.slowest_ms < 1_600, "{}", onset.slowest_ms);
+    }
+
+    #[test]
+    fn a_far_mint_that_always_seems_strained_is_kept_busy() {
+        let mut model = Model { delay_ms: 700, is_always_strained: true, ..Model::warm() };
+        model.throttle.expect(Duration::from_millis(1_050));
+        model.run(10_000, 36, 0, 0..0);
+        assert_eq!(model.run(10_000, 36, 0, 0..0).served, 10_000 * CAPACITY_PER_MS);
     }
 
     #[test]

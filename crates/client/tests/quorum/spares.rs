@@ -103,3 +103,15 @@ fn two_liars_whose_errors_cancel_are_named_under_load_too() {
         assert_eq!(scene.convicted(), [(1, "bad_share"), (2, "bad_share")]);
     });
 }
+
+#[test]
+fn a_guardian_whose_shares_are_always_late_is_handed_no_requests_either() {
+    simulate(async |scene| {
+        scene.fakes.state().delay[3] = ms(140);
+        scene.load(0..200, 4).await;
+        take_asked(scene);
+        scene.load(200..300, 4).await;
+        assert!(!scene.fakes.submits().contains(&3));
+        assert!(asked_in_turn(scene, &[3]) >= 60);
+    });
+}
