@@ -13,6 +13,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [ordering](ordering.md): lanes, and one long-lived Simplex engine.
 - [engines](engines.md): Simplex against AlephBFT, in the real system.
 - [waits](waits.md): every wait in ordering, and what ends it.
+- [full-links](full-links.md): why a full link stopped the mint, and bounding a lane in time.
+- [quiet-mint](quiet-mint.md): no views while nothing waits, and a slow disk that becomes needed.
 - [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
 - [catching-up](catching-up.md): coming back with an old, rotten or empty disk.
@@ -201,7 +203,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [108](bug-108-ready-on-a-hung-volume.md): a guardian whose volume hung went on saying that it was ready.
 - [109](bug-109-a-halt-without-end.md): a halt for a member's receipt never ends.
 - [110](bug-110-rotten-receipt.md): one flipped bit at the reserve made the audit report a shortfall that did not exist.
-- [111](bug-111-copies-after-a-thaw.md): guardians that thaw on slow links drown in copies, and the mint stays closed. **Open.**
+- [111](bug-111-copies-after-a-thaw.md): guardians that thaw on slow links drown in copies, and the mint stays closed.
 - [112](bug-112-sentinel-paid-first.md): the web wallet paid first with the note that it had asked about.
 - [113](bug-113-stakes-from-free-time.md): requests at a guardian with little free time waited up to a third longer.
 - [114](bug-114-rotten-list-of-transfers.md): after one flipped bit at the reserve, a restore missed a deposit.

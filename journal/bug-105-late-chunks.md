@@ -1,6 +1,6 @@
 # Bug 105: on a slow link a guardian threw away every chunk that it was sent
 
-**Mended at 2 Mbit/s and above. Open at 1 Mbit/s.** Found by a tester, in a separate review of the guardians. It is the twin of bug 93, in the store's transfer.
+**Mended.** At 1 Mbit/s that is shown in the simulation only: see [the end](#later). Found by a tester, in a separate review of the guardians. It is the twin of bug 93, in the store's transfer.
 
 ## How it showed
 
@@ -51,3 +51,8 @@ We built a remedy for the second: after 8 s with no answer from anybody, all ask
 In the tester's case at 1 Mbit/s 65 connections ended in 420 s, not 186, but only one chunk was kept. It would also slow a fetch after every outage, so we took it out.
 
 A separate review tried nine fetches on real processes, with lying, slow, silent, paused and killed donors. Each ended with the right bytes.
+
+## Later
+
+Both obstacles at 1 Mbit/s are gone. [An idle mint](quiet-mint.md) sends each guardian under 0.1 Mbit/s. And one more window bounds the asks to all donors together: three at first, and one more for each prompt answer.
+The test of the 10 s is no longer marked. We did not run the tester's case again.

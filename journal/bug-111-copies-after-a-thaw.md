@@ -1,6 +1,6 @@
 # Bug 111: guardians that thaw on slow links drown in copies, and the mint stays closed
 
-**Open.** It costs time, and no answer was wrong. It breaks P32, which allows 60 s.
+**Mended in the simulation, and not run again on real processes:** see the end. It cost time, and no answer was wrong. It breaks P32, which allows 60 s.
 
 **Who found it.** A tester, in a separate review of the guardians.
 
@@ -17,3 +17,7 @@ Ordering's tests passed, and the seven copies became three. But in two runs on r
 It would also make a guardian whose answers were lost wait up to 16 s. So we took it out.
 
 The asker cannot simply wait for each answer, as it does for what is final. A cheat can invent a stretch, and an honest peer is silent about what it lacks. A peer would have to say so, which is a change of protocol that we have not built.
+
+**The fix.** No change of that kind was needed. Only the first request for a lane is for the whole stretch. Any other within 2 s brings 128 KiB, or four times as much as the last prompt answer.
+So asking again is cheap, and a cheat's silence costs an honest peer's two round trips more. The test now counts fewer than two copies, and is no longer marked.
+Votes also have a connection of their own, and [lanes are bounded in time](full-links.md).

@@ -93,3 +93,7 @@ By reading, a separate review found no way to have an honest lane taken for fork
 
 Canaries now wait for a burst's time too, and in an idle mint 29 leaders of 30 keep their terms: see [bug 118](bug-118-lucky-seeds.md).
 A trace there showed that a repair is given up after one timeout although its answers are coming, so the leader was sent 22 MiB for 8.
+
+Two of the three tests that were expected to fail now pass, with [the work on full links](full-links.md). A second request for a lane is small, so a lane that is reported in two parts does not come twice.
+And a leader proposes another's batch only once f+1 hold it, so the voters have begun to check it. An author with accomplices can still make up that number.
+The leader on a slow link in a busy mint still loses its term.

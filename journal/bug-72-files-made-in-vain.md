@@ -36,4 +36,4 @@ After a leap, one more view waits for its file. In those 16 cases the slowest ba
 
 ## What is left
 
-A slow guardian that is needed still works off six leaps, and then sets the pace.
+A slow guardian that is needed still works off six leaps, and then sets the pace. [Later](quiet-mint.md#a-slow-disk-that-becomes-needed) that became two.
