@@ -118,7 +118,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             certification_timeout: VIEW_TIMEOUTS * timeout,
             timeout_retry: timeout / 2,
             view_retention: ViewDelta::new(OPTIMISTIC_VIEWS),
-            // The vigil decides who is silent. Its leaps of the clock would make everyone seem so.
+            // The failure detector decides who is silent. Its leaps of the clock would make everyone seem so.
             skip: SkipPolicy::Enabled { timeout: Duration::MAX, budget: Default::default() },
             fetch_timeout: NonZeroDuration::new(2 * timeout).expect("the timing was checked"),
             fetch_retry_delay: timeout / 8,

@@ -1,6 +1,9 @@
 //! Ends a term as soon as it is lost, without waiting for the engine's timeouts.
 //!
-//! Those timeouts must cover a whole view, with its fetches and fsyncs. But every guardian reports
+//! It acts on an eventually perfect failure detector (Chandra and Toueg, 1996), whose suspicions are
+//! the peers that [`Peers`] finds missing. The fetcher, the verifiers and the leader use the same.
+//!
+//! The engine's timeouts must cover a whole view, with its fetches and fsyncs. But every guardian reports
 //! to every other many times a second, whatever the engine does, so a death shows much sooner.
 //!
 //! This only makes a timeout fire early, which is always safe. What takes care is not to do it
@@ -23,12 +26,12 @@ use crate::{
 };
 
 #[derive(Default)]
-pub(crate) struct Vigil {
+pub(crate) struct FailureDetector {
     /// The term, and the last view that we had left, when we last gave up.
     given_up: (u64, u64),
 }
 
-impl Vigil {
+impl FailureDetector {
     /// Whether the engine should give up on its view now. It says so once for each view.
     ///
     /// `timeout` is the leader timeout now in force.
