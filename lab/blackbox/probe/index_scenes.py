@@ -136,6 +136,8 @@ async def index_on_disk(s: Stage) -> None:
     for g in EVERYONE:
         harm(s, g, "flipped bits")
     await answers_hold(s, "flipped bits while it runs")
+    said = [open(f"{s.rig.folder}/{g}.log").read() for g in EVERYONE]
+    assert all("index is damaged" in it for it in said), "some guardian never met the damage"
     for how in ("one flipped bit", "cut short", "names swapped", "some deleted", "another's"):
         s.rig.kill(*EVERYONE)
         for g in EVERYONE:
