@@ -3,6 +3,8 @@
 # two cores, so that a flood cannot hide in the cores of a large machine.
 #
 #   pinned.sh HARBORMINT_LAB WORKLOAD [FIRST_CORE] [FIRST_PORT]
+#
+# CORES sets another number of cores. Each of the workload's `workers` gets as many of its own.
 set -u
 program=$1 workload=$2 core=${3:-0} port=${4:-7000}
 dir=$(mktemp -d)
@@ -10,7 +12,14 @@ here=127.0.0.1
 run=("$program" bench "$workload" --seed $RANDOM --first-port "$port" --work-dir "$dir"
   --guardian-hosts "$here,$here,$here,$here,$here,$here,$here"
   --gateway-hosts "$here,$here" --reserve-host "$here")
-machines=(guardian-{0..6} gateway-0,gateway-1,reserve generator-0)
+cores=${CORES:-2} workers=$(sed -n 's/^workers = \([0-9]*\).*/\1/p' "$workload")
+machines=(guardian-{0..6})
+for ((number = 0; number < 7 * ${workers:-0}; number++)); do
+  machines+=("worker-$((number / workers))-$((number % workers))")
+  run+=(--worker-hosts "$here")
+done
+pinned=${#machines[@]}
+machines+=(gateway-0,gateway-1,reserve generator-0)
 grep -qE 'flood_(reads|collects)' "$workload" && machines+=(strangers-0,strangers-1,strangers-2,strangers-3)
 
 for parts in "${machines[@]}"; do
@@ -21,7 +30,12 @@ wait
 start=$(($(date +%s) + 15))
 for number in "${!machines[@]}"; do
   parts=${machines[number]} pin=()
-  ((number < 7)) && pin=(taskset -c $((core + 2 * number)),$((core + 2 * number + 1)))
+  first=$((core + cores * number)) rest=$((core + cores * pinned))
+  if ((number < pinned)); then
+    pin=(taskset -c "$first-$((first + cores - 1))")
+  elif [ -n "$workers" ]; then
+    pin=(taskset -c "$rest-$(($(nproc) - 1))")
+  fi
   "${pin[@]}" "${run[@]}" --parts "$parts" --start-at $start --results "$dir/$parts.json" \
     >>"$dir/$parts.log" 2>&1 &
   pids[number]=$!
