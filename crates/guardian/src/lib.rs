@@ -30,6 +30,7 @@ mod channels;
 mod checked;
 pub mod checkpoint;
 mod cpu_pool;
+mod demand;
 mod docket;
 mod entries;
 pub mod era;

@@ -169,6 +169,12 @@ pub const VERIFY_GAP: Duration = Duration::from_millis(10);
 pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
 /// The part of that which is for verifying. A spare whose own verdicts take longer waits longer.
 pub const VERDICT_TIME_ALLOWED: Duration = Duration::from_millis(40);
+/// One request in so many shows whether we are asked to sign a lane,
+pub const DEMAND_SAMPLE_STEP: usize = 8;
+/// over about this many of its batches,
+pub const DEMAND_MEMORY_BATCHES: f64 = 8.0;
+/// if they have at least this many entries each.
+pub const DEMAND_BATCH_ENTRIES_MIN: f64 = 6.0;
 /// Admitted entries that wait for a place in the lane.
 pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 /// The least time between two batches in this guardian's lane.

@@ -4,7 +4,7 @@
 //! Shares are *drafted* before the decision: by the job that verifies a request, or else as soon as
 //! others have vouched for it. Nothing is signed that nobody waits for.
 
-use std::{collections::BTreeMap, mem, pin::pin, sync::Arc};
+use std::{collections::BTreeMap, iter::repeat, mem, pin::pin, sync::Arc};
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -79,14 +79,16 @@ impl<E: Runtime> Signer<E> {
         class: Class,
         entries: Vec<Entry>,
     ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<'_, E> {
-        let is_behind = self.lag.is_behind();
-        let id = |it: &Entry| Some(it.request().filter(|_| !is_behind)?.id(self.federation.id()));
-        let ids: Vec<_> = entries.iter().map(id).collect();
-        let watches = self.watches.lock();
-        let forms = ids.into_iter().map(|id| watches.share_form(id?));
-        let entries = entries.into_iter().zip(forms).collect();
-        drop(watches);
+        let forms = if self.lag.is_behind() { Vec::new() } else { self.wanted(entries.iter()) };
+        let entries = entries.into_iter().zip(forms.into_iter().chain(repeat(None))).collect();
         self.metrics.time(class.into(), &self.context, self.workers.verify(class, entries))
+    }
+
+    /// For each entry, the form of the shares that someone waits for.
+    pub fn wanted<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Vec<Option<ShareForm>> {
+        let ids: Vec<_> = entries.map(|it| Some(it.request()?.id(self.federation.id()))).collect();
+        let watches = self.watches.lock();
+        ids.into_iter().map(|id| watches.share_form(id?)).collect()
     }
 
     /// Keeps the shares that came with a valid batch, and starts on those that someone waits for besides.
