@@ -13,6 +13,7 @@ use harbormint_protocol::VerifiedEntry;
 use crate::{
     metrics::{Metrics, Queued, Stage},
     serve::sign::Drafts,
+    unapplied::Counted,
 };
 
 #[derive(Clone)]
@@ -21,8 +22,8 @@ pub(crate) struct Checked {
     pub drafts: Arc<Drafts>,
     pub since: SystemTime,
     _queued: Arc<Queued>,
-    /// For a batch of our own: its bytes and its redemptions, counted until it is applied or lost.
-    pub unapplied: Arc<[Waiting]>,
+    /// For a batch of our own: it and its redemptions, counted until it is applied or lost.
+    pub unapplied: Option<Arc<(Counted, Vec<Waiting>)>>,
 }
 
 /// Counts towards a backlog until it is dropped. Ordering may lose interest at any moment.
@@ -39,7 +40,7 @@ impl Checked {
             drafts: Arc::new(drafts),
             since,
             _queued: Arc::new(metrics.enqueue(Stage::Order)),
-            unapplied: Arc::new([]),
+            unapplied: None,
         }
     }
 }

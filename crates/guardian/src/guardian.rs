@@ -1,6 +1,6 @@
 //! What the steps of the pipeline share.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::Arc;
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -26,6 +26,7 @@ use crate::{
     serve::{admit::Reserved, reply::Outbox, sign::Signer, watches::Watches, workers::WorkerDoor},
     spread::Admitted,
     state::State,
+    unapplied::Unapplied,
 };
 
 pub(crate) struct Guardian<E: Runtime> {
@@ -49,7 +50,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub reserve_calls: Semaphore,
     pub shared_batches: mpsc::Sender<Reserved>,
     pub lane: mpsc::Sender<Admitted>,
-    pub unapplied_bytes: Arc<AtomicUsize>,
+    pub unapplied: Unapplied,
     pub payout_room: PayoutRoom,
     pub pin: pin::Signals,
     pub claims: mpsc::Sender<Claim>,

@@ -58,6 +58,7 @@ mod serve;
 mod spread;
 mod state;
 mod status;
+mod unapplied;
 mod validate;
 
 pub use channels::{Channels, connect};

@@ -152,8 +152,10 @@ pub const ADMIT_QUEUE_BYTES_MAX: usize = 3 << 20;
 pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
 /// No request is admitted while work waits this long for a core.
 pub const POOL_WAIT_MAX: Duration = Duration::from_millis(200);
-/// Nor while this much of our lane waits to be applied. It is what shows that *others* are overloaded.
-pub const UNAPPLIED_BYTES_MAX: usize = 4 << 20;
+/// Nor while a batch of our lane has waited this long to be applied, which outlasts a change of leader,
+pub const UNAPPLIED_AGE_MAX: Duration = Duration::from_secs(1);
+/// unless less than this waits in all.
+pub const UNAPPLIED_BYTES_FREE: usize = 2 << 20;
 /// What a client is told when it is turned away.
 pub const RETRY_AFTER_MS: u32 = 100;
 /// A session's own batch takes requests until their reservations come to this. All may be forged.

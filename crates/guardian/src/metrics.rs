@@ -36,6 +36,7 @@ pub(crate) struct Metrics {
     cpu_seconds: Registered<raw::Family<Label, raw::Counter<f64, AtomicU64>>>,
     depth: GaugeFamily<Label>,
     requests: CounterFamily<Label>,
+    shortages: CounterFamily<Label>,
     convictions: GaugeFamily<[(&'static str, String); 2]>,
     pub sessions: Gauge,
     pub free_time_waiting: Gauge,
@@ -80,6 +81,7 @@ impl Metrics {
             cpu_seconds: context.family("stage_cpu_seconds", "Processor time used by a stage"),
             depth: context.family("stage_queue_depth", "Batches that are in a stage now"),
             requests: context.family("requests", "Requests, by what became of them here"),
+            shortages: context.family("shortages", "Requests turned away, by what was short"),
             convictions: context.family("convictions", "1 for each proof held against a guardian"),
             sessions: context.gauge("sessions", "Clients that are connected"),
             free_time_waiting: context.gauge("free_time_waiting", "Work that waits for free time"),
@@ -154,6 +156,11 @@ impl Metrics {
 
     pub fn count(&self, fate: &'static str, requests: usize) {
         self.requests.get_or_create(&[("fate", fate)]).inc_by(requests as u64);
+    }
+
+    pub fn turn_away(&self, cause: &'static str) {
+        self.count("turned_away", 1);
+        self.shortages.get_or_create(&[("cause", cause)]).inc();
     }
 
     pub fn counted(&self, fate: &'static str) -> u64 {

@@ -61,6 +61,7 @@ use crate::{
     spread,
     state::State,
     status::Instruments,
+    unapplied::Unapplied,
     validate::{LaneQuota, Validation, Validator},
 };
 
@@ -195,7 +196,7 @@ pub async fn run_on<E: Runtime>(
         reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
         shared_batches,
         lane,
-        unapplied_bytes: Arc::default(),
+        unapplied: Unapplied::default(),
         payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
         pin: pin::Signals::default(),
         claims,

@@ -22,8 +22,7 @@ use crate::{
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
-        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, SHARED_QUEUE_REQUESTS_MAX,
-        UNAPPLIED_BYTES_MAX, VERIFY_GAP,
+        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, SHARED_QUEUE_REQUESTS_MAX, VERIFY_GAP,
     },
     pin::claims::Claim,
     spread::Admitted,
@@ -85,8 +84,9 @@ impl Queue {
                 None => self.candidates.try_send(candidate).ok(),
             }
         };
-        if !has_room(guardian) || enqueue().is_none() {
-            turn_away(guardian, &self.outbox, id);
+        if let Some(cause) = shortage(guardian).or_else(|| enqueue().is_none().then_some("session"))
+        {
+            turn_away(guardian, &self.outbox, id, cause);
         }
     }
 }
@@ -113,7 +113,7 @@ pub(crate) async fn run<E: Runtime>(
         let now = guardian.context.current();
         batch
             .extract_if(.., |it| it.is_late(now))
-            .for_each(|late| turn_away(guardian, outbox, late.id));
+            .for_each(|late| turn_away(guardian, outbox, late.id, "session"));
         if batch.is_empty() {
             return;
         }
@@ -142,7 +142,7 @@ pub(crate) async fn run_shared<E: Runtime>(
         let since = clock.current();
         for Reserved(late, reservation) in batch.extract_if(.., |it| it.0.is_late(since)) {
             reservation.refund();
-            turn_away(&guardian, &late.outbox, late.id);
+            turn_away(&guardian, &late.outbox, late.id, "cores");
         }
         guardian.metrics.count("shared", batch.len());
         verify(&guardian, Class::Admit, batch).await;
@@ -181,26 +181,39 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Res
         {
             let transfer = deposit.fact.transfer;
             let claim = Claim { transfer, id: *id, entry, outbox: outbox.clone(), reservation };
-            guardian.claims.try_send(claim).unwrap_or_else(|_| turn_away(guardian, outbox, *id));
+            guardian
+                .claims
+                .try_send(claim)
+                .unwrap_or_else(|_| turn_away(guardian, outbox, *id, "reserve"));
         } else if guardian.lane.try_send(entry).is_ok() {
             guardian.watches.lock().mark_admitted(*id, reservation, now);
         } else {
-            turn_away(guardian, outbox, *id);
+            turn_away(guardian, outbox, *id, "lane");
         }
     }
 }
 
-fn has_room<E: Runtime>(guardian: &Guardian<E>) -> bool {
-    guardian.workers.longest_wait(guardian.context.current()) <= POOL_WAIT_MAX
-        && guardian.unapplied_bytes.load(Relaxed) < UNAPPLIED_BYTES_MAX
-        && guardian.lane.capacity() > 0
-        && !guardian.lag.is_window_full()
-        && !guardian.lag.is_congested()
-        && !guardian.monitor.is_short_of_disk.load(Relaxed)
+/// What there is too little of for another request.
+fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
+    let now = guardian.context.current();
+    let causes = [
+        (guardian.workers.longest_wait(now) > POOL_WAIT_MAX, "cores"),
+        (guardian.unapplied.is_late(now), "ordering"),
+        (guardian.lane.capacity() == 0, "lane"),
+        (guardian.lag.is_window_full(), "checkpoints"),
+        (guardian.lag.is_congested(), "links"),
+        (guardian.monitor.is_short_of_disk.load(Relaxed), "disk"),
+    ];
+    causes.into_iter().find_map(|(is_short, cause)| is_short.then_some(cause))
 }
 
-fn turn_away<E: Runtime>(guardian: &Guardian<E>, outbox: &Outbox, id: RequestId) {
-    guardian.metrics.count("turned_away", 1);
+fn turn_away<E: Runtime>(
+    guardian: &Guardian<E>,
+    outbox: &Outbox,
+    id: RequestId,
+    cause: &'static str,
+) {
+    guardian.metrics.turn_away(cause);
     outbox.busy(id);
 }
 

@@ -1,0 +1,68 @@
+//! The batches of our own lane that are not yet applied. Their age shows that *others* are overloaded.
+
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+
+use commonware_utils::sync::Mutex;
+
+use crate::limits::{UNAPPLIED_AGE_MAX, UNAPPLIED_BYTES_FREE};
+
+#[derive(Clone, Default)]
+pub(crate) struct Unapplied(Arc<Mutex<Batches>>);
+
+#[derive(Default)]
+struct Batches {
+    /// When each was appended, by its number.
+    since: BTreeMap<u64, SystemTime>,
+    bytes: usize,
+    appended: u64,
+}
+
+/// Counts a batch until it is dropped, which is when the batch is applied or lost.
+pub(crate) struct Counted {
+    all: Unapplied,
+    number: u64,
+    bytes: usize,
+}
+
+impl Unapplied {
+    pub fn add(&self, bytes: usize, now: SystemTime) -> Counted {
+        let mut batches = self.0.lock();
+        let number = batches.appended;
+        batches.appended += 1;
+        batches.bytes += bytes;
+        batches.since.insert(number, now);
+        Counted { all: self.clone(), number, bytes }
+    }
+
+    /// Whether a new request would only join a queue. A bound in bytes alone would be a bound on the rate.
+    pub fn is_late(&self, now: SystemTime) -> bool {
+        let batches = self.0.lock();
+        batches.bytes >= UNAPPLIED_BYTES_FREE
+            && batches.since.values().next().is_some_and(|it| *it + UNAPPLIED_AGE_MAX < now)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        let mut batches = self.all.0.lock();
+        batches.since.remove(&self.number);
+        batches.bytes -= self.bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lane_is_late_only_while_much_waits_and_some_of_it_is_old() {
+        let (lane, start) = (Unapplied::default(), SystemTime::UNIX_EPOCH);
+        let later = start + 2 * UNAPPLIED_AGE_MAX;
+        let old = lane.add(1, start);
+        assert!(!lane.is_late(later));
+        let _large = lane.add(10 * UNAPPLIED_BYTES_FREE, later);
+        assert!(lane.is_late(later));
+        drop(old);
+        assert!(!lane.is_late(later));
+    }
+}
