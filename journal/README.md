@@ -62,6 +62,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Speed**
 
 - [measuring](measuring.md): how the benchmark keeps us from fooling ourselves.
+- [quic](quic.md): links that lose packets, and the window that starved.
 - [real-packets](real-packets.md): losing and queueing them in the benchmark.
 - [benchmark-runs](benchmark-runs.md): the runs up to the first release.
 - [earlier-runs](earlier-runs.md): what earlier versions measured, back to the first.

@@ -19,8 +19,7 @@ to about 1,100, at 2% nothing was served, and a full link stopped the mint for 1
 The benchmark stays one process. A namespace belongs to a thread, so a short-lived thread enters it to start a
 server or the racers' runtime. Unlike in the prototype, a packet meets the receiver's queue when it arrives, and not when it is sent.
 
-CUBIC is set on the route, as in the prototype. As far as we know that overrides a socket's earlier
-choice, so a socket that wants BBR should ask after it has connected. We did not test asking before.
+CUBIC is set on the route and locked, so a socket that asks for BBR is refused, as an ordinary user's is. At first it was not locked.
 
 ## Calibration
 
@@ -43,7 +42,17 @@ We have not run the mint at that rate here. In the last row the forwarder is the
 
 ## The mint on it
 
-One run each of `workloads/network/`, with a release build of `41aeb98` and the data in memory.
+The first valid runs are in [quic.md](quic.md). Before those, we tried a baseline on a quiet 32-core machine, three runs of each program in turn.
+It had no IFMA, which we had not foreseen, so its cores were the limit and **it says nothing of the network.** It does show that the two programs do not differ there.
+
+| workload, shortened | program | share served | a guardian's µs for each served |
+|---|---|---|---|
+| `one_machine`, 7,500 a second | `977a911` | 0.21 to 0.26 | 2,980 to 3,890 |
+| | `70e4569` | 0.24 to 0.26 | 3,080 to 3,340 |
+| `slight_loss`, 2,200 a second | `977a911` | 0.93 | 3,190 to 3,340 |
+| | `70e4569` | 0.93 to 0.94 | 3,070 to 3,300 |
+
+Earlier there was one run each of `workloads/network/`, with a release build of `41aeb98` and the data in memory.
 **None is a valid measurement:** the machine was several times overloaded, and the generator fell behind in all three.
 
 | workload | load | control, seconds 5 to 14 | afterwards |
@@ -54,7 +63,7 @@ One run each of `workloads/network/`, with a release build of `41aeb98` and the 
 
 They point the same way as the prototype's, and had no wrong answer. In all three, requests were still open when the time for
 healing was over. The `[network]` table's loss and rate hold while a run heals: only faults end.
-The prototype's full link had BBR, and its 2% spared the gateways. A workload can ask for neither.
+The prototype's full link had BBR, and its 2% spared the gateways.
 
 ## Smaller decisions
 
