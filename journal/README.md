@@ -34,6 +34,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [siege](siege.md): attacking those prices on real processes, and the two floods that stopped a gateway.
 - [payouts](payouts.md): room for them that no cheat can use up, and paying 10,000 a second.
 - [gathering-shares](gathering-shares.md): combining shares, and naming who gave a wrong one.
+- [five-signers](five-signers.md): asking five guardians for shares, and the spares only when needed.
 
 **Members**
 

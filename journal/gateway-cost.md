@@ -51,3 +51,35 @@ These were measured together, so only the profile tells them apart.
 With `--connections 10000`, one gateway carried 2,500 a second for 20 s, each call on the next
 connection in turn. All were answered. It took 487 µs a request and held 469 MB, and nothing had to be
 changed. The report's `gateway_open_files` was added afterwards, to show how many are really open.
+
+## Halving it again, with TLS
+
+The target was 265 µs a request, half of the 530 that a gateway took. These are single runs at 4,000 a second over two gateways, with seven guardians, TLS and 80 ms round trips,
+on a 32-core machine with IFMA. Others kept it at a load of 40 to 60 for the first table and over 200 for the second, so compare only within a table.
+
+| | µs a request |
+|---|---:|
+| before | 510 |
+| divided shares, and the faster [curve code](curves.md) | 420 |
+| and [five signers](five-signers.md) | 390 |
+| and batches 40 ms apart, of up to 1,200 outputs | 317 |
+
+| | µs a request |
+|---|---:|
+| all of the above | 347 |
+| and frames to a guardian 4 ms apart, not 2 | 334 |
+| and a pause of 1 ms between the event loop's turns | 318 |
+| not kept: two network threads, not four | 292 |
+| not kept: one | 243 |
+
+Larger batches add 12 ms to the median. The gap grows with the last batch, so a quiet gateway waits no longer than before.
+Fewer threads would cap a gateway on a machine of its own, and their gain comes from wake-ups, which a busy gateway has fewer of. `--threads 4` gives two.
+
+**Divided shares** are asked for once in a session, so no query grows. A guardian signs in the form of the request's watchers, and tells one that wants the other form to collect.
+We rejected signing only divided shares and multiplying them for old clients: that puts curve work on the sessions' threads, where strangers could order it.
+
+After the third row, the profile was flat: kernel 23%, curves 14%, allocator 11%, Tokio 9%, HTTP/2 6%, our client 6%, BLAKE3 4%, routing 4%, encryption 4%, copying 4%, admission 3%.
+Most of the kernel's and the allocator's part is threads waking each other and freeing each other's memory. So the next step is one event loop and one set of connections for each thread, sharing nothing.
+
+**The load generator** took 370 µs a request at that point: 130 to verify, 98 to send and receive, and 145 in the proxies that delay the guardians' links.
+Its batches are now 20 ms apart, and of up to 160 answers. It still checks each signature's subgroup by itself, which is most of the rest. The gateway's cheaper test would miss a part of order 3.

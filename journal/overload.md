@@ -115,3 +115,19 @@ was killed at 2,100 a second, the mint stalled for 672 ms, nobody was turned awa
   whole timeout, and it would never reach the guardians. Its pauses now leave time for every route.
 - That new strain could set both limits afresh. After a burst that *raised* the limit on later tries,
   and the backlog took the p99 to 1.9 s.
+
+## Full links, and a limit that starved the mint
+
+Once guardians turned requests away at a full link, `thin_links.toml` still missed its limit on answers in the burst, and at first that on refusals. Both came from the burst's first second, before there was a limit.
+
+- **The first limit comes at the first strain,** and not after two periods. It is still 1.2 s of work, so a leader's death turns nobody away. A gateway that has only just begun to serve waits as before, since it does not know the mint's rate.
+- **A request that was let in waits 1.6 s** for busy guardians, and not 1 s. That outlasts the work in front of it.
+
+In one run each of a shortened workload, these two took the answers' p99 from 2,032 to 1,778 ms. The mint served 1,730 and 1,705 a second, and refusals took 7 ms after the change.
+
+**The limit's floor was a wrong guess.** It was what the mint serves in 500 ms, from when gateways stood beside the guardians. On seven machines with far gateways a request took 650 ms near the limit.
+Each cut then lowered the rate, and with it the floor: the mint fell from 23,000 a second to 19,000 with guardians a fifth idle. A fixed 700 ms made a near mint slow after a burst, in the model.
+The floor now follows the median guardian's latency, which f cheats cannot move.
+
+**A gateway's own links.** When those are full, no guardian says that it is busy, and there was no limit at all. A gateway now keeps an empty read under way in each session, behind its requests and their shares.
+A round trip 400 ms over the session's recent least counts as that guardian being busy. This is tested against scripted guardians only: the benchmark cannot narrow a gateway's link.
