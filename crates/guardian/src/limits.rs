@@ -137,8 +137,10 @@ pub const PASSPHRASE_CHARS_MIN: usize = 16;
 
 // Watches.
 
-/// Requests watched in each of two generations. A flood ages the older one out early.
-pub const WATCHES_MAX: usize = 500_000;
+/// What a watch takes in memory, with its part of a table that is half empty.
+pub const WATCH_BYTES: usize = 200;
+/// What all watches may take, if there is memory enough. A flood ages the older half out early.
+pub const WATCHES_BYTES_MAX: usize = 1_000_000 * WATCH_BYTES;
 /// Sessions that watch one request. Others are told to ask again.
 pub const WATCHERS_MAX: usize = 32;
 

@@ -47,7 +47,7 @@ use crate::{
     lifecycle::{lineage::Lineage, rows},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
-        SHARED_QUEUE_REQUESTS_MAX,
+        SHARED_QUEUE_REQUESTS_MAX, WATCHES_BYTES_MAX,
     },
     lock::WriterFirst,
     lost_history::{self, LostHistory},
@@ -161,7 +161,8 @@ pub async fn run_on<E: Runtime>(
     let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
     let (claims, claimed) = mpsc::channel(CLAIMS_QUEUED_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();
-    let (watches, lag) = (Arc::new(Mutex::new(Watches::new(context.current()))), Lag::default());
+    let watches = Watches::new(context.current(), setup.memory.part(16, WATCHES_BYTES_MAX));
+    let (watches, lag) = (Arc::new(Mutex::new(watches)), Lag::default());
     let shares = Keys::new(federation.clone(), keys.shares.clone());
     let meter = metrics.clone();
     let charge = move |class, cost| meter.charge_worker(class, cost);

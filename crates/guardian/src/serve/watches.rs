@@ -10,13 +10,14 @@ use harbormint_protocol::{RequestId, ShareForm, Topic, limits::WATCH_LIFE_MS};
 use harbormint_transport::fair::Reservation;
 
 use super::reply::Outbox;
-use crate::limits::{WATCHERS_MAX, WATCHES_MAX};
+use crate::limits::{WATCH_BYTES, WATCHERS_MAX};
 
 /// Two generations, so that forgetting costs nothing. Their order shows only in notices that a flood causes.
 pub(crate) struct Watches {
     young: HashMap<RequestId, Watch>,
     old: HashMap<RequestId, Watch>,
     young_since: SystemTime,
+    generation_max: usize,
 }
 
 #[derive(Default)]
@@ -37,14 +38,16 @@ pub(crate) struct Expired {
 const LIFE: Duration = Duration::from_millis(WATCH_LIFE_MS);
 
 impl Watches {
-    pub fn new(now: SystemTime) -> Self {
-        Self { young: HashMap::new(), old: HashMap::new(), young_since: now }
+    /// They take about `bytes_max` at most.
+    pub fn new(now: SystemTime, bytes_max: usize) -> Self {
+        let generation_max = bytes_max / WATCH_BYTES / 2;
+        Self { young: HashMap::new(), old: HashMap::new(), young_since: now, generation_max }
     }
 
     /// Begins a new generation if it is time to, and returns the watches that have expired.
     pub fn age(&mut self, now: SystemTime) -> Option<Expired> {
         let is_early = now < self.young_since + LIFE;
-        (self.young.len() >= WATCHES_MAX || !is_early).then(|| {
+        (self.young.len() >= self.generation_max || !is_early).then(|| {
             self.young_since = now;
             Expired { watches: mem::replace(&mut self.old, mem::take(&mut self.young)), is_early }
         })
@@ -140,11 +143,12 @@ mod tests {
     use crate::serve::resources::Resources;
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
+    const WATCHES_MAX: usize = 1_000;
 
     #[test]
     fn a_watch_lasts_at_least_its_life_and_not_for_ever() {
         let (mut watches, (outbox, _replies)) =
-            (Watches::new(START), Outbox::new(Resources::plenty()));
+            (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), Outbox::new(Resources::plenty()));
         let [kept, forgotten] = [1, 2].map(|byte| RequestId([byte; 32]));
         let just_before = START + LIFE - Duration::from_millis(1);
         watches.age(just_before);
@@ -159,7 +163,8 @@ mod tests {
 
     #[test]
     fn a_session_is_told_once_and_closed_sessions_make_room() {
-        let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
+        let (mut watches, id) =
+            (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
         for _ in 0..2 * WATCHERS_MAX {
             let (gone, _replies) = Outbox::new(Resources::plenty());
             watches.add(id, &gone);
@@ -173,7 +178,8 @@ mod tests {
 
     #[test]
     fn a_session_is_told_when_its_watch_finds_no_place_or_is_pushed_out() {
-        let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
+        let (mut watches, id) =
+            (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
         let sessions = [(); WATCHERS_MAX + 1].map(|()| Outbox::new(Resources::plenty()));
         let told = || sessions.iter().filter(|(_, it)| it.holds(Topic::Request(id))).count();
         sessions.iter().for_each(|(outbox, _)| watches.add(id, outbox));
@@ -192,7 +198,8 @@ mod tests {
         let (reservation, reward) = (Duration::from_millis(7), Duration::from_millis(1));
         let sessions = [(); 2].map(|()| Outbox::new(Resources::plenty()));
         let balances = || sessions.each_ref().map(|(it, _)| it.resources().requests.balance());
-        let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
+        let (mut watches, id) =
+            (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
         let mut watch = || {
             [0, 1, 0].into_iter().for_each(|number| watches.add(id, &sessions[number].0));
             let requests = &sessions[1].0.resources().requests;
