@@ -57,6 +57,17 @@ It should also end the prototype's starving beside a download, which we have not
 
 After any change to `window.rs`, run `thin_links`, `heavy_loss`, `lossy` and `workloads/network/`, each also with `--block-udp`.
 
+## The workloads
+
+With that window and only CUBIC, on the same shared cores, one run each. All pass, with no wrong answer and every request served.
+
+| workload | p50 / p99, ms | limit on the p99 | |
+|---|---|---:|---|
+| `lossy` | 564 / 919 | 1,000 | a first run was cut off by our own time limit, 5 s before its end |
+| `heavy_loss` | 624 / 829 | 1,500 | |
+| four guardians at 100 a second, on 10 Mbit/s, 140 ms and 1% loss | 763 / 1,275 | 3,000 | a million spent notes. The killed leader was back in 8 s |
+| 1,000 a second at 0.1%, while a guardian fetches 50 million notes | 414 / 528 | 1,000 | it was back in 17 s, and slowed the others by under a tenth |
+
 ## Smaller decisions
 
 - **No message negotiates the move.** The caller's first QUIC packet names its TCP connection, by a hash of the first 96 bytes that it sent there. Each stream begins with the number of bytes that went over TCP.
