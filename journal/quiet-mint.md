@@ -49,6 +49,7 @@ At first this applied to any engine that was five views behind. A disk of 30 ms 
 ## What went wrong
 
 - Tasks first waited on a `watch` for the mint to wake. Tokio wakes several waiters of a `watch` in an order drawn from the thread's own randomness, so one seed no longer gave one trace. They wait on a `Notify`.
+- The batch that woke a guardian was filed before the next roll call, by which idle peers looked silent. So a spare verifier now and then stepped in for nothing.
 - A test's cheating leader put its lures in place of heartbeats, and had none. It now keeps the mint awake, as a cheat can.
 
 ## What it cost

@@ -22,14 +22,15 @@ pub(crate) struct Peers {
     missing: u32,
     /// When each last came back from there.
     back_at: Vec<Option<SystemTime>>,
-    /// Until then, an idle peer cannot have known that we wanted to hear more of it.
-    excused_until: SystemTime,
+    /// Until then, an idle peer cannot have known that we wanted to hear more of it. While we are
+    /// idle ourselves there is no such time, however long ago the last roll call was.
+    excused_until: Option<SystemTime>,
 }
 
 impl Peers {
     pub(super) fn new(guardians: usize) -> Self {
         let lacks = vec![vec![None; guardians]; guardians];
-        let (back_at, excused_until) = (vec![None; guardians], SystemTime::UNIX_EPOCH);
+        let (back_at, excused_until) = (vec![None; guardians], None);
         Self { reports: vec![None; guardians], lacks, missing: 0, back_at, excused_until }
     }
 
@@ -43,9 +44,14 @@ impl Peers {
     /// Finds the peers that a quorum has outlived by `patience`. Returns whether that is news.
     ///
     /// A clock would not do: when we stall, or the whole network does, no peer is to blame.
-    pub(super) fn call_roll(&mut self, patience: Duration, excused_until: SystemTime) -> bool {
+    pub(super) fn call_roll(
+        &mut self,
+        patience: Duration,
+        excused_until: Option<SystemTime>,
+        now: SystemTime,
+    ) -> bool {
         self.excused_until = excused_until;
-        let heard = self.reports.iter().map(|last| last.as_ref().map(|it| self.alive_at(it)));
+        let heard = self.reports.iter().map(|last| last.as_ref().map(|it| self.alive_at(it, now)));
         let quorum_heard =
             nth_greatest(heard.clone().collect(), Committee::of(self.reports.len()).quorum() - 1);
         let silent = heard
@@ -127,7 +133,7 @@ impl Peers {
     pub fn silence(&self, peer: u8, now: SystemTime) -> Option<Duration> {
         self.reports[usize::from(peer)]
             .as_ref()
-            .map(|last| crate::elapsed(self.alive_at(last), now))
+            .map(|last| crate::elapsed(self.alive_at(last, now), now))
     }
 
     /// What the busiest of the peers that still report is doing.
@@ -137,9 +143,11 @@ impl Peers {
     }
 
     /// Until when a report shows that its sender is alive.
-    fn alive_at(&self, (report, at): &(Report, SystemTime)) -> SystemTime {
+    fn alive_at(&self, (report, at): &(Report, SystemTime), now: SystemTime) -> SystemTime {
         match report.activity {
-            Activity::Idle => self.excused_until.clamp(*at, *at + QUIET_SILENCE_MAX),
+            Activity::Idle => {
+                self.excused_until.unwrap_or(now).min(now).clamp(*at, *at + QUIET_SILENCE_MAX)
+            }
             Activity::Watching | Activity::Waiting => *at,
         }
     }
@@ -211,4 +219,22 @@ pub(super) fn keeps_up(report: &Report, height: u64) -> bool {
 pub(super) fn nth_greatest<T: Copy + Default + Ord>(mut values: Vec<T>, n: usize) -> T {
     values.sort_unstable();
     values.iter().rev().nth(n - 1).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The batch that wakes us is filed before any roll call, and its verifiers must not seem silent.
+    #[test]
+    fn an_idle_peer_counts_as_heard_until_we_have_woken_or_its_report_is_too_old() {
+        let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        let mut peers = Peers::new(4);
+        peers.record(1, Report { activity: Activity::Idle, ..Report::default() }, at(0));
+        peers.call_roll(Duration::ZERO, None, at(0));
+        let silence_ms = |peers: &Peers, ms| peers.silence(1, at(ms)).unwrap().as_millis();
+        assert_eq!([900, 3000].map(|ms| silence_ms(&peers, ms)), [0, 500]);
+        peers.call_roll(Duration::ZERO, Some(at(1000)), at(900));
+        assert_eq!([950, 1200].map(|ms| silence_ms(&peers, ms)), [0, 200]);
+    }
 }

@@ -50,9 +50,14 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Notes which peers have been silent for `patience`, while a quorum has not.
-    /// Idle ones report rarely, and count as heard up to `excused_until`.
-    pub fn call_roll(&mut self, patience: Duration, excused_until: SystemTime) {
-        self.has_news |= self.peers.call_roll(patience, excused_until);
+    /// Idle ones report rarely, and count as heard up to `excused_until`, if there is such a time.
+    pub fn call_roll(
+        &mut self,
+        patience: Duration,
+        excused_until: Option<SystemTime>,
+        now: SystemTime,
+    ) {
+        self.has_news |= self.peers.call_roll(patience, excused_until, now);
     }
 
     /// Whether a batch could be ordered, or a final block is not committed here.

@@ -43,7 +43,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
     pub(super) fn detect_failures(&mut self, now: SystemTime) {
         let heartbeat = self.timing.heartbeat * self.timeouts.network_slowdown();
-        self.replica.call_roll(heartbeat * 3 / 2, self.quiescence.excused_until(heartbeat, now));
+        self.replica.call_roll(heartbeat * 3 / 2, self.quiescence.excused_until(heartbeat), now);
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
         let is_muted = |guardian| self.absentees.is_muted(guardian);
         if self.standing.role() == Role::Voting
@@ -77,7 +77,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let peers = self.replica.peers();
         let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
         // A leader that was quiet has a timeout in which to hear that we have woken.
-        let is_timed = self.quiescence.excused_until(timeout, now) < now;
+        let is_timed = self.quiescence.excused_until(timeout).is_some_and(|until| until < now);
         if !is_timed {
             self.timeouts.rest(now);
         }

@@ -70,9 +70,9 @@ impl Quiescence {
         self.is_quiet
     }
 
-    /// The latest moment, up to `now`, at which we had not yet been awake for `grace`.
-    pub fn excused_until(&self, grace: Duration, now: SystemTime) -> SystemTime {
-        if self.is_idle() { now } else { now.min(self.idle_at + grace) }
+    /// When we will have been awake for `grace`, unless we are idle.
+    pub fn excused_until(&self, grace: Duration) -> Option<SystemTime> {
+        (!self.is_idle()).then(|| self.idle_at + grace)
     }
 }
 
