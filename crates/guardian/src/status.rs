@@ -99,6 +99,9 @@ pub struct Status {
     pub pin: Pin,
     /// Set while the reserve's journal does not extend that part.
     pub pause: Option<Pause>,
+    /// Whether an adopted reserve may still lack payouts that the books count as made.
+    #[serde(default)]
+    pub is_repaying: bool,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }
@@ -183,6 +186,7 @@ impl Monitor {
             settled: Settled::default().0,
             pin: Pin::default(),
             pause: None,
+            is_repaying: false,
             convicted: Vec::new(),
         };
         Self {
@@ -265,6 +269,7 @@ impl Monitor {
             status.oldest_unpaid = Totals::from(books).oldest_unpaid;
             status.settled = books.unpaid().settled().0;
             status.pin = books.pinned().pin();
+            status.is_repaying = books.pinned().is_repaying();
         });
     }
 

@@ -36,6 +36,11 @@ impl Pinned {
         self.pin
     }
 
+    /// Whether fewer than f+1 guardians have yet seen every settled payout made again.
+    pub fn is_repaying(&self) -> bool {
+        self.repaid_by.is_some()
+    }
+
     /// The generation for which `guardian` is still to see every settled payout made again, if any.
     pub fn repayment_due_from(&self, guardian: GuardianId) -> Option<Digest> {
         self.repaid_by.as_ref().filter(|it| !it.contains(&guardian)).and(self.pin.generation)

@@ -215,6 +215,7 @@ impl Run {
             status.phase == Phase::Live
                 && Some(status.mark) == mark
                 && status.unpaid == 0
+                && !status.is_repaying
                 && has_checkpoint
         };
         statuses.iter().all(|status| status.as_ref().is_some_and(is_settled))
