@@ -83,10 +83,14 @@ fn impersonate(
     };
     let (stop, mut stopped) = oneshot::channel();
     let cheat = async move |context: Context| {
-        let (mut network, _oracle) = peers::network(context.child("peers"), config).unwrap();
+        let networks = peers::networks(context.child("peers"), config, &Default::default());
         let quota = Quota::per_second(NZU32!(4096));
-        let mut channels = Vec::from_iter((0..CHANNELS).map(|it| network.register(it, quota)));
-        network.start();
+        // Checkpoints travel with the bulk, on the second connection.
+        let [_votes, (mut channels, _oracle)] = networks.unwrap().map(|(mut network, oracle)| {
+            let channels = Vec::from_iter((0..CHANNELS).map(|it| network.register(it, quota)));
+            network.start();
+            (channels, oracle)
+        });
         let message = encode(&Message::News(news));
         while stopped.try_recv() == Err(oneshot::error::TryRecvError::Empty) {
             channels[CHECKPOINT_CHANNEL].0.send(Recipients::All, message.clone(), false);
