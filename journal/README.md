@@ -75,6 +75,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [sharing-the-work](sharing-the-work.md): verifying less, and signing sooner.
 - [late-vouchers](late-vouchers.md): what cheats can do with that.
 - [short-of-cores](short-of-cores.md): the slowest requests when the cores are nearly full.
+- [pooled-jobs](pooled-jobs.md): large jobs, hints, and spares that breed no work.
+- [workers](workers.md): a guardian on several machines.
 - [overload](overload.md): when the cores run out.
 
 **Finding what is wrong**
