@@ -124,7 +124,8 @@ groups:
         annotations: { summary: "{{ $labels.instance }} turns requests away." }
 
       - alert: CoresShort
-        expr: avg_over_time(harbormint_health_workers_busy_percent[10m]) > 60
+        expr: harbormint_health_workers_busy_percent > 60
+        for: 10m
         labels: { severity: ticket }
         annotations: { summary: "Verifying and signing take over 60% of the cores of {{ $labels.instance }}." }
 
