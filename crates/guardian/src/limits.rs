@@ -195,8 +195,10 @@ pub const APPLY_ENTRIES_TARGET: usize = 1024;
 pub const DRAFT_OUTPUTS_PER_CORE: usize = 4096;
 /// A job counts as at least this many, for what it costs besides.
 pub const DRAFT_JOB_OUTPUTS_MIN: usize = 48;
-/// Outputs of accepted requests that may wait to be signed before the next block has to wait.
-pub const UNSIGNED_OUTPUTS_MAX: usize = 300_000;
+/// What accepted requests may hold while they wait to be signed, before the next block has to wait,
+pub const UNSIGNED_BYTES_MAX: usize = 128 << 20;
+/// at this much for each output, with its share of the request.
+pub const UNSIGNED_OUTPUT_BYTES: usize = 448;
 
 // Workers.
 

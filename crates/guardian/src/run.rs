@@ -47,7 +47,7 @@ use crate::{
     lifecycle::{lineage::Lineage, rows},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
-        SHARED_QUEUE_REQUESTS_MAX, WATCHES_BYTES_MAX,
+        SHARED_QUEUE_REQUESTS_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
     },
     lock::WriterFirst,
     lost_history::{self, LostHistory},
@@ -174,6 +174,7 @@ pub async fn run_on<E: Runtime>(
         watches.clone(),
         lag.clone(),
         metrics.clone(),
+        setup.memory.part(16, UNSIGNED_BYTES_MAX),
     );
     let guardian = Arc::new(Guardian {
         context: context.child("pipeline"),

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Runtime,
     lag::Lag,
-    limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, UNSIGNED_OUTPUTS_MAX},
+    limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, UNSIGNED_OUTPUT_BYTES},
     metrics::{Metrics, Stage},
 };
 
@@ -37,6 +37,7 @@ pub(crate) struct Signer<E> {
     budget: DraftBudget,
     /// A permit for each output of an accepted request that may wait to be signed.
     unsigned: Arc<Semaphore>,
+    unsigned_max: usize,
 }
 
 /// The shares of some requests, made or in the making. Dropping them cancels the work.
@@ -65,10 +66,12 @@ impl<E: Runtime> Signer<E> {
         watches: Arc<Mutex<Watches>>,
         lag: Lag,
         metrics: Arc<Metrics>,
+        unsigned_bytes_max: usize,
     ) -> Self {
         let budget = DraftBudget::new(federation.n());
-        let unsigned = Arc::new(Semaphore::new(UNSIGNED_OUTPUTS_MAX));
-        Self { context, federation, workers, watches, lag, metrics, budget, unsigned }
+        let unsigned_max = unsigned_bytes_max / UNSIGNED_OUTPUT_BYTES;
+        let unsigned = Arc::new(Semaphore::new(unsigned_max));
+        Self { context, federation, workers, watches, lag, metrics, budget, unsigned, unsigned_max }
     }
 
     /// Has `entries` verified, and those that someone waits for signed by the same job.
@@ -137,8 +140,7 @@ impl<E: Runtime> Signer<E> {
             return;
         }
         let outputs: usize = rest.iter().map(|it| it.accepted.terms().outputs.len().max(1)).sum();
-        let turn =
-            self.unsigned.clone().acquire_many_owned(outputs.min(UNSIGNED_OUTPUTS_MAX) as u32);
+        let turn = self.unsigned.clone().acquire_many_owned(outputs.min(self.unsigned_max) as u32);
         let turn = turn.await.expect("it is never closed");
         let shares = self.workers.sign(rest.iter().map(|it| (&it.accepted, it.form)));
         rest.iter_mut().zip(shares).for_each(|(awaited, shares)| awaited.draft = Some(shares));
