@@ -29,7 +29,12 @@ class Family(Town):
 
     async def does(self, w, *args, **options):
         async with self.turns[w]:
-            return await self.wallet(w, *args, **options)
+            status, answer = await self.wallet(w, *args, **options)
+            # A script must ask for a copy to be restored.
+            if answer.get("error", {}).get("code") == 727:
+                await self.wallet(w, "restore", **options)
+                return await self.wallet(w, *args, **options)
+            return status, answer
 
     async def surely(self, w, *args, **options):
         for _ in range(4):

@@ -222,6 +222,7 @@ async def cheat_leads(s):
                 return
         elif g is not None:
             await s.rig.signal(SIGSTOP, g)
+            s.background(s.timed())  # a quiet mint keeps even a frozen leader
             await sleep(1.5)
             await s.rig.signal(SIGCONT, g)
             await sleep(1)
