@@ -50,6 +50,7 @@ Also tried for the copies: to stop each request's clock for the time that useful
 - Four cases are expected to fail: a lane that is reported in two parts ([65](bug-65-hindered-repair.md)), little free time ([113](bug-113-stakes-from-free-time.md)), a lone batch with jitter, and the peak of a pruned disk.
   We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back.
 - `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.
+  After [the work on full links](full-links.md) the lane in two parts passes, and this test failed on 3 seeds of 120. We did not look for the cause.
 
 ## Two tests on real processes that a kill could mislead
 
