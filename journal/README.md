@@ -17,6 +17,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [quiet-mint](quiet-mint.md): no views while nothing waits, and a slow disk that becomes needed.
 - [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
+- [larger-than-memory](larger-than-memory.md): the index on disk, and a filter that fits a memory setting.
 - [catching-up](catching-up.md): coming back with an old, rotten or empty disk.
 - [checkpoint-window](checkpoint-window.md): bounding the log when cheats sign no checkpoint, and naming those who sign a false one.
 - [rollbacks](rollbacks.md): an old disk that answered, and why the simulator did not mind.

@@ -1,5 +1,7 @@
 # The store
 
+Its index in memory has since [moved to the disk](larger-than-memory.md).
+
 ## The problem
 
 A guardian must remember 300 million spent notes and 60 million request records, and only ever adds to them. It answers

@@ -15,8 +15,15 @@ pub fn test() -> Outcome {
             .map_err(|error| format!("{error}: the tests need Python 3.11 or later, with venv"))?;
     }
     quiet_step("Python packages", &mut python("-m pip install --quiet -r requirements.txt"))?;
-    quiet_step("Python format", &mut python("-m ruff format --check --no-cache"))?;
-    quiet_step("Python lints", &mut python("-m ruff check --no-cache"))?;
+    quiet_step(
+        "Python format",
+        &mut python("-m ruff format --check --no-cache --config ruff.toml . ../memory"),
+    )?;
+    quiet_step(
+        "Python lints",
+        &mut python("-m ruff check --no-cache --config ruff.toml . ../memory"),
+    )?;
     quiet_step("Python types", &mut python("-m mypy"))?;
+    quiet_step("Python types in lab/memory", &mut python("-m mypy --strict ../memory"))?;
     quiet_step("outside checker", python("-m unittest").env("HARBORMINT_PROGRAM", program()))
 }

@@ -113,6 +113,10 @@ fn a_block_that_every_log_has_lost_is_named_and_one_backup_reopens_the_mint() {
             folder::rot(&section(stage.data(guardian)), HEADER_BYTES, SECTOR_BYTES as usize);
             stage.launch(guardian);
         }
+        stage.wait_for("every log to be moved aside", |stage| {
+            let is_moved = |it: &u8| stage.log(*it).contains(&format!("copy=damaged-{LOG}/{name}"));
+            everyone.iter().all(is_moved).then_some(())
+        });
         let tells = |line: &str| line.contains(&format!("{LOG}/{name}")) && line.contains("backup");
         stage.wait_for("the file and the way out to be named", |stage| {
             everyone.iter().any(|it| stage.log(*it).lines().any(tells)).then_some(())
