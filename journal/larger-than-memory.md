@@ -82,3 +82,4 @@ The disk holds 30% more. And a start no longer verifies old segments: look-ups a
   The allocator also keeps freed memory for 30 s. A guardian with 512 MB that was offered 2,500 requests a second on a starved machine reached 563 MB.
 - A merge of a shard's oldest run at a billion notes, under load, was not measured. It comes each time that the ledger has grown by a quarter.
 - A start still opens every segment's header and outline: that is most likely the 1.3 s that become 3.6.
+- Building a missing index of 100 million notes with 128 MB took the example to 532 MB under glibc's allocator, and to 134 MB with one arena. A guardian has another allocator, and was not measured in that.
