@@ -389,7 +389,7 @@ impl<E: Runtime> EventLoop<E> {
             context.sessions.measure(context.now);
         }
         let mut throttle = self.throttle.lock();
-        throttle.expect(context.pace.patience());
+        throttle.expect(context.pace.latency());
         throttle.observe(context.now, context.is_strained(), waiting);
         let metrics = &context.metrics;
         let _ = metrics.limit.try_set(throttle.limit().unwrap_or(0));

@@ -176,7 +176,7 @@ pub const LIMIT_WORK_AT_FIRST: Duration = ms(1_200);
 /// It falls by this much in each period with strain,
 pub const LIMIT_CUT_PERCENT: usize = 12;
 
-/// but not below what the mint serves in this time, or in the time that a guardian gets for a request,
+/// but not below what the mint serves in this time, or in a little more than a request took before the limit,
 pub const LIMIT_WORK_MIN: Duration = ms(500);
 
 /// nor below this.

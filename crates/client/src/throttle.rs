@@ -102,12 +102,15 @@ impl Throttle {
         self.period.served += calls;
     }
 
-    /// Requests that a guardian has taken are answered well within `patience`.
+    /// Requests that a guardian has taken are usually accepted after `latency`.
     ///
     /// Guardians bound their own queues, so at the mint's limit some are always busy. To cut below
     /// what is under way at them would leave them idle, and the next cut would follow from that.
-    pub fn expect(&mut self, patience: Duration) {
-        self.work_min = patience.clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
+    /// Only the latency from before the limit counts, since a high limit raises it.
+    pub fn expect(&mut self, latency: Duration) {
+        if self.first.calls.is_none() {
+            self.work_min = (latency * 5 / 4).clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
+        }
     }
 
     /// To be called often, while any call is in flight.
@@ -306,7 +309,7 @@ mod tests {
     #[test]
     fn a_far_mint_that_always_seems_strained_is_kept_busy() {
         let mut model = Model { delay_ms: 700, is_always_strained: true, ..Model::warm() };
-        model.throttle.expect(Duration::from_millis(1_050));
+        model.throttle.expect(Duration::from_millis(700));
         model.run(10_000, 36, 0, 0..0);
         assert_eq!(model.run(10_000, 36, 0, 0..0).served, 10_000 * CAPACITY_PER_MS);
     }
