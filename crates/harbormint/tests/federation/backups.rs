@@ -16,7 +16,7 @@ use harbormint_protocol::*;
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    harness::{Member, PATIENCE, PROGRAM, guardian, payout, with_federation, with_no_client},
+    harness::{Member, PATIENCE, PROGRAM, guardian, lose_direct_client, payout, with_federation},
     line::Heard,
     restart::restart,
     shell::{Shell, wait_until},
@@ -27,7 +27,7 @@ pub const GATEWAY: Node = Node::Gateway(0);
 /// Nobody shows a receipt, so the lost spend is noticed only when the books run out.
 #[test]
 fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
-    with_no_client(7, |local| {
+    with_federation(7, async |local, _| {
         let (shell, invite) = (Shell::new(), invite(local));
         let wallet = |owner, line: &str| shell.wallet(owner, line);
         for owner in ["alice", "bob", "carol"] {
@@ -162,7 +162,8 @@ async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNo
         let leader = local.status(guardian(0)).unwrap().leader.filter(|leader| leader.0 < 5);
         let leader = leader.map_or(guardian(0), Node::Guardian);
         local.pause(leader).unwrap();
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        // A quiet mint misses its leader only after 3 s.
+        tokio::time::sleep(Duration::from_secs(4)).await;
         local.resume(leader).unwrap();
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
@@ -593,8 +594,9 @@ fn latest_term(local: &Local) -> u64 {
     terms.filter_map(|rest| rest.split(' ').next()?.parse().ok()).max().unwrap_or(0)
 }
 
-/// Stops the gateway, and takes the receipt that it has saved.
+/// Stops the gateway, and takes the receipt that it has saved. No client remembers this history.
 pub fn lose_gateway(local: &mut Local) {
+    lose_direct_client();
     local.kill(GATEWAY).unwrap();
     receipt_files(local).into_iter().for_each(|file| fs::remove_file(file).unwrap());
 }

@@ -169,7 +169,8 @@ pub async fn assert_rejected(member: &Member, request: &Request, rejection: Reje
         assert_eq!(heard, Heard::Notice(Notice::Rejected { id, rejection }));
     }
     assert_problem(member, Endpoint::Submit, encode(&request), rejection).await;
-    assert_eq!(persist(|| member.quorum.submit(request.clone())).await, Err(rejection.into()));
+    let quorum = member.quorum();
+    assert_eq!(persist(|| quorum.submit(request.clone())).await, Err(rejection.into()));
 }
 
 async fn assert_problem(member: &Member, endpoint: Endpoint, body: Vec<u8>, rejection: Rejection) {

@@ -359,7 +359,8 @@ pub async fn assert_closed(
     };
     wait_until(|| numbers.clone().all(is_shut));
     let request = member.replacing(notes).spend(notes);
-    let answer = timeout(TEMPTATION, persist(|| member.quorum.submit(request.clone()))).await;
+    let quorum = member.quorum();
+    let answer = timeout(TEMPTATION, persist(|| quorum.submit(request.clone()))).await;
     assert!(!matches!(answer, Ok(Ok(Answer::Issued(_)))), "a closed mint has issued notes");
     assert!(numbers.clone().all(is_shut), "a guardian has opened");
 }

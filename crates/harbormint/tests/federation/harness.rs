@@ -1,6 +1,7 @@
 //! A running federation, and a member who can do anything to it.
 
 use std::{
+    cell::RefCell,
     net::SocketAddr,
     path::Path,
     sync::Arc,
@@ -49,14 +50,6 @@ pub fn with_program(
     with_new_member(&mut local, test);
 }
 
-/// For a test that forks the mint on purpose. A client that heard both histories would rightly convict.
-pub fn with_no_client(n: usize, test: impl FnOnce(&mut Local)) {
-    let (_folder, mut local) = found(Path::new(PROGRAM), n, EpochRules::default());
-    local.start_all().unwrap();
-    test(&mut local);
-    assert_sound(&mut local);
-}
-
 fn found(program: &Path, n: usize, rules: EpochRules) -> (Folder, Local) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
@@ -70,7 +63,7 @@ pub fn with_new_member(local: &mut Local, test: impl AsyncFnOnce(&mut Local, Mem
     runtime::without_disk(2, async |context| {
         let member = Member::new(context, local).await;
         test(local, member.clone()).await;
-        assert_eq!(member.quorum.convictions(), []);
+        assert_eq!(DIRECT.take().iter().flat_map(Quorum::convictions).collect::<Vec<_>>(), []);
     })
     .unwrap();
     assert_sound(local);
@@ -81,6 +74,17 @@ fn assert_sound(local: &mut Local) {
     for guardian in local.guardians().filter(|guardian| local.pid(*guardian).is_some()) {
         local.status(guardian).inspect(|status| assert_eq!(status.convicted, [])).ok();
     }
+}
+
+thread_local! {
+    /// See [`Member::quorum`]. Each test has a thread of its own.
+    static DIRECT: RefCell<Option<Quorum>> = const { RefCell::new(None) };
+}
+
+/// Ends the member's own client, before a test forks the mint on purpose. One that heard both
+/// histories would rightly convict. The next use starts another.
+pub fn lose_direct_client() {
+    DIRECT.take().inspect(|quorum| assert_eq!(quorum.convictions(), []));
 }
 
 /// A folder that is deleted unless its test fails.
@@ -110,7 +114,6 @@ impl Drop for Folder {
 pub struct Member {
     pub federation: Arc<Federation>,
     pub gateway: Gateway,
-    pub quorum: Quorum,
     pub reserve: HttpReserve,
     context: Arc<Context>,
 }
@@ -120,9 +123,15 @@ impl Member {
         let federation = Arc::new(local.federation().clone());
         let quorum = Quorum::start(context.child("quorum"), Config::new(federation.clone()));
         quorum.wait_connected(federation.n()).await.unwrap();
+        DIRECT.set(Some(quorum));
         let gateway = Gateway::new(&local.url(Node::Gateway(0))).unwrap();
         let reserve = HttpReserve::new(&federation, None);
-        Self { federation, gateway, quorum, reserve, context: Arc::new(context) }
+        Self { federation, gateway, reserve, context: Arc::new(context) }
+    }
+
+    /// The member's own client of the guardians, which compares their heads all the while.
+    pub fn quorum(&self) -> Quorum {
+        DIRECT.with_borrow_mut(|direct| direct.get_or_insert_with(|| self.new_quorum()).clone())
     }
 
     /// A client that remembers nothing.
@@ -184,7 +193,8 @@ impl Member {
 
     /// The verified answer to `request`, which goes straight to `guardian` if that is up.
     pub async fn submit_to(&self, guardian: GuardianId, request: &Arc<Request>) -> Answer {
-        let submit = || self.quorum.submit_via(request.clone(), Route::Exactly(guardian));
+        let quorum = self.quorum();
+        let submit = || quorum.submit_via(request.clone(), Route::Exactly(guardian));
         self.verified(request, persist(submit).await)
     }
 
@@ -197,7 +207,8 @@ impl Member {
         for part in notes.chunks(limits::READ_ITEMS_MAX) {
             let serials: Vec<_> = part.iter().map(|owned| owned.note.serial).collect();
             let nonce = Nonce(rand::random());
-            let readings = persist(|| self.quorum.check(nonce, serials.clone())).await.unwrap();
+            let quorum = self.quorum();
+            let readings = persist(|| quorum.check(nonce, serials.clone())).await.unwrap();
             spent.extend(readings.spent(&self.federation, nonce, &serials).unwrap());
         }
         spent

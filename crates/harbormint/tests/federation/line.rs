@@ -110,7 +110,12 @@ impl Line {
     /// This guardian's shares of an accepted request.
     pub async fn shares(&mut self, request: &Request) -> Vec<EncodedPoint> {
         let id = request.id(self.federation.id());
-        match [self.ask(Query::Collect(request.summary())).await, self.hear().await] {
+        let mut first = Heard::Notice(Notice::Known(id));
+        // A guardian that comes to the request after the question says so, and is asked again.
+        while first == Heard::Notice(Notice::Known(id)) {
+            first = self.ask(Query::Collect(request.summary())).await;
+        }
+        match [first, self.hear().await] {
             [Heard::Statement(Statement::Accepted(a)), Heard::Statement(Statement::Shares(s))]
             | [Heard::Statement(Statement::Shares(s)), Heard::Statement(Statement::Accepted(a))]
                 if a.id == id && s.id == id =>

@@ -367,7 +367,8 @@ fn what_honest_guardians_said_before_and_after_a_loss_is_no_proof_against_them()
         with_federation(4, async |local, member| {
             let notes = member.deposit(&[3]).await;
             let serials = vec![notes[0].note.serial];
-            let read = || persist(|| member.quorum.check(Nonce(rand::random()), serials.clone()));
+            let quorum = member.quorum();
+            let read = || persist(|| quorum.check(Nonce(rand::random()), serials.clone()));
             secure(local, &member).await;
             lose_gateway(local);
             local.kill(Node::Reserve).unwrap();
