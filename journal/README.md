@@ -86,7 +86,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [outside-checker](outside-checker.md): judging it again, with none of our code.
 - [promise-checks](promise-checks.md): the runs of the probe and that checker, up to the first release.
 - [upgrade-fixtures-and-probe-runs](upgrade-fixtures-and-probe-runs.md): opening released data, and the probe's runs since.
-- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md): separate reviews on real processes.
+- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md): separate reviews on real processes.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [mutants](mutants.md): planting bugs, to see whether the tests can fail.
 - [cheats](cheats.md): what cheating guardians achieved.
