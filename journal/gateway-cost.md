@@ -83,3 +83,6 @@ Most of the kernel's and the allocator's part is threads waking each other and f
 
 **The load generator** took 370 µs a request at that point: 130 to verify, 98 to send and receive, and 145 in the proxies that delay the guardians' links.
 Its batches are now 20 ms apart, and of up to 160 answers. It still checks each signature's subgroup by itself, which is most of the rest. The gateway's cheaper test would miss a part of order 3.
+
+**Without IFMA,** on a quiet 32-core machine, at 1,200 a second and three runs of each version in turn, gateways took 2,818 to 3,139 µs a request before, and 852 to 894 after.
+The old guardians were overloaded at that rate. At 2,000 a second, in `withholders.toml`, gateways took 586: small batches are dear there. That run passed, with a p99 of 857 ms.

@@ -127,7 +127,10 @@ In one run each of a shortened workload, these two took the answers' p99 from 2,
 
 **The limit's floor was a wrong guess.** It was what the mint serves in 500 ms, from when gateways stood beside the guardians. On seven machines with far gateways a request took 650 ms near the limit.
 Each cut then lowered the rate, and with it the floor: the mint fell from 23,000 a second to 19,000 with guardians a fifth idle. A fixed 700 ms made a near mint slow after a burst, in the model.
-The floor now follows the median guardian's latency, which f cheats cannot move.
+Our next floor, one and a half times the median guardian's present latency, fed itself. On thin links the mint then served about 1,220 a second in three runs, and answers took 4 s, though other changes had landed too.
+The floor is now a quarter over the latency from before the limit, which f cheats cannot move.
+
+**That is not yet shown to pass.** Three shortened runs on a quiet machine without IFMA were cut off before their reports. Late in the burst each served 1,400 to 1,450 in the second that was logged, with this floor and with the old one. The workload needs 1,400.
 
 **A gateway's own links.** When those are full, no guardian says that it is busy, and there was no limit at all. A gateway now keeps an empty read under way in each session, behind its requests and their shares.
 A round trip 400 ms over the session's recent least counts as that guardian being busy. This is tested against scripted guardians only: the benchmark cannot narrow a gateway's link.
