@@ -77,6 +77,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [late-vouchers](late-vouchers.md): what cheats can do with that.
 - [short-of-cores](short-of-cores.md): the slowest requests when the cores are nearly full.
 - [pooled-jobs](pooled-jobs.md): large jobs, hints, and spares that breed no work.
+- [rate-on-seven-machines](rate-on-seven-machines.md): the highest rate against `977a911`, and what stops it.
 - [workers](workers.md): a guardian on several machines.
 - [overload](overload.md): when the cores run out.
 

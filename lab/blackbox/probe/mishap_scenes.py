@@ -306,6 +306,7 @@ async def stuffing_leader(s):
     before = {g: s.usage(g)[0] for g in s.honest}
 
     async def all_laid():
+        await s.timed(5)  # Lures ride on heartbeats, which a quiet mint lacks.
         return s.deeds(s.bad, "stuff")["lured"] > 12 * len(s.honest)
 
     await lures(s, "stuff")
