@@ -65,3 +65,8 @@ at about 4 µs a request, so that task fills near 150,000 a second.
 
 - That the queue's longest wait shows a guardian's load. A lane's quota keeps its backlog outside the queue, so the wait stays near one job's time.
 - That an extra verifier in a test came from our change. It came from the quiet mint: its first batch found every peer's report too old, so spares thought that they were first.
+
+## A crash that the simulator cannot see
+
+One run of the tests on real processes lost a guardian to a panic in `Queue::next`. It had seen that an order waited. That order's caller then left, on another thread, and a second look dropped it, so the job was empty.
+`next` now gives no job then. The simulator has one thread, and never has a caller leave between two lines. No test forces that moment.

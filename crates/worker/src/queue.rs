@@ -107,10 +107,12 @@ impl Queue {
             return None;
         };
         let job = pack(lines, target);
-        if job.orders[0].class != Class::Stranger {
+        // The caller of the only order may have left since `is_due` looked, on another thread.
+        let first = job.orders.first()?.class;
+        if first != Class::Stranger {
             self.gap_ends = Some(now + (usual * JOB_GAP_TIMES).clamp(JOB_GAP_MIN, JOB_GAP_MAX));
         }
-        let is_overtaken = job.orders[0].class != Class::Sign && self.signing.oldest().is_some();
+        let is_overtaken = first != Class::Sign && self.signing.oldest().is_some();
         self.overtaken = if is_overtaken { self.overtaken + 1 } else { 0 };
         Some(job)
     }
