@@ -24,6 +24,6 @@ pub fn test() -> Outcome {
         &mut python("-m ruff check --no-cache --config ruff.toml . ../memory"),
     )?;
     quiet_step("Python types", &mut python("-m mypy"))?;
-    quiet_step("Python types in lab/memory", &mut python("-m mypy --strict ../memory"))?;
+    quiet_step("Python types of the chart", &mut python("-m mypy --strict ../memory"))?;
     quiet_step("outside checker", python("-m unittest").env("HARBORMINT_PROGRAM", program()))
 }
