@@ -21,7 +21,8 @@ test("decimals follow either mark, and thousands only the locale's", () => {
     ["en", EUR, ".05", 5n],
     ["en", EUR, "12,50", 1250n],
     ["en", EUR, "eur 12.50", 1250n],
-    ["en", EUR, "1,250", 125_000n],
+    ["en", EUR, "1,250", undefined],
+    ["en", EUR, "1,250,000", 125_000_000n],
     ["en", EUR, "1.250,00", 125_000n],
     ["en", EUR, "1.250", undefined],
     ["en", EUR, "12.505", undefined],
@@ -31,7 +32,7 @@ test("decimals follow either mark, and thousands only the locale's", () => {
     ["en", EUR, "12.", undefined],
     ["en", EUR, "12 50", undefined],
     ["de", EUR, "12.50", 1250n],
-    ["de", EUR, "1.250", 125_000n],
+    ["de", EUR, "1.250", undefined],
     ["de", EUR, "1,250", undefined],
     ["en", KWD, "1.250", 1250n],
     ["en", KWD, "1,250", undefined],
@@ -51,4 +52,31 @@ test("what is shown is exact, and can be typed back", () => {
     for (const unit of [undefined, EUR, KWD])
       for (const amount of [1n, 1250n, 1_250_000n, 2n ** 45n])
         assert.equal(parseAmount(formatAmount(amount, unit, locale), unit, locale), amount);
+});
+
+const LETTERS = "abcdefghijklmnopqrstuvwxyz".split("");
+const PAIRS = LETTERS.flatMap((first) => LETTERS.map((second) => first + second));
+const LOCALES = Intl.NumberFormat.supportedLocalesOf([
+  ...PAIRS,
+  ..."ccp ckb nqo gsw ar-EG ar-MA de-AT de-CH en-IN en-ZA es-MX fr-CH ff-Adlm pt-PT".split(" "),
+]);
+
+test("one zero too many is never a thousand times the amount", () => {
+  for (const locale of LOCALES)
+    for (const typed of ["12.500", "7,250"])
+      assert.throws(() => parseAmount(typed, EUR, locale), { code: 711 }, locale);
+  for (const typed of ["12.500", "7,250", "1.250.000"])
+    assert.throws(() => parseAmount(typed, undefined, "fr"), { code: 711 }, typed);
+});
+
+test("every locale reads its own digits, and takes back all that it shows", () => {
+  for (const locale of LOCALES) {
+    assert.equal(parseAmount((87).toLocaleString(locale), undefined, locale), 87n, locale);
+    for (let decimals = 0; decimals <= 9; decimals++)
+      for (const amount of [1n, 1250n, 12_500n, 1_250_000n, 2n ** 45n]) {
+        const unit = { code: "X", decimals };
+        const shown = formatAmount(amount, unit, locale);
+        assert.equal(parseAmount(shown, unit, locale), amount, `${shown} in ${locale}`);
+      }
+  }
 });

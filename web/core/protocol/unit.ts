@@ -26,11 +26,16 @@ export function formatAmount(amount: bigint, unit?: Unit, locale?: string): stri
 export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint {
   const decimals = unit?.decimals ?? 0;
   const text = plain(typed, unit, locale);
-  const [point, group] = formatOf(locale, 1).format(0).includes(",") ? [",", "."] : [".", ","];
-  const [local, foreign] = [read(text, decimals, point, group), read(text, decimals, group, point)];
-  // Alone, the mark that groups thousands here comes before the decimals elsewhere.
-  if (local !== undefined && (foreign === undefined || !text.includes(group))) return local;
-  if (local === undefined && foreign !== undefined && text.includes(group)) return foreign;
+  const parts = formatOf(locale, 1).formatToParts(1e6);
+  const [point, group] = ["decimal", "group"].map((type) =>
+    inAscii(parts.find((it) => it.type === type)?.value ?? "", locale),
+  );
+  const doubtful = /^[1-9]\d{0,2}([.,])\d{3}$/.exec(text)?.[1];
+  const isAsShown = (decimals === 3 && doubtful === point) || (!decimals && doubtful === group);
+  const amount = [point!, point === "." ? "," : "."]
+    .map((mark) => read(text, decimals, mark, group!))
+    .find((it) => it !== undefined);
+  if (amount !== undefined && (!doubtful || isAsShown)) return amount;
   const example = formatOf(locale, decimals).format(12.5);
   throw new Problem(
     Code.badAmount,
@@ -41,28 +46,32 @@ export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint
 }
 
 function read(text: string, decimals: number, point: string, group: string): bigint | undefined {
+  // With decimals behind them, no mark between thousands can be mistaken.
+  const other = text.includes(point) ? (point === "." ? "," : ".") : group;
   // India groups by two above the first thousand.
-  const marks = [group, " ", "'"].map((mark) => `([${mark}]\\d{3})+`).join("|");
-  const wholes = `\\d*|[1-9]\\d{0,2}(${marks})|[1-9]\\d?(,\\d\\d)+,\\d{3}`;
-  const match = new RegExp(`^(?<whole>${wholes})([${point}](?<part>\\d+))?$`).exec(text);
-  const { whole = "", part = "" } = match?.groups ?? {};
+  const lakhs = other === "," ? "|[1-9]\\d?(,\\d\\d)+,\\d{3}" : "";
+  const wholes = [other, " ", "'"].map((mark) => `[1-9]\\d{0,2}([${mark}]\\d{3})+`);
+  const pattern = `^(?<whole>\\d*|${wholes.join("|")}${lakhs})([${point}](?<part>\\d+))?$`;
+  const { whole = "", part = "" } = new RegExp(pattern).exec(text)?.groups ?? {};
   if (whole + part === "" || whole.includes(point) || part.length > decimals) return undefined;
   return BigInt(whole.replace(/\D/g, "") + part.padEnd(decimals, "0"));
 }
 
 /** In ASCII, and without the unit's code. */
 function plain(typed: string, unit: Unit | undefined, locale: string | undefined): string {
-  const digits = new Intl.NumberFormat(locale, { useGrouping: false }).format(9876543210);
   const code = unit ? new RegExp(`^${unit.code}|${unit.code}$`, "i") : "";
-  return typed
+  return inAscii(typed, locale).trim().replace(code, "").trim();
+}
+
+function inAscii(text: string, locale: string | undefined): string {
+  const format = new Intl.NumberFormat(locale);
+  const digits = Array.from({ length: 10 }, (_, digit) => format.format(digit));
+  return text
     .normalize("NFKC")
     .replace(/\p{Cf}/gu, "")
-    .replace(/\P{ASCII}/gu, (it) => (digits.includes(it) ? `${9 - digits.indexOf(it)}` : it))
+    .replace(/\P{ASCII}/gu, (it) => (digits.includes(it) ? `${digits.indexOf(it)}` : it))
     .replaceAll("\u066b", ".")
-    .replaceAll("\u2019", "'")
-    .trim()
-    .replace(code, "")
-    .trim();
+    .replace(/[\u2019\u060c\u066c\u2e41]/g, "'");
 }
 
 function formatOf(locale: string | undefined, decimals: number): Intl.NumberFormat {
