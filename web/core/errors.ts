@@ -81,3 +81,8 @@ export const DELAYS = {
 export function believe(condition: unknown, what: string): asserts condition {
   if (!condition) throw new Problem(Code.noAnswer, `An answer cannot be believed: ${what}.`);
 }
+
+/** For a question that the caller can do without. */
+export function ignoreSilence(error: unknown): undefined {
+  if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
+}

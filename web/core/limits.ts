@@ -14,6 +14,8 @@ export const URL_BYTES_MAX = 256;
 export const TIME_S_MAX = 253_402_300_799n;
 export const DELIVERED_NOTES_MAX = 128;
 export const DECIMALS_MAX = 9;
+/** What a restart that accepts a loss adds to the position. */
+export const LEAP_POSITIONS = 10n ** 12n;
 export const CHANGES_MAX = 16;
 export const LINE_BYTES_MAX = 4096;
 
@@ -49,6 +51,10 @@ export const IMPATIENCE = 6;
 export const NOTICES_WAIT_MS = 5000;
 /** How often `resume` reads them. */
 export const NOTICES_INTERVAL_MS = 15_000;
+/** How long a token's quote waits to hear that it is spent. */
+export const TOKEN_CHECK_WAIT_MS = 2000;
+/** How long `resume` asks about an operation that has ended: for a refused deposit's transfer, or a shop's proof. */
+export const HOPE_MS = 30 * 24 * 3600 * 1000;
 /** Room for the longest token, wrapped and quoted. */
 export const PASTED_CHARACTERS_MAX = 2 ** 21;
 export const STORAGE_OPEN_MS_MAX = 10_000;

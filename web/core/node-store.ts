@@ -1,32 +1,21 @@
-// A wallet's records in a folder, for Node.
+// A wallet's records in a folder, for Node. See "The web wallet's records" in `docs/formats.md`.
 
-import { chmodSync, closeSync, fsyncSync, mkdirSync, openSync } from "node:fs";
-import { dirname, resolve } from "node:path";
 import { deserialize, serialize } from "node:v8";
-import { open, type RootDatabase } from "lmdb";
+import { crc32 } from "node:zlib";
 import { Code, Problem } from "./errors.ts";
-import { maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
+import { openDatabase, type Database } from "./node-folder.ts";
+import { HEAD } from "./wallet/past.ts";
+import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
 
 /** It is an LMDB database, so any number of processes may share it. Keep it on a local disk. */
 export class NodeStore implements RecordStore {
-  readonly #database: RootDatabase<Buffer, string>;
+  readonly #database: Database;
   readonly #get: Get = (keys) =>
-    keys.map((key) => this.#database.get(key)).map((bytes) => bytes && deserialize(bytes));
+    orStorageError("read", () => keys.map((key) => read(this.#database, key)));
 
   /** Makes the folder if it must. Only its owner can then read it. */
   constructor(folder: string) {
-    try {
-      mkdirSync(folder, { recursive: true });
-      chmodSync(folder, 0o700);
-      // With overlapping syncs, a commit would return before it is on disk.
-      const options = { noSubdir: false, encoding: "binary", overlappingSync: false } as const;
-      this.#database = open({ path: folder, ...options });
-      // LMDB syncs its files, and not their names.
-      if (process.platform !== "win32") [folder, dirname(resolve(folder))].forEach(syncFolder);
-    } catch (error) {
-      const cause = (error as Error).message;
-      throw new Problem(Code.storage, `The wallet's folder cannot be opened: ${cause}`);
-    }
+    this.#database = orStorageError("opened", () => openDatabase(folder));
   }
 
   async look<T>(work: (get: Get) => T): Promise<T> {
@@ -42,7 +31,8 @@ export class NodeStore implements RecordStore {
       database.transactionSync(() => {
         const { replacesAll, records } = work(this.#get);
         if (replacesAll) for (const key of Array.from(database.getKeys())) database.removeSync(key);
-        for (const [key, value] of records) database.putSync(key, serialize(value));
+        if (database.get(HEAD)?.[0] === UNSEALED) sealAll(database);
+        for (const [key, value] of records) database.putSync(key, sealed(key, serialize(value)));
         isCommitting = true;
       });
     } catch (error) {
@@ -55,11 +45,44 @@ export class NodeStore implements RecordStore {
   }
 }
 
-function syncFolder(path: string): void {
-  const folder = openSync(path, "r");
+function read(database: Database, key: string): unknown {
+  const bytes = database.get(key);
+  if (bytes) return deserialize(unsealed(key, bytes));
+  // A search that a damaged key leads astray ends beside that key.
+  for (const reverse of [false, true])
+    for (const it of database.getRange({ start: key, limit: 1, reverse }))
+      unsealed(String(it.key), it.value);
+  return undefined;
+}
+
+const [SEALED, UNSEALED] = [0x01, 0xff];
+const SEAL_BYTES = 5;
+
+function sealed(key: string, value: Buffer): Buffer {
+  const seal = Buffer.alloc(SEAL_BYTES, SEALED);
+  seal.writeUInt32LE(crc32(value, crc32(key)), 1);
+  return Buffer.concat([seal, value]);
+}
+
+function sealAll(database: Database): void {
+  for (const key of Array.from(database.getKeys()))
+    database.putSync(key, sealed(key, unsealed(key, database.get(key)!)));
+}
+
+/** Release c2d3a44 stored values as they are. */
+function unsealed(key: string, bytes: Buffer): Buffer {
+  if (bytes[0] === UNSEALED) return bytes;
+  const value = bytes.subarray(SEAL_BYTES);
+  if (!sealed(key, value).equals(bytes)) throw damaged();
+  return value;
+}
+
+function orStorageError<T>(verb: string, work: () => T): T {
   try {
-    fsyncSync(folder);
-  } finally {
-    closeSync(folder);
+    return work();
+  } catch (error) {
+    if (error instanceof Problem) throw error;
+    const cause = (error as Error).message;
+    throw new Problem(Code.storage, `The wallet's folder cannot be ${verb}: ${cause}`);
   }
 }

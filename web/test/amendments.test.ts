@@ -2,12 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { InviteText } from "../core/index.ts";
+import { InviteText, type Wallet } from "../core/index.ts";
 import { amendmentId, endorsed, Link, type Amendment } from "../core/protocol/amendments.ts";
 import { sign } from "../core/protocol/signing.ts";
 import { repeated } from "./example.ts";
 import { GUARDIAN_SECRETS } from "./memory-mint.ts";
-import { SILENCE, Simulation, SOUND } from "./simulation.ts";
+import { SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
 
 test("it turns to new addresses, in every tab and in its backup", async (t) => {
   const world = new Simulation(t);
@@ -60,6 +60,39 @@ test("it takes no link that is short of signers, forged or of another chain", as
   phone.network = async (call) => (call.url === "first/amendments/1" ? forged : SOUND(call));
   await assert.rejects(world.run(phone.wallet.deposit(5n)), { code: 608 });
   assert.equal((await phone.wallet.overview()).windDown?.notice, "Goodbye");
+});
+
+test("each call to a reserve that has moved finds it", async (t) => {
+  const world = new Simulation(t);
+  const member = await world.member(100n);
+  const words = await member.wallet.words();
+  const calls: ((wallet: Wallet) => Promise<unknown>)[] = [
+    (it) => it.faucet(5n),
+    (it) => it.reserveBalance(),
+    (it) => it.quote("deposit", 5n),
+    (it) => it.restore(),
+  ];
+  const devices = await Promise.all(calls.map(() => world.copyOf(member)));
+  const changes = [{ kind: "moveReserve", value: "https://vault" } as const];
+  world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+  const moved: Network = async ({ url, body }) =>
+    url.startsWith("reserve") ? SILENCE : world.mint.answer(url.replace("vault", "reserve"), body);
+  for (const [i, device] of devices.entries()) {
+    device.network = moved;
+    await world.run(calls[i]!(device.wallet));
+  }
+  assert.equal((await (await world.device(words)).purse()).amendments?.length, 1);
+});
+
+test("it reaches a fifth gateway when four are dead", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const added = ["third", "fourth", "fifth"].map((name) => `https://${name}`);
+  const changes = added.map((value) => ({ kind: "addGateway", value }) as const);
+  world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+  await world.run(phone.wallet.checkOvertaken());
+  phone.network = without(/^(first|second|third|fourth)/);
+  assert.equal((await world.run(phone.wallet.redeem(10n))).status, "done");
 });
 
 function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): Uint8Array {

@@ -149,7 +149,9 @@ export class Auditor {
       if (status === "takenBack") isTrue(ours === amount - lost);
     } else if (kind !== "overtaken" && status !== "pending" && this.#inputs.get(name)!.length > 0) {
       const isRefused = this.mint.isClosed && [203, 204].includes(operation.problem?.code ?? 0);
-      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (lost > 0n || isRefused));
+      // What another device has taken from under a change is in a line of its own.
+      const isSpent = kind === "change" ? lost === 0n && others > 0n : lost > 0n;
+      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (isSpent || isRefused));
       isTrue(lost <= others);
     }
   }

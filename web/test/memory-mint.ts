@@ -47,6 +47,8 @@ export class MemoryMint {
   readonly #refusedTransfers = new Set<Hex>();
   readonly #balances = new Map<Hex, bigint>();
   #movements = 0n;
+  /** What accepted losses have added to the position. */
+  #leapt = 0n;
 
   constructor(noteFee = 0n) {
     const reserve = { identity: publicKey(RESERVE_SECRET), url: "reserve" };
@@ -58,6 +60,25 @@ export class MemoryMint {
       gateways: ["https://first", "https://second"],
       guardians: [],
     });
+  }
+
+  get #position(): bigint {
+    return this.#leapt + BigInt(this.records.size);
+  }
+
+  /** Returns the way to give up all requests that come after now. */
+  backUpLedger(): () => void {
+    const [count, goBack] = [this.notices.length, backUp(this.records, this.spent, this.memos)];
+    return () => {
+      goBack();
+      this.notices.length = count;
+      this.#leapt += 10n ** 12n;
+    };
+  }
+
+  /** Returns the way to take the reserve back to now. */
+  backUpReserve(): () => void {
+    return backUp(this.transfers, this.#balances);
   }
 
   balance(account: Hex): bigint {
@@ -82,7 +103,7 @@ export class MemoryMint {
     const { nonce, keys } = decode(struct({ nonce: bytes32, keys: list(bytes32) }), bytes);
     const reading = <T>(find: (key: Hex) => T) => {
       const items = keys.map((key) => ({ key, answer: find(key) }));
-      return { nonce, position: BigInt(this.records.size), items };
+      return { nonce, position: this.#position, items };
     };
     if (path === "recall")
       return Statement.write({
@@ -121,7 +142,7 @@ export class MemoryMint {
         return { kind: "refused", value: { fact, attestations } };
       }
       if (this.left !== undefined) this.left -= worth(notes);
-      const acceptance = { id, position: BigInt(this.records.size + 1), payout };
+      const acceptance = { id, position: this.#position + 1n, payout };
       const denominations = outputs.map(({ denomination }) => denomination);
       this.records.set(tag, { ...summary, acceptance, keyset, denominations });
       if (inputs.kind === "withMemo") this.memos.set(tag, inputs.value.memo);
@@ -144,7 +165,7 @@ export class MemoryMint {
   #list(bytes: Uint8Array): Uint8Array {
     const { nonce, page } = decode(struct({ nonce: bytes32, page: u32 }), bytes);
     const items = this.notices.slice(page * PAGE_NOTICES, (page + 1) * PAGE_NOTICES);
-    const [count, position] = [BigInt(this.notices.length), BigInt(this.records.size)];
+    const [count, position] = [BigInt(this.notices.length), this.#position];
     return Statement.write({ kind: "listed", value: { page, count, nonce, position, items } });
   }
 
@@ -243,13 +264,22 @@ const HASTY_JOBS: typeof JOBS = {
   readNotices: (_mint, _question, bytes) => {
     const { kind, value } = decode(Statement, bytes);
     assert(kind === "listed");
-    return { notices: value.items, count: Number(value.count) };
+    return { notices: value.items, count: Number(value.count), position: value.position };
   },
   readSpentBy: (_mint, _question, bytes) => positionIn(bytes),
   readFreeAt: (_mint, _question, bytes) =>
     answersIn(bytes).every(Boolean) ? null : positionIn(bytes),
   verifyReceipt: () => {},
 };
+
+function backUp(...maps: Map<Hex, unknown>[]): () => void {
+  const copies = maps.map((map) => new Map(map));
+  return () =>
+    maps.forEach((map, i) => {
+      map.clear();
+      for (const [key, value] of copies[i]!) map.set(key, value);
+    });
+}
 
 function answersIn<T>(bytes: Uint8Array): T[] {
   const { items } = decode(Statement, bytes).value as unknown as { items: { answer: T }[] };

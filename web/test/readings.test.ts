@@ -83,8 +83,12 @@ test("one guardian can neither add a notice, nor hide one, nor have a wallet ski
   const read = (...answers: Attested[]) =>
     readNotices(mint, { ...question, page: 0 }, list(Attested).write(answers));
   const honest = [1, 2, 3].map((guardian) => lists(guardian, [real]));
-  for (const liar of [lists(0, []), lists(0, [real, false_]), lists(0, [false_], { count: 999n })])
-    assert.deepEqual(read(liar, ...honest), { notices: [real], count: 1 });
+  for (const liar of [
+    lists(0, []),
+    lists(0, [real, false_]),
+    lists(0, [false_], { count: 999n, position: 2n ** 60n }),
+  ])
+    assert.deepEqual(read(liar, ...honest), { notices: [real], count: 1, position: 1n });
   assert.throws(() => read(lists(0, []), lists(1, []), honest[1]!), { code: 721 });
   for (const stale of [{ nonce: repeated("00") }, { page: 1 }])
     assert.throws(() => read(lists(0, [real], stale), ...honest.slice(1)), { code: 721 });

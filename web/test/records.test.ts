@@ -51,7 +51,9 @@ test("a till at a mint with a fee sells at a flat cost, and can still use all it
   assert(late < 1.1 * early, `${early} and ${late} bytes`);
   assert.notEqual((await meter.look((get) => get(["pile/2"])))[0], undefined);
 
+  const quote = await till.quoteToken(token!);
   await world.run(till.receive(token!));
+  assert.equal((await till.overview()).balance.spendable, quote.spendable);
   const issued = [...world.mint.issued].filter(([serial]) => !world.mint.spent.has(serial));
   const all = worth(issued.map(([, note]) => note)) - (await payer.spendable());
   const { balance, offlineReach } = await till.overview();

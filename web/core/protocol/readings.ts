@@ -88,6 +88,8 @@ export function readFreeAt(
 export interface Listing {
   notices: RestoreNotice[];
   count: number;
+  /** An honest guardian has reached it. */
+  position: bigint;
 }
 
 /** Throws unless the answers settle the whole page, or all up to the end of the list. */
@@ -101,7 +103,8 @@ export function readNotices(mint: Roster, question: PageQuestion, bytes: Uint8Ar
     notices.push(notice);
   }
   const counts = listings.map(({ count }) => Number(count)).sort((a, b) => b - a);
-  return { notices, count: counts[mint.f]! };
+  const positions = listings.map(({ position }) => position).sort((a, b) => Number(b - a));
+  return { notices, count: counts[mint.f]!, position: positions[mint.f]! };
 }
 
 /** A position by which an honest guardian had `count` notices. Throws if the answers show none. */

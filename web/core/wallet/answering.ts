@@ -1,6 +1,7 @@
 // The payer's side of a payment request. See `docs/payments.md`.
 
-import { Code, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
+import { HOPE_MS, IMPATIENCE } from "../limits.ts";
 import { checkProxy, checkUrl } from "../net/routes.ts";
 import { deliver } from "../net/shop.ts";
 import type { Hex } from "../protocol/borsh.ts";
@@ -38,7 +39,9 @@ export async function openRequest(context: Context, text: string): Promise<Payme
 
 /** It is called again in the write, since another tab may have paid, or change may have taken long. */
 export function refuseUnlessDue(purse: Purse, { terms }: PaymentRequest): void {
-  const [first] = operationsNamed(purse, [NAME.paid(digestOf(terms))]);
+  // A lock that a restore has found does not know its request, but no other has that address.
+  const names = [NAME.paid(digestOf(terms)), NAME.locked(terms.payee, terms.amount)];
+  const first = operationsNamed(purse, names).find(Boolean);
   if (first) throw new AlreadyPaid(first);
   if (isExpired(terms))
     throw new Problem(
@@ -55,21 +58,25 @@ export function proofOfLock(request: PaymentRequest, token: string): string {
 /** Posts a payment's token to its shop. It is then paid, or being taken back, or still undelivered. */
 export async function deliverPayment(
   { store, gateways }: Context,
-  { number, request, token, notes }: Operation,
-  patienceMs = gateways.connection.patienceMs,
+  { number, request, token, notes, unanswered, timeMs }: Operation,
+  patienceMs = gateways.connection.patienceMs / (unanswered ? IMPATIENCE : 1),
 ): Promise<void> {
-  const [connection, id] = [{ ...gateways.connection, patienceMs }, tokenId(notes)];
-  const answer = await deliver(connection, request!, token!, id).catch((error: unknown) => {
-    if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
-  });
-  if (!answer) return;
+  const connection = { ...gateways.connection, patienceMs };
+  const { token: text, tokenId: id } = unanswered ?? { token: token!, tokenId: tokenId(notes) };
+  const answer = await deliver(connection, request!, text, id).catch(ignoreSilence);
+  if (!answer && !(unanswered && Date.now() - timeMs > HOPE_MS)) return;
   await store.update((purse) => {
     const payment = operationAt(purse, number);
     if (payment.kind !== "send") return;
+    delete payment.unanswered;
+    if (!answer) return;
     // The member may have asked for it back meanwhile, and too late.
     if (answer.status === "paid") payment.proof = proofOfAnswer(request!, id, answer.signature);
     if (!payment.isUndelivered) return;
     if (answer.status === "paid") return closePayment(payment, "done");
+    const isSpent = payment.seenSpent === payment.amount;
+    if (isSpent && number < purse.notices.operationsOvertaken)
+      return closePayment(payment, "overtaken");
     payment.refusal = answer.status;
     beginReturning(payment);
   });

@@ -1,5 +1,8 @@
 // Asking the mint which notes are spent. It learns that the notes in one question belong together.
 
+import { Code, ignoreSilence, Problem } from "../errors.ts";
+import { TOKEN_CHECK_WAIT_MS } from "../limits.ts";
+import { Gateways } from "../net/gateways.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Context } from "./context.ts";
@@ -25,6 +28,16 @@ export async function dropSpent(
   });
 }
 
+/** Those of a token's notes that the mint does not call spent in time. It throws if there are none. */
+export async function unspentOf({ gateways }: Context, notes: Held[]): Promise<Held[]> {
+  const { connection, mint, urls, crew } = gateways;
+  const hasty = new Gateways({ ...connection, patienceMs: TOKEN_CHECK_WAIT_MS }, mint, urls, crew);
+  const spent = await hasty.spent(notes.map(({ serial }) => serial)).catch(ignoreSilence);
+  const left = notes.filter(({ serial }) => !spent?.has(serial));
+  if (left.length > 0) return left;
+  throw new Problem(Code.spent, "This token is already spent. It is no payment.");
+}
+
 /** Ends an unclaimed payment if its token is spent. The mint does not say who spent it. */
 export async function checkPayment(
   context: Context,
@@ -38,14 +51,15 @@ export async function checkPayment(
     const payment = operationAt(purse, number);
     if (payment.status !== "unclaimed") return payment;
     const seenSpent = worth(payment.notes.filter(({ serial }) => spent.has(serial)));
-    if (spent.size === serials.length) closePayment(payment, ending);
+    // Only its shop can give the proof, and only for the token.
+    if (spent.size === serials.length && !payment.isUndelivered) closePayment(payment, ending);
     // Of two answers, the earlier may be the later to arrive.
     else if (seenSpent > (payment.seenSpent ?? 0n)) payment.seenSpent = seenSpent;
     return payment;
   });
 }
 
-export function closePayment(payment: Operation, status: "done" | "returned" | "overtaken"): void {
+export function closePayment(payment: Operation, status: "done" | "overtaken"): void {
   payment.notes = [];
   moveTo(payment, { status });
 }

@@ -6,7 +6,7 @@ import type { Context } from "./context.ts";
 import { cashingOut, type Draft } from "./drafts.ts";
 import { fail } from "./endings.ts";
 import { isAllOrNothing } from "./operation.ts";
-import { release } from "./purse.ts";
+import { release } from "./offers.ts";
 import type { Consequence } from "./steps.ts";
 
 /**

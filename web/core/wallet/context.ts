@@ -7,8 +7,9 @@ import { amended, type Amended } from "../protocol/amendments.ts";
 import { Federation } from "../protocol/federation.ts";
 import type { Purse } from "./purse.ts";
 import { Secrets } from "./secrets.ts";
-import type { RecordStore, Store } from "./store.ts";
+import { damaged, type RecordStore, type Store } from "./store.ts";
 import { Vault } from "./vault.ts";
+import { isValid } from "./words.ts";
 
 export interface Options extends Partial<Pick<Connection, "fetch" | "patienceMs" | "isOffline">> {
   /** Without one, the arithmetic is done on the caller's thread. */
@@ -27,6 +28,8 @@ export interface Context {
 
 export function contextOf(stored: Store | RecordStore, purse: Purse, options: Options): Context {
   const { crew = ALONE } = options;
+  // Other words would give keys that the backup on paper does not.
+  if (!isValid(purse.words.split(" "))) throw damaged();
   const mint = new Federation(purse.file);
   const connection = connectionTo([], options);
   const store = new Vault(stored, purse.id);

@@ -8,9 +8,11 @@ import { at, figure, type Purse } from "./purse.ts";
 export function conclude(purse: Purse, operation: Operation): void {
   if (operation.notes.length > 0) return;
   const gotAny = operation.receipts.length > 0;
-  if (operation.kind === "send") moveTo(operation, { status: gotAny ? "takenBack" : "done" });
+  const { unanswered } = operation;
+  if (operation.kind === "send")
+    moveTo(operation, gotAny ? { status: "takenBack" } : { status: "done", unanswered });
   else if (operation.kind === "redeem") moveTo(operation, at("delivering"));
-  else if (gotAny) moveTo(operation, { status: "done" });
+  else if (gotAny || operation.followsLoss) moveTo(operation, { status: "done" });
   else if (mayBeDoneElsewhere(operation))
     moveTo(operation, { status: "unknown", problem: { code: Code.spent, message: NOT_KNOWN } });
   else fail(purse, operation, Code.spent, "This money was already spent, so you got nothing.");

@@ -1,8 +1,9 @@
 // Putting a wallet into a store, from an invite and perhaps a backup.
 
-import { Code, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { Gateways } from "../net/gateways.ts";
 import { connectionTo } from "../net/routes.ts";
+import type { Amendment } from "../protocol/amendments.ts";
 import { Federation } from "../protocol/federation.ts";
 import { findAll } from "../protocol/pasted.ts";
 import { InviteText } from "../protocol/text.ts";
@@ -34,10 +35,14 @@ export async function join(
   checkFeeMax(feeMax);
   const words = backup === undefined ? undefined : parseWords(backup);
   const connection = connectionTo(InviteText.parse(invite).gateways, options);
-  const { mint, urls } = await Gateways.invitedBy(connection, invite);
+  const gateways = await Gateways.invitedBy(connection, invite);
+  const { mint, urls } = gateways;
   const payees = findAll(backup ?? "", "hmpayee").map((address) => parsePayee(mint, address));
   const fresh = newPurse(words ?? newWords(), mint.file, urls);
   if (words) Object.assign(fresh, drawSeries(new Set()));
+  const chain: Amendment[] = (fresh.amendments = []);
+  for (let next; (next = await gateways.amendmentAfter(chain).catch(ignoreSilence));)
+    chain.push(next);
   const count = fresh.words.split(" ").length;
   if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, options)))) {
     throw new Problem(
@@ -64,7 +69,7 @@ export async function join(
 /** Whether nothing but its history would be lost with it. */
 export function isEmpty(purse: Purse): boolean {
   const isOver = ({ status, step }: Purse["operations"][0]) =>
-    status !== "pending" || step === "searching";
+    status === "pending" ? step === "searching" : status !== "offered";
   return holdsNothing(purse) && purse.operations.every(isOver);
 }
 

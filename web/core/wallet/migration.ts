@@ -8,8 +8,10 @@ import { worthOf, type Inputs } from "../protocol/request.ts";
 import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
 import type { Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
+import { beginSearch, makeOffer, openRestore } from "./offers.ts";
 import { cashedOut, mayBeDoneElsewhere, paidOut, type Line, type Operation } from "./operation.ts";
-import { WHOLE_VERSION, type WholePurse } from "./past.ts";
+import { operationsBetween, WHOLE_VERSION, type WholePurse } from "./past.ts";
+import { without } from "./plan.ts";
 import { at, begin, newPurse } from "./purse.ts";
 import type { Doubt, Held, Purse } from "./purse.ts";
 
@@ -21,6 +23,28 @@ export function migrate(stored: object): WholePurse {
     Code.newerVersion,
     "A newer version of the wallet has been used here. Close all its tabs, and open it again while online.",
   );
+}
+
+/** The version of the head that release c2d3a44 stored. Its locks had no name. */
+export const EARLIER_HEAD = 2;
+
+/** Fetches every operation, so that the next write stores its names. */
+export function nameAgain(purse: Purse): void {
+  operationsBetween(purse, 0);
+}
+
+/** In release c2d3a44, a restore that had made an offer held the wallet's own notes, and those that it had found. */
+export function freeOffer(purse: Purse): void {
+  const restore = openRestore(purse);
+  if (!restore) return;
+  const { notes, search, known = 0n, payees = [] } = restore;
+  const isAllOwn = worth(notes) <= known;
+  if (search ? isAllOwn : restore.found) return;
+  // An own note with none of these marks is of release 977a911, and the next search finds it.
+  const isOwn = (it: Held) => isAllOwn || it.issuedTo !== undefined || it.isExposed || it.isShared;
+  restore.notes = notes.filter(isOwn);
+  makeOffer(purse, restore, without(notes, restore.notes), { payees, feeMax: undefined });
+  if (search) beginSearch(purse, restore, search);
 }
 
 /** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */

@@ -3,6 +3,7 @@
 import { Code, Problem } from "../errors.ts";
 import {
   CHANGE_ROUNDS_MAX,
+  DELIVERED_NOTES_MAX,
   INPUT_NOTES_MAX,
   TOKEN_EXTRA_NOTES_MAX,
   TOKEN_NOTES_MAX,
@@ -29,9 +30,12 @@ export interface Need {
 
 export type PaymentKind = "send" | "lock" | "redeem";
 
+/** A `delivery` is a `send` to a shop, which refuses a long token. */
+export type Purpose = PaymentKind | "delivery";
+
 /** What a payment asks for, and what it makes do with if the mint cannot make that change. */
 export function needsOf(
-  kind: PaymentKind,
+  kind: Purpose,
   amount: bigint,
   purse: Purse,
   { mint, store }: Pick<Context, "mint" | "store">,
@@ -39,8 +43,9 @@ export function needsOf(
   const [{ isKeysetClosed }, fee] = [purse, mint.noteFee];
   const exact = { amount, isExact: true };
   switch (kind) {
-    case "send": {
-      const least = { ...exact, countMax: TOKEN_NOTES_MAX };
+    case "send":
+    case "delivery": {
+      const least = { ...exact, countMax: kind === "send" ? TOKEN_NOTES_MAX : DELIVERED_NOTES_MAX };
       if (isKeysetClosed) return { best: least, least };
       const freshFrom = store.isNeverCopied ? undefined : nextNumber(purse);
       return { best: { ...least, isShort: true, freshFrom }, least };
@@ -140,6 +145,11 @@ export function noExactNotes(purse: Purse, amount: bigint): Problem {
   const { notes } = purse;
   if (worth(notes) < amount) return notEnough(purse);
   const [below, all] = [worth(upTo(notes, amount)), worth(notes)];
+  if (below === amount)
+    return new Problem(
+      Code.noExactNotes,
+      "That takes too many small notes, and the wallet cannot reach the mint to merge them. Nothing was paid.",
+    );
   const nearest = [below, all - worth(upTo(notes, all - amount))].filter((it) => it > 0n);
   return new Problem(
     Code.noExactNotes,

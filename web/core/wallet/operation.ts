@@ -27,19 +27,26 @@ interface Kinds {
       | Step<"transferring">
       | (Step<"claiming"> & { draft: Draft })
       | Ended<"done">
-      | Stopped<"elsewhere" | "failed">;
+      | Stopped<"elsewhere">
+      /** The reserve may have refused it from a backup, so for a while the wallet looks for its transfer. */
+      | (Stopped<"failed"> & { refused?: { draft: Draft | undefined } });
   };
   send: {
     /** With a `refusal`, the shop did not want the token, and the wallet takes it back. */
-    subject: Answering & { refusal?: Refusal };
+    subject: Answering & {
+      refusal?: Refusal;
+      /** The operation in which this wallet has received the token. That decides how this one ends. */
+      receivedIn?: number;
+    };
     /**
      * It is `done` once its token is spent, by the payee or by anyone else, and `overtaken` if a restore
      * may have done that. It is `returned` if this wallet has received the token in another operation.
      */
     state:
       | Unclaimed
-      | AtMint<"returning">
-      | Ended<"done" | "takenBack" | "returned" | "overtaken">
+      | ((AtMint<"returning"> | Ended<"done">) & { unanswered?: Unanswered })
+      | Ended<"takenBack" | "overtaken">
+      | (Ended<"returned"> & { isAllBack?: boolean })
       | Stopped<"failed">;
   };
   lock: {
@@ -65,13 +72,15 @@ interface Kinds {
       tokenId?: Hex;
       /** The shared operation whose notes it reissues. */
       sequelOf?: number;
+      /** It reissues the balance because the mint has accepted a loss. */
+      followsLoss?: boolean;
       /** The sum of the locked payments that it found no payee for. They may be claimed or not. */
       untraced?: bigint;
     };
-    /** It is `offered` while its fee is more than the member has agreed to. */
+    /** It is `offered` while the member has not agreed to its fee. It then holds no money. */
     state:
-      | (Step<"searching"> & { search: { payees: Payee[]; feeMax: bigint | undefined } })
-      | (Ended<"offered"> & { payees: Payee[] })
+      | (Step<"searching"> & { search: Search })
+      | (Ended<"offered"> & { payees: Payee[]; found: Pick<Held, "serial" | "denomination">[] })
       | Ended<"done">
       | AtMint<"reissuing">
       | Stopped<"failed">;
@@ -87,6 +96,13 @@ interface Kinds {
   gone: { subject: object; state: Ended<"done"> };
 }
 
+export interface Search {
+  payees: Payee[];
+  feeMax: bigint | undefined;
+  /** The sum that the member was offered. */
+  amountMin?: bigint;
+}
+
 interface Answering {
   /** The one that it pays. */
   request?: PaymentRequest;
@@ -97,6 +113,8 @@ interface Answering {
 interface Receiving {
   subject: {
     tokenId?: Hex;
+    /** The wallet's own payment whose token it is. */
+    returns?: number;
     /** The request that it is held against. */
     asked?: Terms;
     /** It is locked to a request that the wallet was waiting for, so it is final even before its reissue. */
@@ -152,6 +170,12 @@ export interface Unclaimed {
   isUndelivered?: boolean;
 }
 
+/** What a shop had not answered when the member asked for it back. If that comes too late, the shop is asked again. */
+export interface Unanswered {
+  token: string;
+  tokenId: Hex;
+}
+
 type Ended<Status> = { status: Status };
 type Stopped<Status> = { status: Status; problem: { code: number; message: string } };
 export type Subject<K extends Kind> = { kind: K } & Kinds[K]["subject"];
@@ -176,6 +200,10 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   padding: true,
   search: true,
   payees: true,
+  found: true,
+  refused: true,
+  isAllBack: true,
+  unanswered: true,
   claimed: true,
   token: true,
   serials: true,
@@ -193,15 +221,29 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
 export type Started = Operation & { progress: "done" | "failed" | "pending" | "inDoubt" };
 
 export function started(operation: Operation): Started {
-  const { status, refusal, isUndelivered } = operation;
-  const isRefused = refusal !== undefined && status !== "pending";
-  if (isRefused) return { ...operation, progress: hasPaidNobody(operation) ? "failed" : "inDoubt" };
-  return { ...operation, progress: isUndelivered ? "pending" : PROGRESS[status] };
+  return { ...operation, progress: progressOf(operation) };
+}
+
+/** Of the answer to a request, it says whether that is paid. A token that has come back has paid nobody. */
+function progressOf(operation: Operation): Started["progress"] {
+  const { kind, status, request, proof, isUndelivered } = operation;
+  if (kind !== "send" || !request) return PROGRESS[status];
+  if (proof) return "done";
+  if (isUndelivered || status === "pending") return "pending";
+  if (hasPaidNobody(operation)) return "failed";
+  const isHandedOver = status === "unclaimed" || status === "done";
+  return isHandedOver && !request.terms.deliverTo ? "done" : "inDoubt";
+}
+
+/** What `takeBack` returns. Its progress says whether the money has come back. */
+export function takenBack(payment: Operation): Started {
+  return { ...payment, progress: payment.status === "done" ? "failed" : PROGRESS[payment.status] };
 }
 
 /** Whether a lock was never made, or all of a token has come back. A shop's refusal does not show that. */
-export function hasPaidNobody({ kind, status, lost }: Operation): boolean {
-  return kind === "lock" ? status === "failed" : status === "takenBack" && lost === 0n;
+export function hasPaidNobody({ kind, status, lost, isAllBack }: Operation): boolean {
+  if (kind === "lock") return status === "failed";
+  return status === "takenBack" ? lost === 0n : !!isAllBack;
 }
 
 /** What a received token leaves unpaid of the request that it answers. It is negative if it was too much. */

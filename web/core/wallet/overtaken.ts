@@ -4,6 +4,7 @@ import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.
 import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
+import { noticeLoss, showsNewLoss } from "./losses.ts";
 import { nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
@@ -19,12 +20,16 @@ export async function catchUp(context: Context): Promise<void> {
 }
 
 /** Before a token is made. Returns whether the mint answered in time. If not, it goes on asking. */
-export async function catchUpBriefly(context: Context): Promise<boolean> {
+export async function catchUpBriefly(
+  context: Context,
+  alsoAsk?: (context: Context) => Promise<void>,
+): Promise<boolean> {
   // The last gateway must have time to answer, whatever the others do.
   const { connection, mint, urls, crew } = context.gateways;
   const allAskedWithinMs = NOTICES_WAIT_MS - NEXT_GATEWAY_AFTER_MS;
   const gateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
-  const reading = readNotices({ ...context, gateways });
+  const hasty = { ...context, gateways };
+  const reading = Promise.all([readNotices(hasty), alsoAsk?.(hasty)]);
   const settling = succeeds(reading.then(() => settleDoubt(context)));
   let timer;
   const late = new Promise<false>((end) => (timer = setTimeout(end, NOTICES_WAIT_MS, false)));
@@ -36,24 +41,28 @@ export async function catchUpBriefly(context: Context): Promise<boolean> {
 /** Raises a doubt if another device has filed one with this wallet's MAC. */
 export async function readNotices({ store, gateways, secrets }: Context): Promise<void> {
   for (let isAtEnd = false; !isAtEnd;) {
-    const before = (await store.read()).notices;
-    const page = Math.floor(before.read / PAGE_NOTICES);
-    const { notices, count } = await gateways.notices(page);
+    const before = await store.read();
+    const { read, undecided } = before.notices;
+    const page = Math.floor(read / PAGE_NOTICES);
+    const { notices, count, position } = await gateways.notices(page);
+    if (showsNewLoss(before, position)) {
+      await store.update((purse) => noticeLoss(purse, position));
+      continue;
+    }
     const start = page * PAGE_NOTICES;
     isAtEnd = notices.length < PAGE_NOTICES;
-    if (start + notices.length <= before.read && before.undecided.length === 0) return;
+    if (start + notices.length <= read && undecided.length === 0) return;
     await store.update((purse) => {
+      if (purse.losses !== before.losses) return void (isAtEnd = false);
       const known = purse.notices;
       const fresh = notices.filter((_, place) => start + place >= known.read);
-      known.read = Math.max(known.read, start + notices.length);
-      if (holdsNothing(purse)) {
-        known.read = Math.max(known.read, count);
-        known.undecided = [];
-        return;
-      }
       const matches = fresh.filter(({ id, mac }) => secrets.noticeMac(id) === mac);
+      known.read = Math.max(known.read, start + notices.length);
       known.undecided.push(...matches.map(({ id }) => id));
-      sortOutNotices(secrets, purse);
+      if (!holdsNothing(purse)) return sortOutNotices(secrets, purse);
+      known.own = [...new Set([...known.own, ...known.undecided.splice(0)])];
+      // A restore must know the earlier ones, since after a loss the list is read again.
+      if (!purse.operations.some(({ search }) => search)) known.read = Math.max(known.read, count);
     });
   }
 }
@@ -89,7 +98,9 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
   );
   const strange = notices.undecided.filter((id) => !notices.own.includes(id));
   notices.undecided = strange.filter((id) => inFlight.includes(id));
-  if (notices.undecided.length < strange.length) noticeRestore(purse);
+  const news = strange.filter((id) => !inFlight.includes(id));
+  notices.own.push(...news);
+  if (news.length > 0) noticeRestore(purse);
 }
 
 function noticeRestore(purse: Purse): void {
@@ -97,7 +108,7 @@ function noticeRestore(purse: Purse): void {
   raiseDoubt(purse, "restore");
 }
 
-function succeeds(work: Promise<void>): Promise<boolean> {
+function succeeds(work: Promise<unknown>): Promise<boolean> {
   return work.then(
     () => true,
     () => false,

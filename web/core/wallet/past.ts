@@ -4,6 +4,7 @@
 // serial that the wallet has had is a record of its own. A transaction fetches those that it asks for.
 
 import type { Hex } from "../protocol/borsh.ts";
+import type { Payee } from "../protocol/locks.ts";
 import { digestOf } from "../protocol/payments.ts";
 import { hasPaidNobody, type Operation } from "./operation.ts";
 import { gather, pileUp } from "./pile.ts";
@@ -12,7 +13,7 @@ import type { Get, Records } from "./store.ts";
 
 /** Whoever changes what is stored raises one of these, and adds a step to `migration.ts`. */
 export const WHOLE_VERSION = 1;
-export const HEAD_VERSION = 2;
+export const HEAD_VERSION = 3;
 export const HEAD = "purse";
 export const FILE = "federation";
 
@@ -38,7 +39,7 @@ export class Past {
   }
 }
 
-/** The names by which an operation is found. No two operations have the same at the same time. */
+/** The names by which an operation is found. Only locks can have the same at the same time. */
 export const NAME = {
   /** Of the operation that took this token. */
   received: (tokenId: Hex) => `received/${tokenId}`,
@@ -47,6 +48,8 @@ export const NAME = {
   transfer: (nonce: Hex) => `transfer/${nonce}`,
   /** Of the payment for the request with this digest, unless that has come to nothing. */
   paid: (digest: Hex) => `paid/${digest}`,
+  /** Of a lock, unless that has failed. */
+  locked: ({ salt, key }: Payee, amount: bigint) => `locked/${salt}${key}/${amount}`,
   /** Of the delivery that pays this wallet's own request, likewise. */
   answered: (digest: Hex) => `answered/${digest}`,
 };
@@ -84,8 +87,8 @@ export function unseen({ past }: Purse, serials: Hex[]): Set<Hex> {
   return new Set(serials.filter((_, i) => !marks[i]));
 }
 
-export function markSeen({ past }: Purse, serials: Iterable<Hex>): void {
-  for (const serial of serials) past.added.set(SEEN + serial, true);
+export function markSeen({ past }: Purse, serials: Iterable<Hex>, isSeen = true): void {
+  for (const serial of serials) past.added.set(SEEN + serial, isSeen);
 }
 
 /** The purse in records of today's version. */
@@ -126,7 +129,7 @@ export function unite(records: Records): WholePurse {
   const purse = gather(load(getFrom(records))!);
   operationsBetween(purse, 0);
   const { past: _, unclaimedInPast: __, ...fields } = purse;
-  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN));
+  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN) && records.get(key));
   const seen = new Set(marks.map((key) => key.slice(SEEN.length)));
   return { ...fields, version: WHOLE_VERSION, seen };
 }
@@ -141,20 +144,33 @@ const OPERATION = "operation/";
 const SEEN = "seen/";
 
 /** Whether the balance, the backup or `resume` needs it. */
-function isOpen({ status, notes, lacksMemo, isUndelivered }: Operation): boolean {
+function isOpen({
+  status,
+  notes,
+  lacksMemo,
+  isUndelivered,
+  refused,
+  unanswered,
+}: Operation): boolean {
   if (status === "unclaimed") return !!(lacksMemo || isUndelivered);
-  return status === "pending" || status === "offered" || notes.length > 0;
+  return (
+    status === "pending" || status === "offered" || notes.length > 0 || !!(refused || unanswered)
+  );
 }
 
 function namesOf(operation: Operation): string[] {
-  const { tokenId, serials, transfer, request, asked, problem } = operation;
+  const { tokenId, serials, transfer, request, asked, problem, payee, amount } = operation;
   return [
     request && !hasPaidNobody(operation) ? NAME.paid(digestOf(request.terms)) : undefined,
+    payee && !hasPaidNobody(operation) ? NAME.locked(payee, amount) : undefined,
     asked?.deliverTo && !problem ? NAME.answered(digestOf(asked)) : undefined,
     tokenId && NAME.received(tokenId),
     serials?.[0] && NAME.sent(serials[0]),
-    transfer && NAME.transfer(transfer.nonce),
-  ].filter((name) => name !== undefined);
+    // One that was refused may have been made all the same.
+    transfer &&
+      (operation.status !== "failed" || operation.refused) &&
+      NAME.transfer(transfer.nonce),
+  ].filter((name) => typeof name === "string");
 }
 
 function operationsAt(purse: Purse, numbers: number[]): Operation[] {

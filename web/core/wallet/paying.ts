@@ -5,7 +5,7 @@ import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
-import { noExactNotes, notEnough, type Need, type PaymentKind } from "./needs.ts";
+import { noExactNotes, notEnough, type Need, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { settleDoubt } from "./overtaken.ts";
 import { gather } from "./pile.ts";
@@ -14,7 +14,7 @@ import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
 import type { Runner } from "./runner.ts";
 
 export interface Payment {
-  kind: PaymentKind;
+  kind: Purpose;
   amount: bigint;
   /** Whether the mint has just answered. */
   isOnline: boolean;

@@ -32,6 +32,10 @@ export interface Purse extends Counters {
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
   notices: Notices;
+  /** How many losses the mint had accepted when the wallet last heard from it. */
+  losses?: number;
+  /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
+  restoreFeeLeft?: bigint;
   /** The notes may be spent, and the mint has yet to be asked. */
   doubt?: Doubt;
   /** What can be spent, besides the pile. Every other note belongs to an operation. */
@@ -48,7 +52,7 @@ export interface Purse extends Counters {
 export interface Notices {
   /** How many it has tested. */
   read: number;
-  /** The ids of those that its own accepted requests have filed. */
+  /** The ids of those with its MAC that are no news: it has filed them, or has dealt with them. */
   own: Hex[];
   /** The ids of those with its MAC that a request in flight may have filed. */
   undecided: Hex[];
@@ -134,20 +138,6 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
   return notes;
 }
 
-/** Adds an operation's notes to the balance. If a copy may know them, they are reissued first. */
-export function release(purse: Purse, { isShared, number }: Operation, notes: Held[]): void {
-  if (notes.length === 0) return;
-  const amount = worth(notes);
-  if (isShared) {
-    const sequel = { amount, known: amount, notes, sequelOf: number };
-    begin(purse, { kind: "restore", ...at("reissuing"), ...sequel });
-    return;
-  }
-  purse.notes.push(...notes);
-  // While the answer was late, the restore may have taken these too.
-  if (number < purse.notices.operationsOvertaken) raiseDoubt(purse, "restore");
-}
-
 export function raiseDoubt(purse: Purse, cause: "restore" | "refusal"): void {
   purse.doubt = { id: newSalt(), cause: purse.doubt?.cause === "restore" ? "restore" : cause };
 }
@@ -158,7 +148,13 @@ export function writeOff(purse: Purse, spent: Held[], isByRestore = false): void
   const exposed = worth(spent.filter(({ isExposed }) => isExposed));
   const amount = worth(spent) - exposed;
   if (exposed > 0n) begin(purse, { kind: "gone", status: "done", amount: exposed });
-  if (amount > 0n) begin(purse, { kind: "overtaken", status: "done", amount, isByRestore });
+  if (amount === 0n) return;
+  // The wallet learns of one loss in parts: from a request that is refused, and from asking about the rest.
+  const last = purse.operations.at(-1);
+  if (last?.kind !== "overtaken")
+    return void begin(purse, { kind: "overtaken", status: "done", amount, isByRestore });
+  last.amount += amount;
+  last.isByRestore ||= isByRestore;
 }
 
 /** Returns the notes that are new to the wallet, and remembers them. */

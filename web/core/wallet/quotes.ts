@@ -7,9 +7,10 @@ import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
-import type { PaymentKind } from "./needs.ts";
+import type { PaymentKind, Purpose } from "./needs.ts";
+import { worthOfPile } from "./pile.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
-import { figure, type Purse } from "./purse.ts";
+import { balanceOf, figure, type Purse } from "./purse.ts";
 
 /** What an operation would do if it began now, and nothing else did. */
 export interface Quote {
@@ -42,7 +43,7 @@ export function checkFeeMax(feeMax: bigint | undefined): void {
 }
 
 export function quotePayment(
-  kind: PaymentKind,
+  kind: Purpose,
   amount: bigint,
   purse: Purse,
   context: Pick<Context, "mint" | "store">,
@@ -54,7 +55,7 @@ export function quotePayment(
   const notes = [...purse.notes, ...coins(coming)];
   if (worth(notes) < amount) throw notEnough(purse);
   const { best, least } = needsOf(kind, amount, purse, context);
-  const makesNoChange = isOffline && kind === "send";
+  const makesNoChange = isOffline && (kind === "send" || kind === "delivery");
   if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
   for (const need of makesNoChange ? [least] : [best, least]) {
     const held = afterChange(notes, need, noteFee);
@@ -69,21 +70,26 @@ export function quotePayment(
   throw noneLeftForFee();
 }
 
-export function quoteDeposit(amount: bigint, { notes }: Purse, noteFee: bigint): Quote {
-  const gained = worth(coins(outputsFor(amount - noteFee, noteFee, notes)));
-  return { amount, fee: amount - gained, spendable: worth(notes) + gained };
+export function quoteDeposit(amount: bigint, purse: Purse, noteFee: bigint): Quote {
+  const gained = worth(coins(outputsFor(amount - noteFee, noteFee, purse.notes)));
+  return { amount, fee: amount - gained, spendable: balanceOf(purse).spendable + gained };
 }
 
-/** For the notes of a token or of a restore, in a wallet that also has `held`. */
+/** For the notes of a token or of a restore, in a wallet that also has `others`. */
 export function quoteReissue(
   notes: Coin[],
-  held: Coin[],
+  others: Pick<Purse, "notes" | "pile">,
   noteFee: bigint,
   isLocked = false,
 ): Quote {
+  const held = others.notes;
   const padding = isLocked ? paddingFor(notes, held, noteFee) : [];
   const fee = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
-  return { amount: worth(notes), fee, spendable: worth(held) + worth(notes) - fee };
+  return {
+    amount: worth(notes),
+    fee,
+    spendable: worth(held) + worthOfPile(others) + worth(notes) - fee,
+  };
 }
 
 export function feeToReissue(notes: Coin[], held: Coin[], noteFee: bigint): bigint {

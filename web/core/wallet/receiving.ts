@@ -4,9 +4,8 @@ import { Code, Problem } from "../errors.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
 import { tokenId, type Terms } from "../protocol/payments.ts";
-import { closePayment } from "./checks.ts";
 import { moveTo, type Operation } from "./operation.ts";
-import { NAME, operationsNamed } from "./past.ts";
+import { NAME, operationAt, operationsNamed, unseen } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
 import { refuseRepeat } from "./repeats.ts";
 
@@ -22,13 +21,33 @@ export function beginReceiving(
       "This token is for another address of your 12 words, or for a request that this wallet no longer waits for. It is no new payment.";
     throw new Problem(Code.lockedToEarlierAddress, message);
   }
-  const serials = notes.map(({ serial }) => serial);
-  const [own] = operationsNamed(purse, [NAME.sent(serials[0]!)]);
-  if (own && canTakeBack(own) && own.serials?.join() === serials.join())
-    closePayment(own, "returned");
-  else admitToken(purse, notes, noteFee);
+  const own = ownPayment(purse, notes);
+  if (!own) admitToken(purse, notes, noteFee);
   const kind = salt ? "receiveLocked" : "receive";
-  return begin(purse, { kind, ...reissuing(notes), asked, isFinal });
+  const receiving = begin(purse, { kind, ...reissuing(notes), asked, isFinal });
+  if (own) {
+    Object.assign(beginReturning(own), { notes: [], receivedIn: receiving.number });
+    Object.assign(receiving, { returns: own.number });
+  }
+  return receiving;
+}
+
+/** Only the mint's answer to the wallet that receives its own token tells whether someone else had it first. */
+export function endReturned(purse: Purse, receiving: Operation): void {
+  const { returns, status, amount, lost, asked } = receiving;
+  if (returns === undefined || status === "pending") return;
+  const payment = operationAt(purse, returns);
+  payment.lost = lost;
+  // A token that pays this wallet's own request has been its payee's money.
+  const isAllBack = status === "done" && lost === 0n && !asked;
+  if (lost === amount) moveTo(payment, { status: "done", unanswered: payment.unanswered });
+  else moveTo(payment, { status: "returned", isAllBack });
+}
+
+/** Throws what receiving or recovering the token would, for all that the purse knows of its notes. */
+export function refuseKnown(purse: Purse, notes: Held[], noteFee: bigint): void {
+  refuseRepeat(purse, notes);
+  if (!ownPayment(purse, notes)) refuseUnlessNew(purse, notes, noteFee);
 }
 
 export function beginRecovering(purse: Purse, notes: Held[], noteFee: bigint): Operation {
@@ -44,19 +63,35 @@ export function canTakeBack(operation: Operation): boolean {
 export function beginReturning(operation: Operation): Operation {
   if (!canTakeBack(operation))
     throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
-  moveTo(operation, at("returning"));
+  const { token, notes, isUndelivered, refusal } = operation;
+  const isOpen = isUndelivered && !refusal;
+  const unanswered = isOpen ? { token: token!, tokenId: tokenId(notes) } : undefined;
+  moveTo(operation, { ...at("returning"), unanswered });
   return operation;
 }
 
+function ownPayment(purse: Purse, notes: Held[]): Operation | undefined {
+  const serials = serialsOf(notes);
+  const [own] = operationsNamed(purse, [NAME.sent(serials[0]!)]);
+  return own && canTakeBack(own) && own.serials?.join() === serials.join() ? own : undefined;
+}
+
 function admitToken(purse: Purse, notes: Held[], noteFee: bigint): void {
+  refuseUnlessNew(purse, notes, noteFee);
+  admit(purse, notes);
+}
+
+function refuseUnlessNew(purse: Purse, notes: Held[], noteFee: bigint): void {
   if (worth(notes) <= noteFee)
     throw new Problem(Code.badAmount, "The mint's fee would take all of this token.");
-  if (admit(purse, notes).length < notes.length)
+  if (unseen(purse, serialsOf(notes)).size < notes.length)
     throw new Problem(
       Code.seenBefore,
       "This wallet has had this token before. It is no new payment.",
     );
 }
+
+const serialsOf = (notes: Held[]) => notes.map(({ serial }) => serial);
 
 function reissuing(notes: Held[]) {
   return { ...at("reissuing"), amount: worth(notes), notes, tokenId: tokenId(notes) };

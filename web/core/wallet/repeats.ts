@@ -30,5 +30,6 @@ function outcomeOf(first: Operation, purse: Purse): string {
   if (status === "failed") return "got nothing for it";
   if (lost > 0n)
     return `found ${figure(purse, lost)} of its ${figure(purse, amount)} already spent`;
+  if (status === "pending" && first.isFinal) return "took it as a final payment then";
   return status === "pending" ? "that payment is not final yet" : "received the money then";
 }

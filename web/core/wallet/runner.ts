@@ -46,11 +46,16 @@ export class Runner {
   }
 
   /** Takes an operation as far as it will go. It throws if the store fails, and is then still pending. */
-  finish({ number }: Operation): Promise<Operation> {
+  finish({ number }: Pick<Operation, "number">): Promise<Operation> {
     return this.once(number, async () => {
       await this.sync();
       // The caller's copy may be old, or may have been changed.
       let current = await this.context.store.look((purse) => operationAt(purse, number));
+      const { receivedIn } = current;
+      if (receivedIn !== undefined) {
+        await this.finish({ number: receivedIn });
+        return this.context.store.look((purse) => operationAt(purse, number));
+      }
       try {
         while (current.status === "pending")
           current = await this.record(await step(this.context, current), number);
@@ -78,7 +83,7 @@ export class Runner {
       // A search leaves further operations, and a shared one leaves the reissue of its notes.
       const isSearch = operation.step === "searching";
       const isSequel = (it: Operation) =>
-        it.sequelOf === number || (isSearch && it.number >= count);
+        it.sequelOf === number || ((isSearch || !!it.followsLoss) && it.number >= count);
       const haveEnded = !(isShared || isSearch) || (await this.finishAll(isSequel));
       return haveEnded && status !== "pending";
     };

@@ -13,6 +13,7 @@ import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Purse } from "./purse.ts";
+import { noticeCopy } from "./restore.ts";
 import type { Runner } from "./runner.ts";
 import { handOver } from "./tokens.ts";
 
@@ -33,7 +34,8 @@ export async function beginSend(
     const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
     return begin(purse, { kind, amount, notes, request, ...handOver(mint, notes), ...flags });
   };
-  return pay(context, runner, { ...order, kind, begin: write });
+  const purpose = request?.terms.deliverTo ? "delivery" : kind;
+  return pay(context, runner, { ...order, kind: purpose, begin: write });
 }
 
 export async function beginLock(
@@ -59,7 +61,8 @@ export async function beginAnswer(
   signal: AbortSignal | undefined,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
-  const order = { amount, request, signal, isOnline: await catchUpBriefly(context) };
+  const order = { amount, request, signal, isOnline: await catchUpBriefly(context, noticeCopy) };
+  await context.store.look((purse) => refuseUnlessDue(purse, request));
   if (kindFor(request, await context.store.read(), order.isOnline) === "lock")
     return beginLock(context, runner, { ...order, payee });
   const payment = await beginSend(context, runner, order);

@@ -44,7 +44,15 @@ interface Copies {
 }
 
 export function unwritable(): Problem {
-  return new Problem(Code.storage, "The browser cannot save the wallet. Its storage may be full.");
+  const who = "process" in globalThis ? "This program" : "The browser";
+  return new Problem(Code.storage, `${who} cannot save the wallet. Its storage may be full.`);
+}
+
+export function damaged(): Problem {
+  return new Problem(
+    Code.storage,
+    "The wallet's stored data is damaged. Keep it, and restore the 12 words from your paper into a new wallet.",
+  );
 }
 
 export function maybeWritten(): Problem {

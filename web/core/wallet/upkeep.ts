@@ -1,11 +1,13 @@
 // What a wallet does by itself: it carries on with what is pending, and keeps up with the mint.
 
-import { Code, Problem } from "../errors.ts";
-import { NOTICES_INTERVAL_MS } from "../limits.ts";
+import { ignoreSilence } from "../errors.ts";
+import { NOTICES_INTERVAL_MS, HOPE_MS } from "../limits.ts";
 import { reroute, type Context } from "./context.ts";
-import type { Operation } from "./operation.ts";
+import { moveTo, type Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
+import { operationAt } from "./past.ts";
 import { tidy } from "./paying.ts";
+import { at } from "./purse.ts";
 import { allOf, awaited, type Runner } from "./runner.ts";
 import { carry } from "./sending.ts";
 
@@ -22,13 +24,20 @@ export class Upkeep {
   /** Before money moves. It throws unless a quorum answers. */
   async catchUp(): Promise<void> {
     await this.runner.sync();
-    await allOf([catchUp(this.context), this.runner.once("amendments", () => this.#follow())]);
+    await allOf([catchUp(this.context), this.follow()]);
+    await this.runner.finishAll(({ followsLoss }) => !!followsLoss);
     this.#caughtUpMs = Date.now();
     this.isMintSilent = false;
   }
 
+  /** Before the reserve is called, which may have moved. */
+  follow(): Promise<void> {
+    return this.runner.once("amendments", () => this.#follow());
+  }
+
   async resume(): Promise<void> {
-    await allOf([this.runner.finishAll(), this.#restock(), this.#deliver()]);
+    const reviving = this.runner.once("refused", () => this.#revive());
+    await allOf([this.runner.finishAll(), this.#restock(), this.#deliver(), reviving]);
     if (!this.isMintSilent) await this.#restock();
   }
 
@@ -46,7 +55,7 @@ export class Upkeep {
 
   async #listen(): Promise<void> {
     await this.catchUp().catch((error: unknown) => {
-      if (!isSilence(error)) throw error;
+      ignoreSilence(error);
       this.isMintSilent = true;
     });
   }
@@ -54,8 +63,31 @@ export class Upkeep {
   async #deliver(): Promise<void> {
     const { context, runner } = this;
     await runner.sync();
-    const undelivered = (await runner.read()).operations.filter((it) => it.isUndelivered);
+    const undelivered = (await runner.read()).operations.filter(
+      (it) => it.isUndelivered || (it.unanswered && it.status === "done"),
+    );
     await allOf(undelivered.map((payment) => carry(context, runner, payment)));
+  }
+
+  /** Takes a refused deposit up again if the reserve has its transfer after all: its true records are back. */
+  async #revive(): Promise<void> {
+    const { context, runner } = this;
+    const refused = (await runner.read()).operations.filter((it) => it.refused);
+    if (refused.length === 0) return;
+    const accounts = [...new Set(refused.map(({ transfer }) => transfer!.from!))];
+    const made = await context.reserve.impatient.transfersFrom(accounts).catch(ignoreSilence);
+    for (const { number, transfer, timeMs } of made ? refused : []) {
+      const isMade = made!.some(({ nonce }) => nonce === transfer!.nonce);
+      if (!isMade && Date.now() - timeMs < HOPE_MS) continue;
+      await runner.update((purse) => {
+        const deposit = operationAt(purse, number);
+        if (!deposit.refused) return;
+        const { draft } = deposit.refused;
+        if (isMade) moveTo(deposit, draft ? { ...at("claiming"), draft } : at("transferring"));
+        else delete deposit.refused;
+      });
+      await runner.finish({ number });
+    }
   }
 
   /** Fetches and keeps the amendments that are new. A gateway that gives no answer holds up nothing else. */
@@ -65,17 +97,11 @@ export class Upkeep {
       // Another tab may have followed them.
       reroute(this.context, purse);
       const { amendments: chain = [] } = purse;
-      const next = await this.context.gateways.amendmentAfter(chain).catch((error: unknown) => {
-        if (!isSilence(error)) throw error;
-      });
+      const next = await this.context.gateways.amendmentAfter(chain).catch(ignoreSilence);
       if (!next) return;
       await this.runner.update((it) => {
         if ((it.amendments ?? []).length === chain.length) it.amendments = [...chain, next];
       });
     }
   }
-}
-
-function isSilence(error: unknown): boolean {
-  return error instanceof Problem && error.code === Code.noAnswer;
 }

@@ -3,7 +3,7 @@
 import { Code, Problem } from "../errors.ts";
 import { SCAN_OPERATIONS_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
-import { migrate } from "./migration.ts";
+import { EARLIER_HEAD, freeOffer, migrate, nameAgain } from "./migration.ts";
 import type { Operation } from "./operation.ts";
 import { getFrom, HEAD, HEAD_VERSION, load, operationsBetween } from "./past.ts";
 import { save, split, unite } from "./past.ts";
@@ -75,9 +75,11 @@ export class Vault {
   /** Earlier releases kept the whole purse where the head is now. The next write stores its records. */
   #open(get: Get): { purse: Purse | undefined; migrated: Records } {
     const [stored] = get([HEAD]) as [{ version?: number } | undefined];
-    const isOld = stored && stored.version !== HEAD_VERSION;
-    const migrated = isOld ? split(migrate(stored)) : new Map();
-    const purse = load(isOld ? getFrom(migrated) : get);
+    const isWhole = stored && stored.version !== HEAD_VERSION && stored.version !== EARLIER_HEAD;
+    const migrated = isWhole ? split(migrate(stored)) : new Map();
+    const purse = load(isWhole ? getFrom(migrated) : get);
+    if (stored?.version === EARLIER_HEAD) nameAgain(purse!);
+    if (purse) freeOffer(purse);
     if (purse && this.id && purse.id !== this.id)
       throw new Problem(Code.otherWords, "Another wallet has taken the place of this one.");
     return { purse, migrated };

@@ -12,23 +12,24 @@ import { openRequest } from "./answering.ts";
 import { Till, type Delivery, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
 import { ascending, reach } from "./change.ts";
-import { checkPayment, dropSpent } from "./checks.ts";
+import { checkPayment, dropSpent, unspentOf } from "./checks.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
 import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
-import type { PaymentKind } from "./needs.ts";
-import { started, type Operation, type Started } from "./operation.ts";
-import { catchUpBriefly } from "./overtaken.ts";
+import type { PaymentKind, Purpose } from "./needs.ts";
+import { takeUpOffer, toRestore } from "./offers.ts";
+import { started, takenBack, type Operation, type Started } from "./operation.ts";
+import { catchUpBriefly, settleDoubt } from "./overtaken.ts";
 import { nextNumber, operationAt, operationsBetween } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
 import { gather } from "./pile.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
 import type { Quote } from "./quotes.ts";
-import { beginRecovering, beginReturning } from "./receiving.ts";
-import { beginRestore, takeUpOffer } from "./restore.ts";
+import { beginRecovering, beginReturning, refuseKnown } from "./receiving.ts";
+import { beginRestore, noticeCopy } from "./restore.ts";
 import { Runner } from "./runner.ts";
-import { beginAnswer, beginLock, beginSend, kindFor } from "./sending.ts";
+import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
 import { openToken, parsePayee } from "./tokens.ts";
 import { Upkeep } from "./upkeep.ts";
@@ -163,12 +164,14 @@ export class Wallet {
 
   /** The sum of all the member's accounts. */
   async reserveBalance(): Promise<bigint> {
+    await this.#upkeep.follow();
     const { secrets, reserve } = this.#context;
     const amounts = await reserve.balances(accountsOf(secrets, await this.#read()));
     return amounts.reduce((sum, amount) => sum + amount);
   }
 
-  reserveTerms(): Promise<ReserveTerms> {
+  async reserveTerms(): Promise<ReserveTerms> {
+    await this.#upkeep.follow();
     return this.#context.reserve.terms();
   }
 
@@ -176,9 +179,9 @@ export class Wallet {
   async quote(kind: PaymentKind | "deposit", amount: bigint): Promise<Quote> {
     const { noteFee } = this.mint;
     checkAmount(kind, amount, this.mint);
-    const purse = await (kind === "deposit" ? this.#read() : this.#look(gather));
-    const isOffline = this.#context.gateways.connection.isOffline();
-    if (kind !== "deposit") return quotePayment(kind, amount, purse, this.#context, isOffline);
+    if (kind !== "deposit") return this.#quotePayment(kind, amount);
+    await this.#upkeep.follow();
+    const purse = await this.#read();
     const funding = await fundingFor(this.#context, purse, amount);
     if (!funding) throw tooLittleAtReserve();
     return { ...quoteDeposit(amount, purse, noteFee), reserveFee: funding.fees };
@@ -189,22 +192,35 @@ export class Wallet {
     const request = await openRequest(this.#context, text);
     const isOnline = !this.#context.gateways.connection.isOffline();
     const [kind, { terms }] = [kindFor(request, await this.#read(), isOnline), request];
-    return { ...(await this.quote(kind, terms.amount)), terms, isLocked: kind === "lock" };
+    checkAmount(kind, terms.amount, this.mint);
+    const quote = await this.#quotePayment(terms.deliverTo ? "delivery" : kind, terms.amount);
+    return { ...quote, terms, isLocked: kind === "lock" };
   }
 
   /** The same for receiving or recovering a token, whether or not it is a new payment. */
   async quoteToken(token: string): Promise<Quote> {
     const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
-    return quoteReissue(notes, (await this.#read()).notes, this.mint.noteFee, !!salt);
+    return quoteReissue(notes, await this.#read(), this.mint.noteFee, !!salt);
+  }
+
+  /** The same, but it throws if the wallet has had the token, or if the mint says in time that it is spent. */
+  async checkToken(token: string): Promise<Quote> {
+    const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
+    await this.#runner.sync();
+    await this.#look((purse) => refuseKnown(purse, notes, this.mint.noteFee));
+    // A question about locked notes would tell them from their padding.
+    const left = salt ? notes : await unspentOf(this.#context, notes);
+    return quoteReissue(left, await this.#read(), this.mint.noteFee, !!salt);
   }
 
   /** The same for `takeBack` or `approve`. With no operation it is for a restore that finds nothing new. */
   async quoteReissue(operation?: Operation): Promise<Quote> {
-    return this.#look((purse) =>
-      operation
-        ? quoteReissue(lookUp(purse, operation).notes, purse.notes, this.mint.noteFee)
-        : quoteReissue(gather(purse).notes, [], this.mint.noteFee),
-    );
+    return this.#look((purse) => {
+      const stored = operation && lookUp(purse, operation);
+      return stored && stored.status !== "offered"
+        ? quoteReissue(stored.notes, purse, this.mint.noteFee)
+        : quoteReissue(toRestore(purse), { notes: [] }, this.mint.noteFee);
+    });
   }
 
   /** Fills the account with play money, if the reserve has any. */
@@ -246,7 +262,7 @@ export class Wallet {
 
   /**
    * Answers a payment request. One that names a shop is `pending` until that has signed for the token, and
-   * has `failed` if it refuses and all comes back. For any other, show the payee the `token`. A request that this wallet has
+   * has `failed` if all of that comes back. For any other, show the payee the `token`. A request that this wallet has
    * paid before throws `AlreadyPaid`, so this may be repeated after a crash.
    */
   async pay(request: string, signal?: AbortSignal): Promise<Started> {
@@ -318,7 +334,9 @@ export class Wallet {
   async takeBack(payment: Operation, signal?: AbortSignal): Promise<Started> {
     await this.#upkeep.catchUp();
     const ended = await this.#run((purse) => beginReturning(lookUp(purse, payment)), signal);
-    return ended.status === "done" ? { ...ended, progress: "failed" } : ended;
+    if (!ended.unanswered) return takenBack(ended);
+    await carry(this.#context, this.#runner, ended).catch(() => {});
+    return takenBack(await this.finish(ended));
   }
 
   /** Asks whether a payment's token is spent. That shows the mint that its notes belong together. */
@@ -329,10 +347,12 @@ export class Wallet {
 
   /**
    * Drops what a restore has moved to another device. `resume` does so too, but not at every call. Only this
-   * also asks about the notes of a token that an overdrawn mint did not reissue.
+   * also looks for an exact copy, and asks about the notes of a token that an overdrawn mint did not reissue.
    */
   async checkOvertaken(): Promise<void> {
     await this.#upkeep.catchUp();
+    await noticeCopy(this.#context);
+    await settleDoubt(this.#context);
     const exposed = (await this.#look(gather)).notes.filter(({ isExposed }) => isExposed);
     if (exposed.length > 0) await dropSpent(this.#context, exposed);
   }
@@ -348,6 +368,7 @@ export class Wallet {
     await this.#context.gateways.ping();
     const restore = await this.#runner.update((purse) => beginRestore(purse, { payees, feeMax }));
     try {
+      await this.#upkeep.follow();
       await this.#runner.finishAll();
       const { isRestoring, isSeekingDeposits } = await this.overview();
       if (!isRestoring && !isSeekingDeposits)
@@ -359,7 +380,7 @@ export class Wallet {
     }
   }
 
-  /** Agrees to the fee of a restore that is `offered`. If the fee has grown since, it is offered again. */
+  /** Agrees to the fee of a restore that is `offered`. If that has grown, or the sum has shrunk, it is offered again. */
   approve(restore: Operation): Promise<Started> {
     return this.#run((purse) => {
       const offer = lookUp(purse, restore);
@@ -380,7 +401,17 @@ export class Wallet {
   /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
   async finish(operation: Operation): Promise<Started> {
     const stored = () => this.#look((purse) => lookUp(purse, operation)).catch(() => operation);
-    return started(await this.#runner.finish(operation).catch(stored));
+    const ended = await this.#runner.finish(operation).catch(stored);
+    // After a loss, the words may not find what this has brought until it is reissued.
+    const isSequel = (it: Operation) => !!it.followsLoss || it.sequelOf === ended.number;
+    if (ended.isShared && ended.status !== "pending")
+      await this.#runner.finishAll(isSequel).catch(() => {});
+    return started(ended);
+  }
+
+  async #quotePayment(purpose: Purpose, amount: bigint): Promise<Quote> {
+    const isOffline = this.#context.gateways.connection.isOffline();
+    return quotePayment(purpose, amount, await this.#look(gather), this.#context, isOffline);
   }
 
   /** The signal is tested inside the write, so what the member has left is either written by then or never. */

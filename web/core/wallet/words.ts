@@ -71,7 +71,7 @@ function hasLength({ length }: string[]): boolean {
   return length === WORDS_COUNT || length === 2 * WORDS_COUNT;
 }
 
-function isValid(words: string[]): boolean {
+export function isValid(words: string[]): boolean {
   return validateMnemonic(words.join(" "), wordlist);
 }
 

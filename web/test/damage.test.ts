@@ -1,0 +1,107 @@
+// Stored data that is damaged is refused, and never taken for another wallet or for none.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { serialize } from "node:v8";
+import { open } from "lmdb";
+import { Wallet } from "../core/index.ts";
+import { NodeStore } from "../core/node.ts";
+import { split } from "../core/wallet/past.ts";
+import { Simulation } from "./simulation.ts";
+
+const DAMAGED = { code: 704, message: /damaged/ };
+
+test("words that have changed in a store are refused", async (t) => {
+  const phone = await new Simulation(t).member();
+  await phone.disk.write((purse) => ({ ...purse!, words: `X${purse!.words.slice(1)}` }));
+  await assert.rejects(phone.start(), DAMAGED);
+});
+
+test("a flipped bit in any key or value is noticed by whoever asks for that record", async (t) => {
+  const [keys, bytes] = await storedFile(t);
+  for (const key of keys)
+    for (const text of [key, valueOf(key)])
+      for (const [place, bit] of [
+        [0, 1],
+        [0, 16],
+        [text.length - 1, 2],
+      ] as const) {
+        const rotten = Buffer.from(bytes);
+        for (let at = -1; (at = bytes.indexOf(text, at + 1)) >= 0;) rotten[at + place]! ^= bit;
+        const store = new NodeStore(folderWith(t, rotten));
+        await assert.rejects(
+          store.look((get) => get([key])),
+          DAMAGED,
+          text,
+        );
+        await store.close();
+      }
+});
+
+test("a file that is cut short anywhere is refused", async (t) => {
+  const [, bytes] = await storedFile(t);
+  for (let size = 0; size < bytes.length; size += 1024)
+    assert.throws(() => new NodeStore(folderWith(t, bytes.subarray(0, size))), DAMAGED);
+});
+
+test("a sound file opens, though its last pages were never written", async (t) => {
+  const folder = folderWith(t);
+  const database = open({ path: folder, noSubdir: false, encoding: "binary" });
+  for (let round = 0; round < 5; round++) database.putSync("kept", serialize(round));
+  database.transactionSync(() => {
+    for (let i = 0; i < 200; i++) database.putSync(`${i}`, Buffer.alloc(1000));
+    for (let i = 0; i < 200; i++) database.removeSync(`${i}`);
+  });
+  const { lastPageNumber, pageSize } = database.getStats() as Record<string, number>;
+  await database.close();
+  assert(readFileSync(join(folder, "data.mdb")).length <= lastPageNumber! * pageSize!);
+  const store = new NodeStore(folder);
+  assert.deepEqual(await store.look((get) => get(["kept", "trial"])), [4, undefined]);
+  await store.close();
+});
+
+test("records of release c2d3a44 open, and the locks that it had found pay their requests", async (t) => {
+  const world = new Simulation(t);
+  const [old, stall] = [await world.member(1000n), await world.member()];
+  const request = stall.wallet.request({ amount: 100n });
+  await world.run(old.wallet.pay(request));
+  const heir = await world.device(await old.wallet.words());
+  await world.run(heir.wallet.resume());
+  const [folder, records] = [folderWith(t), split(await heir.purse())];
+  Object.assign(records.get("purse")!, { version: 2 });
+  const database = open({ path: folder, noSubdir: false, encoding: "binary" });
+  for (const [key, value] of records)
+    if (!key.startsWith("locked/")) database.putSync(key, serialize(value));
+  await database.close();
+
+  for (let times = 0; times < 2; times++) {
+    const store = new NodeStore(folder);
+    const wallet = (await Wallet.open(store, heir.options()))!;
+    assert.deepEqual(await wallet.history(), await heir.wallet.history());
+    await assert.rejects(world.run(wallet.pay(request)), { code: 731 });
+    await store.close();
+  }
+});
+
+const valueOf = (key: string) => `the value of ${key.toUpperCase()}, `.repeat(3);
+
+/** A store's file of several pages, and its keys. */
+async function storedFile(t: TestContext): Promise<[string[], Buffer]> {
+  const keys = Array.from({ length: 60 }, (_, i) => `paid/${100 + i}`);
+  const folder = folderWith(t);
+  const store = new NodeStore(folder);
+  const records = new Map(keys.map((key) => [key, valueOf(key)]));
+  await store.transact(() => ({ replacesAll: false, records }));
+  await store.close();
+  return [keys, readFileSync(join(folder, "data.mdb"))];
+}
+
+function folderWith(t: TestContext, bytes?: Buffer): string {
+  const folder = mkdtempSync(join(tmpdir(), "harbormint-damage-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  if (bytes) writeFileSync(join(folder, "data.mdb"), bytes);
+  return folder;
+}

@@ -1,0 +1,90 @@
+// What is confirmed after the mint or the reserve has lost records is not lost with them.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Auditor } from "./auditor.ts";
+import { overtaken } from "./overtaking.ts";
+import { Simulation, SOUND, without } from "./simulation.ts";
+
+for (const how of ["a deposit", "a token"])
+  test(`the words find ${how} of a device whose first request was given up`, async (t) => {
+    const world = new Simulation(t);
+    const [old, payer] = [await world.member(1000n), await world.member(1000n)];
+    const [words, { token }] = [await old.wallet.words(), await world.run(payer.wallet.send(700n))];
+    const acceptLoss = world.mint.backUpLedger();
+    const phone = await world.device(words);
+    await world.run(phone.wallet.resume());
+    acceptLoss();
+    if (how === "a token") await world.run(phone.wallet.receive(token!));
+    else await world.run(phone.wallet.faucet(700n).then(() => phone.wallet.deposit(700n)));
+    assert.equal(await phone.spendable(), 1700n);
+    new Auditor(world.mint).auditAtRest(await phone.purse());
+
+    const heir = await world.device(words);
+    await world.run(heir.wallet.resume());
+    // The notes that the lost request had spent are good again, too.
+    assert.equal(await heir.spendable(), 2700n);
+  });
+
+test("a restore is noticed though the list of notices has gone back", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(1000n);
+  const acceptLoss = world.mint.backUpLedger();
+  for (let count = 0; count < 2; count++) await overtaken(world);
+  await world.run(phone.wallet.checkOvertaken());
+  acceptLoss();
+  const heir = await world.device(await phone.wallet.words());
+  await world.run(heir.wallet.resume());
+  await world.run(phone.wallet.checkOvertaken());
+  assert.deepEqual([await phone.spendable(), await heir.spendable()], [0n, 1000n]);
+  assert.equal((await phone.wallet.history()).at(-1)!.isByRestore, true);
+  new Auditor(world.mint).auditAtRest(await phone.purse());
+});
+
+test("a loss makes no news of earlier restores, and costs a new wallet nothing", async (t) => {
+  const world = new Simulation(t);
+  const heir = await world.device(await (await overtaken(world)).wallet.words());
+  await world.run(heir.wallet.resume());
+  const payment = await world.run(heir.wallet.send(10n));
+  world.mint.backUpLedger()();
+  const newcomer = await world.member();
+  await world.run(newcomer.wallet.receive(payment.token!));
+  await world.run(heir.wallet.checkOvertaken());
+  assert.equal((await heir.wallet.finish(payment)).status, "unclaimed");
+  assert.deepEqual([await heir.spendable(), (await newcomer.wallet.history()).length], [90n, 1]);
+});
+
+for (const call of ["attest", "submit"])
+  test(`a deposit that the reserve loses before its ${call} fails, until the reserve has it again`, async (t) => {
+    const world = new Simulation(t);
+    const ada = await world.member();
+    await world.run(ada.wallet.faucet(1n));
+    const loseRecords = world.mint.backUpReserve();
+    await world.run(ada.wallet.faucet(999n));
+    ada.network = without(new RegExp(call));
+    const deposit = await world.run(ada.wallet.deposit(1000n));
+    const bringRecordsBack = world.mint.backUpReserve();
+    loseRecords();
+    await world.run(ada.wallet.resume());
+    const { status, problem } = await world.run(ada.wallet.finish(deposit));
+    assert.deepEqual([status, problem?.code], ["failed", 602]);
+
+    bringRecordsBack();
+    ada.network = SOUND;
+    await world.run(ada.wallet.resume());
+    assert.equal(await ada.spendable(), 1000n);
+    new Auditor(world.mint).auditAtRest(await ada.purse());
+  });
+
+test("the words find the new money of a stall that lost more requests than a search looks ahead", async (t) => {
+  const world = new Simulation(t);
+  const stall = await world.member(1n);
+  await world.run(stall.wallet.faucet(1000n));
+  const acceptLoss = world.mint.backUpLedger();
+  for (let count = 0; count < 101; count++) await world.run(stall.wallet.deposit(1n));
+  acceptLoss();
+  await world.run(stall.wallet.deposit(500n));
+  const heir = await world.device(await stall.wallet.words());
+  await world.run(heir.wallet.resume());
+  assert.equal((await heir.purse()).operations[0]!.amount, 602n);
+});

@@ -1,0 +1,142 @@
+// A request is paid once, and what the wallet says of a token is what became of it.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { wordingOf } from "../app/outcomes.ts";
+import { verifyProof } from "../core/index.ts";
+import { TokenText } from "../core/protocol/text.ts";
+import { json } from "./memory-mint.ts";
+import { SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
+
+for (const isClaimed of [false, true])
+  for (const how of ["words", "a restored backup", "a backup"] as const)
+    test(`${how}: a request whose lock is ${isClaimed ? "" : "un"}claimed is not paid again`, async (t) => {
+      const world = new Simulation(t);
+      const [ada, stall] = [await world.member(5000n), await world.member()];
+      const [backup, request] = [await world.copyOf(ada), stall.wallet.request({ amount: 1250n })];
+      const { token } = await world.run(ada.wallet.pay(request));
+      if (isClaimed) await world.run(stall.wallet.receive(token!));
+
+      const heir = how === "words" ? await world.device(await ada.wallet.words()) : backup;
+      for (let times = 0; times < 2 && how !== "a backup"; times++)
+        await world.run(heir.wallet.restore());
+      await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
+      const locks = (await heir.wallet.history()).filter(({ kind }) => kind === "lock");
+      assert.deepEqual(
+        locks.map((it) => [it.amount, it.token]),
+        [[1250n, isClaimed ? undefined : token]],
+      );
+      await world.run(heir.wallet.restore());
+      const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 1250n })));
+      assert.deepEqual([other.progress, await heir.spendable()], ["done", 2500n]);
+    });
+
+for (const call of ["takeBack", "receive"] as const) {
+  test(`a payment that another tab gets back by ${call} has failed, and can be made again`, async (t) => {
+    const { world, ada, shop, request, viaShop } = await shopping(t);
+    ada.network = without(/shop/);
+    const paying = ada.wallet.pay(request);
+    await world.pass(1000);
+    const [tab, payment] = [await ada.newTab(), (await ada.purse()).operations.at(-1)!];
+    const back = call === "receive" ? tab.receive(payment.token!) : tab.takeBack(payment);
+    assert.equal((await world.run(back)).progress, "done");
+    assert.equal((await world.run(paying)).progress, "failed");
+    assert.equal((await ada.wallet.finish(payment)).progress, "failed");
+    ada.network = viaShop;
+    assert.equal((await world.run(ada.wallet.pay(request))).progress, "done");
+    assert.deepEqual([await ada.spendable(), await shop.spendable()], [900n, 100n]);
+  });
+}
+
+test("an own token is returned only as far as the mint says so", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  for (const [count, status] of [
+    [Infinity, "done"],
+    [1, "returned"],
+  ] as const) {
+    const request = stall.wallet.request({ amount: 100n });
+    await world.run(ada.wallet.resume());
+    ada.network = without(/./);
+    const payment = await world.run(ada.wallet.pay(request));
+    const { federation, notes } = TokenText.parse(payment.token!);
+    const taken = TokenText.format({ federation, notes: notes.slice(0, count) });
+    await world.run(stall.wallet.receive(taken));
+    await ada.wallet.accept(payment.token!);
+    assert.equal((await world.run(ada.wallet.finish(payment))).status, "pending");
+    await assert.rejects(ada.wallet.pay(request), { code: 731 });
+    ada.network = SOUND;
+    assert.equal((await world.run(ada.wallet.finish(payment))).status, status);
+    await assert.rejects(ada.wallet.pay(request), { code: 731 });
+  }
+  const changes = (await ada.wallet.history()).map((it) => wordingOf(it).change);
+  assert.equal(
+    changes.reduce((sum, it) => sum + it),
+    await ada.spendable(),
+  );
+});
+
+for (const how of ["a check", "a take-back", "receiving it", "a restore elsewhere"])
+  test(`a shop's token that is found spent by ${how} still gets its proof`, async (t) => {
+    const { world, ada, request, viaShop } = await shopping(t);
+    ada.network = (call) => viaShop(call).then((it) => (call.url === PAY ? SILENCE : it));
+    const payment = await world.run(ada.wallet.pay(request));
+    if (how === "a check") await world.run(ada.wallet.checkClaimed(payment));
+    else if (how === "a take-back") await world.run(ada.wallet.takeBack(payment));
+    else if (how === "receiving it") await world.run(ada.wallet.receive(payment.token!));
+    else await world.run((await world.device(await ada.wallet.words())).wallet.resume());
+    await world.run(ada.wallet.checkOvertaken());
+    ada.network = viaShop;
+    await world.run(ada.wallet.resume());
+    const { progress, proof } = await ada.wallet.finish(payment);
+    assert.deepEqual([progress, verifyProof(world.mint.federation, proof!).amount], ["done", 100n]);
+  });
+
+test("no shop gets a token that is too long for it", async (t) => {
+  const { world, ada, shop, viaShop } = await shopping(t, 1n);
+  await world.run(ada.wallet.redeem(await ada.spendable()));
+  await world.run(ada.wallet.faucet(2000n));
+  for (let count = 0; count < 140; count++) await world.run(ada.wallet.deposit(10n));
+  const order = (amount: bigint) => shop.wallet.request({ amount, deliverTo: `https://${PAY}` });
+  await assert.rejects(ada.wallet.quoteRequest(order(1120n)), { code: 712 });
+  await assert.rejects(world.run(ada.wallet.pay(order(1120n))), { code: 712 });
+  ada.network = without(/./);
+  await assert.rejects(world.run(ada.wallet.pay(order(1080n))), { code: 713, message: /too many/ });
+  assert.equal(await ada.spendable(), 1120n);
+  ada.network = viaShop;
+  assert.equal((await world.run(ada.wallet.pay(order(1080n)))).progress, "done");
+});
+
+test("a final token that is shown again is not called unfinished", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 100n })));
+  await stall.wallet.accept(token!);
+  await assert.rejects(stall.wallet.accept(token!), { code: 715, message: /as a final payment/ });
+});
+
+test("a token that would be refused gets no quote, unless the mint is silent", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const [ada, bo, cy] = [await world.member(1000n), await world.member(), await world.member()];
+  const { token } = await world.run(ada.wallet.send(100n));
+  assert.equal((await world.run(bo.wallet.checkToken(token!))).amount, 100n);
+  await world.run(bo.wallet.receive(token!));
+  await assert.rejects(world.run(bo.wallet.checkToken(token!)), { code: 715 });
+  for (const { wallet } of [ada, cy])
+    await assert.rejects(world.run(wallet.checkToken(token!)), { code: 201 });
+  cy.network = without(/./);
+  assert.equal((await world.run(cy.wallet.checkToken(token!))).amount, 100n);
+});
+
+const PAY = "shop/pay";
+
+async function shopping(t: TestContext, noteFee = 0n) {
+  const world = new Simulation(t, { noteFee });
+  const [ada, shop] = [await world.member(1000n), await world.member()];
+  const viaShop: Network = async (call) => {
+    if (call.url !== PAY) return SOUND(call);
+    return json((await shop.wallet.takeDelivery(JSON.parse(call.body as string))).answer);
+  };
+  const request = shop.wallet.request({ amount: 100n, deliverTo: `https://${PAY}` });
+  return { world, ada, shop, request, viaShop };
+}
