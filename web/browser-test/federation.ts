@@ -70,7 +70,7 @@ export class LocalFederation {
       const keys = join(this.folder, this.#name, "keys", `guardian-${guardian}`);
       return (await promisify(execFile)(PROGRAM, ["amend", "--keys", keys, ...command])).stdout;
     };
-    const id = /[0-9a-f]{8,}/.exec(await as(0, "propose", ...options))![0];
+    const id = /amend approve (\w+)$/m.exec(await as(0, "propose", ...options))![1]!;
     for (const guardian of [1, 2]) await as(guardian, "approve", id);
   }
 

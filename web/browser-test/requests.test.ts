@@ -123,10 +123,12 @@ test("payment requests", async (suite) => {
   });
 
   await suite.test("a mint that winds down says so, and takes no deposit", async () => {
-    await mint.amend("--wind-down", "We close <b>in May</b>.", "--successor", mint.invite);
+    // Its date looks like the start of an id, as a piece of the invite may by chance.
+    const notice = "We close <b>in May</b>, on 20270531.";
+    await mint.amend("--wind-down", notice, "--successor", mint.invite);
     await until(async () => (await fetch(`${mint.node("gateway-0").url}/amendments/1`)).ok);
     await ada.page.reload();
-    await ada.sees("We close <b>in May</b>.");
+    await ada.sees(notice);
     await photograph(ada.page, "closing");
     await ada.go("Deposit");
     await ada.type("Amount", "1");
