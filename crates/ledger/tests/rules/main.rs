@@ -204,6 +204,18 @@ fn payouts_are_settled_oldest_first() {
 }
 
 #[test]
+fn an_acknowledgement_ahead_of_its_turn_counts_when_it_is_ordered_again() {
+    let [a, b] = [redemption(1, &[1]), redemption(2, &[2, 3])];
+    let entries = [entry(a.clone()), entry(b.clone()), paid([&b]), paid([&a])];
+    let mut ledger = Ledger::owing(3);
+    for (owed, position) in [(2, 3), (0, 4), (0, 4)] {
+        assert_eq!(ledger.apply(&entries), Ok(vec![Ok(1), Ok(2)]));
+        assert_eq!((ledger.books.redeemed(), ledger.books.unpaid().amount()), (3, owed));
+        assert_eq!(ledger.books.mark().position, Position(position));
+    }
+}
+
+#[test]
 fn a_full_lane_defers_its_own_new_redemptions_and_nothing_else() {
     let numbered = |number: usize| {
         let (mut request, bytes) = (redemption(0, &[0]), harbormint_protocol::hash("", &number).0);
@@ -373,8 +385,17 @@ proptest! {
         prop_assert!(whole.store.values().all(|value| value.len() <= 4096), "the store takes it");
 
         // Only the reason for a refusal may differ when all is ordered again.
+        let owed = Vec::from_iter(cut.books.unpaid().after(Position(0)).map(|it| it.id));
         let again = whole.apply(&entries).unwrap().into_iter().map(Result::ok);
         prop_assert!(again.eq(outcomes.into_iter().map(Result::ok)));
+
+        // And only a payout that was acknowledged ahead of its turn may be settled then.
+        let mut acknowledged = entries.iter().flat_map(|entry| match entry {
+            VerifiedEntry::Paid(ids) => &ids[..],
+            _ => &[],
+        });
+        let due = owed.into_iter().take_while(|id| acknowledged.any(|it| it == id));
+        cut.apply(&[VerifiedEntry::Paid(due.collect())]).unwrap();
         prop_assert_eq!((whole.books, whole.store), (cut.books, cut.store));
     }
 
