@@ -172,6 +172,14 @@ fn pack(lines: Vec<&mut Line>, target: usize) -> Packed {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        pin::pin,
+        sync::Mutex,
+        task::{Context, Wake, Waker},
+    };
+
+    use tokio::sync::Semaphore;
+
     use super::{Class::*, *};
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
@@ -256,5 +264,32 @@ mod tests {
         assert_eq!(callers.jobs(Duration::ZERO), [[Lane]]);
         assert_eq!(callers.jobs(JOB_GAP_MIN), [[Lane, Sign]]);
         assert_eq!(callers.0.oldest(), None);
+    }
+
+    /// Another thread's part is played by a waker. Between two looks at the only order to verify, the
+    /// queue drops an abandoned order to sign. That gives back a turn, and so runs the waker.
+    #[test]
+    fn no_job_starts_if_its_only_caller_leaves_while_it_is_being_chosen() {
+        struct Leave(Mutex<Vec<oneshot::Receiver<Vec<Outcome>>>>);
+        impl Wake for Leave {
+            fn wake(self: Arc<Self>) {
+                self.0.lock().unwrap().clear();
+            }
+        }
+
+        let mut callers = Callers::default();
+        callers.order(&[(Lane, 1)]);
+        let (Callers(mut queue, waiting), turns) = (callers, Arc::new(Semaphore::new(1)));
+        let _turn = Some(Arc::new(turns.clone().try_acquire_owned().unwrap()));
+        let (answer, _) = oneshot::channel();
+        queue.push(Order { class: Sign, tasks: Vec::new(), weight: 1, answer, _turn }, START);
+        queue.overtaken = SIGNING_OVERTAKEN_MAX;
+        let leave = Arc::new(Leave(Mutex::new(waiting)));
+        let (waker, next_turn) = (Waker::from(leave.clone()), pin!(turns.acquire()));
+        assert!(next_turn.poll(&mut Context::from_waker(&waker)).is_pending());
+
+        assert!(queue.next(START, Duration::ZERO).is_none());
+        assert!(leave.0.lock().unwrap().is_empty());
+        assert_eq!((queue.oldest(), queue.due()), (None, None));
     }
 }
