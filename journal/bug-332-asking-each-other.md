@@ -1,0 +1,15 @@
+# Bug 332: two guardians that were behind asked each other, and the mint stood for a minute
+
+**Found by** the probe, on [work that did not land](refused-work.md), which had the same fetcher.
+
+**How it showed.** Two guardians were frozen for 65 s and thawed, and two others were frozen. The five that ran ordered nothing for 60 s. The thawed two were 770 blocks behind, and gained about 64 for each timeout.
+
+**Cause.** The fetcher first left out the peers whose windows were full, and then preferred those that report having the block. So once the three holders were busy, it asked the other guardian that was behind.
+A peer is silent about what it lacks, so the next block waited out a timeout. Timeouts double while nothing is ordered.
+
+**Fix.** While f+1 peers report having a final block, no first request goes to one that reports lacking it. One of the f+1 is honest, and will have room soon.
+With fewer, and for a second request, all peers are asked as before, so no false report hides the one that has the block.
+
+**Test.** `a_peer_that_is_behind_is_not_asked_while_honest_holders_are_only_busy`, in `replica/fetch.rs`. Two whole simulations were tried, and neither told the fix from its absence.
+
+**What is left.** With the fix, that work's scenes still stalled for up to 14 s at a load of 390. A guardian that thaws could say that it was ready while it lacked a minute of blocks.
