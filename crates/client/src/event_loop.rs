@@ -216,10 +216,8 @@ impl<E: Runtime> EventLoop<E> {
             }
             Call::Poll { query, caller } => {
                 let key = poll::key(&query);
-                if self.polls.get(&key).is_none_or(Poll::is_answered) {
-                    self.polls.insert(key, Poll::new(query, context));
-                }
-                self.update_poll(key, |poll, _| poll.add_caller(caller));
+                self.polls.entry(key).or_insert_with(|| Poll::new(query, context));
+                self.update_poll(key, |poll, context| poll.add_caller(caller, context.now));
             }
             Call::Accuse { proof, caller } => {
                 context.doubts.push(Doubt::Proof(proof, caller), 1, context.now);

@@ -17,6 +17,7 @@ mod backlog;
 mod caller;
 mod config;
 mod context;
+mod denials;
 mod doubt;
 mod error;
 mod event;

@@ -11,6 +11,7 @@ use crate::{
     Error,
     caller::{Caller, dismiss, tell_all},
     context::Context,
+    denials::Denials,
     evidence::{Said, outvoted},
     limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
     pace::since,
@@ -21,10 +22,11 @@ use crate::{
 pub struct Poll {
     query: Query,
     callers: Vec<Caller<Vec<Attested>>>,
+    /// Those who came once the question was out. Its denials may be older than their transfer.
+    latecomers: Vec<Caller<Vec<Attested>>>,
     /// Each guardian's latest answer.
     answers: Vec<Option<Said>>,
-    /// Guardians that know no such deposit.
-    denied_by: Set,
+    denials: Denials,
     /// Guardians that say that the reserve has gone back.
     paused_by: Set,
     /// Guardians that have been asked in their present session.
@@ -69,8 +71,9 @@ impl Poll {
         Self {
             query,
             callers: Vec::new(),
+            latecomers: Vec::new(),
             answers: vec![None; context.federation.n()],
-            denied_by: Set::default(),
+            denials: Denials::new(context.federation.n()),
             paused_by: Set::default(),
             asked: Set::default(),
             asked_at: context.now,
@@ -85,24 +88,46 @@ impl Poll {
 
     /// See [`CROWD_CALLERS`].
     pub fn is_crowded(&self) -> bool {
-        self.callers.len() > CROWD_CALLERS
+        self.callers.len() + self.latecomers.len() > CROWD_CALLERS
     }
 
-    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>) {
-        self.callers.push(caller);
+    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>, now: SystemTime) {
+        if self.is_answered() {
+            self.answers.fill(None);
+            (self.paused_by, self.reread_delay) = (Set::default(), REREAD_DELAY_MIN);
+            self.answered_at = None;
+        }
+        self.latecomers.push(caller);
+        if self.callers.is_empty() {
+            self.ask_anew(now);
+        }
+    }
+
+    /// The latecomers' turn.
+    fn ask_anew(&mut self, now: SystemTime) {
+        self.callers = mem::take(&mut self.latecomers);
+        self.denials.begin_anew();
+        (self.asked, self.asked_at) = (Set::default(), now);
     }
 
     /// Does whatever is due. Returns whether the poll goes on.
     pub fn advance(&mut self, context: &mut Context) -> bool {
         let connected = context.sessions.connected();
-        let heard: Set = self.said().map(Said::guardian).chain(self.denied_by.iter()).collect();
+        let heard: Set = self.said().map(Said::guardian).chain(self.denials.by.iter()).collect();
         if let Some(at) = self.answered_at {
             // The last to answer may be the liar.
             return !connected.without(heard).is_empty() && since(at, context.now) < context.linger;
         }
-        dismiss(&mut self.callers, |caller| caller.lost_hope(context), |caller| caller);
+        for callers in [&mut self.callers, &mut self.latecomers] {
+            dismiss(callers, |caller| caller.lost_hope(context), |caller| caller);
+        }
+        if self.callers.is_empty() && self.latecomers.is_empty() {
+            // What the guardians still owe must not be taken for their answer to the next caller.
+            self.answered_at = Some(context.now);
+            return matches!(self.query, Query::AttestDeposit(_));
+        }
         if self.callers.is_empty() {
-            return false;
+            self.ask_anew(context.now);
         }
 
         // t answers that settle nothing caught the guardians on both sides of a block.
@@ -114,12 +139,14 @@ impl Poll {
         }
         for guardian in connected.iter().filter(|guardian| self.asked.insert(*guardian)) {
             context.sessions.send(guardian, self.query.clone());
+            self.denials.asked(guardian);
         }
         true
     }
 
     pub fn lost_session(&mut self, guardian: GuardianId) {
         self.asked.remove(guardian);
+        self.denials.lost_session(guardian);
     }
 
     pub fn hear(&mut self, said: Said, context: &mut Context) {
@@ -127,7 +154,7 @@ impl Poll {
         if let Some(proof) = context.receipts.refute(&said.attested) {
             context.convict(proof, said.at);
         }
-        self.denied_by.remove(guardian);
+        self.denials.by.remove(guardian);
         self.answers[guardian.index()] = Some(said);
         let all: Vec<_> = self.said().collect();
         for (proof, lied_at) in outvoted(guardian, &all, context.federation.f()) {
@@ -142,11 +169,18 @@ impl Poll {
 
     /// `guardian` knows no such deposit. It takes an honest one's word to pass that on.
     pub fn deny(&mut self, guardian: GuardianId, context: &Context) {
-        self.denied_by.insert(guardian);
-        if !self.is_answered()
-            && context.federation.committee().includes_honest(self.denied_by.len())
+        if self.denials.hear(guardian) {
+            // If it put the older question off, that was its answer to ours.
+            self.asked.remove(guardian);
+        } else if !self.is_answered()
+            && context.federation.committee().includes_honest(self.denials.by.len())
         {
-            self.answer(Err(Rejection::NoSuchDeposit.into()), context.now);
+            tell_all(mem::take(&mut self.callers), Err(Rejection::NoSuchDeposit.into()));
+            if self.latecomers.is_empty() {
+                self.answered_at = Some(context.now);
+            } else {
+                self.ask_anew(context.now);
+            }
         }
     }
 
@@ -191,6 +225,7 @@ impl Poll {
     }
 
     fn answer(&mut self, result: Result<Vec<Attested>, Error>, now: SystemTime) {
+        self.callers.append(&mut self.latecomers);
         tell_all(mem::take(&mut self.callers), result);
         self.answered_at = Some(now);
     }

@@ -1,6 +1,6 @@
 //! Reads and deposits.
 
-use futures::join;
+use futures::{future::join_all, join};
 use harbormint_client::{Mint, Readings, Route};
 use harbormint_protocol::{Nonce, NoticePage, Rejection, Serial, TransferId};
 
@@ -133,5 +133,70 @@ fn two_guardians_cannot_deny_a_deposit_and_three_can() {
         assert!(certificate.fact == DEPOSIT && certificate.verify(&FEDERATION));
         let unknown = scene.quorum.attest_deposit(TransferId([9; 32])).await;
         assert_eq!(unknown, Err(Rejection::NoSuchDeposit.into()));
+    });
+}
+
+/// Has all guardians deny the deposit, of which four are far away.
+fn deny_from_afar(scene: &Scene) {
+    scene.fakes.state().delay = [1, 1, 1, 300, 300, 300, 300].map(ms);
+    (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::DeniesDeposits));
+}
+
+/// The transfer is made, and somebody asks about it at once.
+async fn make_and_attest(scene: &Scene) {
+    (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::Honest));
+    let certificate = scene.quorum.attest_deposit(DEPOSIT.transfer).await;
+    assert_eq!(certificate.map(|it| it.fact), Ok(DEPOSIT));
+}
+
+#[test]
+fn late_denials_of_an_earlier_question_do_not_deny_a_deposit() {
+    simulate(async |scene| {
+        deny_from_afar(scene);
+        for _ in 0..3 {
+            let early = scene.quorum.attest_deposit(DEPOSIT.transfer).await;
+            assert_eq!(early, Err(Rejection::NoSuchDeposit.into()));
+        }
+        scene.sleep(50).await;
+        make_and_attest(scene).await;
+    });
+}
+
+#[test]
+fn nor_do_the_denials_of_a_question_that_is_still_open() {
+    simulate(async |scene| {
+        deny_from_afar(scene);
+        scene.fakes.state().delay[2] = ms(300);
+        let later = async {
+            scene.sleep(100).await;
+            make_and_attest(scene).await;
+        };
+        let (early, ()) = join!(scene.quorum.attest_deposit(DEPOSIT.transfer), later);
+        assert_eq!(early, Err(Rejection::NoSuchDeposit.into()));
+    });
+}
+
+#[test]
+fn a_crowd_that_keeps_coming_hears_of_a_transfer_that_was_never_made() {
+    simulate(async |scene| {
+        let ask = async |number: u64| {
+            scene.sleep(10 * number).await;
+            scene.quorum.attest_deposit(TransferId([9; 32])).await
+        };
+        let answers = join_all((0..200).map(ask)).await;
+        assert!(answers.iter().all(|it| *it == Err(Rejection::NoSuchDeposit.into())));
+    });
+}
+
+#[test]
+fn denials_that_outlive_their_poll_do_not_deny_a_deposit() {
+    harbormint_known_bug::fails(334, "NoSuchDeposit", || {
+        simulate(async |scene| {
+            deny_from_afar(scene);
+            scene.fakes.state().delay[3..].fill(ms(4_000));
+            assert!(scene.quorum.attest_deposit(DEPOSIT.transfer).await.is_err());
+            scene.sleep(3_500).await;
+            make_and_attest(scene).await;
+        });
     });
 }
