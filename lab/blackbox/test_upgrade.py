@@ -10,14 +10,15 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from upgrade.make import FATES, FUNDS
+from upgrade.make import FATES, FORMER_GATEWAY, FUNDS
 from upgrade.mint import GATEWAY, GUARDIANS, RESERVE, Mint, together, until
-from upgrade.wallets import FIXTURES, Wallet, bundle
+from upgrade.wallets import FIXTURES, WEB_STORES, Wallet, bundle, make_original
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = Path(os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint"))
 # What each member has gained once every payment has arrived, by the first word of its name.
 GAINS = {"payer": -19, "payee": 31, "lock": -8, "receive": 1, "accept": 1}
+LOCKERS = [f"lock-{fate}" for fate in FATES]
 SPENT = 201
 
 
@@ -32,12 +33,27 @@ class Upgrade(unittest.TestCase):
         return mint
 
     def test_a_mint_of_977a911_pays_every_member_exactly_once(self) -> None:
-        mint = self.unpack("977a911")
+        self.pay_every_member(self.unpack("977a911"), web_stores=["purses"])
+
+    def test_a_mint_of_c2d3a44_pays_every_member_exactly_once(self) -> None:
+        mint = self.unpack("c2d3a44")
+        for name in members(mint, "wallets"):
+            make_original(mint.folder / "wallets" / name)
+        self.pay_every_member(mint, web_stores=list(WEB_STORES))
+        links = {mint.page(number, "/amendments/1") for number in GUARDIANS}
+        self.assertEqual(links, {mint.get(GATEWAY, "/amendments/1")})
+        self.assertIn(FORMER_GATEWAY.encode(), links.pop() or b"")
+
+    def pay_every_member(self, mint: Mint, web_stores: list[str]) -> None:
         tokens = json.loads((mint.folder / "tokens.json").read_text())
         library = bundle(ROOT / "web", mint.folder)
         wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
-        purses = {name: Wallet.web(mint, name, library) for name in members(mint, "purses")}
-        self.assertEqual((len(wallets), len(purses)), (19, 14))
+        stores = {
+            kind: {name: Wallet.web(mint, name, library, kind) for name in members(mint, kind)}
+            for kind in web_stores
+        }
+        every_purse = [purse for purses in stores.values() for purse in purses.values()]
+        self.assertEqual((len(wallets), len(every_purse)), (19, 14 * len(web_stores)))
         shutil.copytree(mint.folder / "wallets/busy-0", mint.folder / "wallets/backup")
 
         mint.start_reserve()
@@ -49,9 +65,9 @@ class Upgrade(unittest.TestCase):
         until("the old payout is made", lambda: payouts(mint) > payouts_before)
         mint.start_gateway("--receipt-file=data/gateway.receipt")
         invite = mint.invite(mint.first_port + GATEWAY)
-        together(partial(it, "join", invite) for it in [*wallets.values(), *purses.values()])
+        together(partial(it, "join", invite) for it in [*wallets.values(), *every_purse])
         together(partial(finish, wallet) for wallet in wallets.values())
-        together(partial(finish_in_web, purse) for purse in purses.values())
+        together(partial(finish_in_web, purse) for purse in every_purse)
         stranger = Wallet.command_line(mint, "stranger")
         stranger("join", invite)
         self.assert_spent(stranger, [kind["spent"] for kind in tokens.values()])
@@ -64,26 +80,30 @@ class Upgrade(unittest.TestCase):
 
         wallets["payee"]("receive", tokens["wallets"]["unclaimed"])
         wallets["payee"]("recover", tokens["wallets"]["locked"])
-        for kind in ("unclaimed", "locked"):
-            purses["payee"]("receive", tokens["purses"][kind])
-        for payer in (f"lock-{fate}" for fate in FATES):
+        for payer in LOCKERS:
             number = the_lock(wallets[payer]("history"))["number"]
             wallets["payee"]("recover", wallets[payer]("token", number)["token"])
-            purses["payee"]("receive", the_lock(purses[payer]("overview"))["token"])
-        finish_in_web(purses["payee"])
+        for kind, purses in stores.items():
+            for token in ("unclaimed", "locked"):
+                purses["payee"]("receive", tokens[kind][token])
+            for payer in LOCKERS:
+                purses["payee"]("receive", the_lock(purses[payer]("overview"))["token"])
+            finish_in_web(purses["payee"])
         for busy in (wallets[f"busy-{number}"] for number in range(4)):
             for operation in busy("history")["operations"]:
                 if operation["status"] == "unclaimed":
                     busy("take-back", operation["number"])
         self.assert_spent(stranger, [kind["unclaimed"] for kind in tokens.values()])
 
-        for some, redeem in [(wallets, redeem_all), (purses, redeem_all_in_web)]:
+        in_web = [(purses, redeem_all_in_web) for purses in stores.values()]
+        for some, redeem in [(wallets, redeem_all), *in_web]:
             paid = together(partial(redeem, wallet) for wallet in some.values())
             owed = {name: FUNDS + GAINS.get(name.split("-")[0], 0) for name in some}
             self.assertEqual(dict(zip(some, paid, strict=True)), owed)
 
         backup = Wallet.command_line(mint, "backup")
         backup("join", invite)
+        backup("restore")
         finish(backup)
         self.assertEqual(backup("balance")["balance"]["spendable"], 0)
         self.assertEqual(wallets["busy-0"]("account")["amount"], FUNDS)

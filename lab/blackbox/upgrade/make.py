@@ -17,7 +17,7 @@ from typing import Any
 
 from .mint import GUARDIANS, PATIENCE_S, RESERVE, Mint, together, until
 from .trap import Trap
-from .wallets import Wallet, bundle
+from .wallets import WEB_STORES, Wallet, bundle
 
 # Each member takes this much from the faucet, and deposits half.
 FUNDS = 100
@@ -25,35 +25,40 @@ OPERATIONS = ["deposit", "redeem", "lock", "receive", "accept", "restore"]
 FATES = ["unsent", "accepted"]
 SHORT_EPOCHS = {"blocks_max": 8, "segment_entries_min": 64}
 LAST_TO_DIE = range(5)
+# The amendment takes it away, so nobody ever calls it.
+FORMER_GATEWAY = "https://former.invalid"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
     parser.add_argument("archive", type=Path)
-    parser.add_argument("--web", type=Path, help="that release's web/, after `npm ci`")
+    parser.add_argument(
+        "--web", type=Path, required=True, help="that release's web/, after `npm ci`"
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         with closing(Mint(options.program, Path(scratch))) as mint:
             live_and_die(mint, options.web)
         with tarfile.open(options.archive, "w:xz") as archive:
-            for name in ["tokens.json", "federation.json", "keys", "data", "wallets", "purses"]:
+            for name in ["tokens.json", "federation.json", "keys", "data", "wallets", *WEB_STORES]:
                 archive.add(mint.folder / name, name)
 
 
-def live_and_die(mint: Mint, web: Path | None) -> None:
+def live_and_die(mint: Mint, web: Path) -> None:
     found(mint)
-    mint.start_reserve()
+    mint.start_reserve("--faucet")
     for number in GUARDIANS:
         mint.start_guardian(number)
     mint.await_ready(GUARDIANS)
-    keeps_receipts = "--receipt-file" in mint.run("gateway", "--help")
-    mint.start_gateway(*["--receipt-file=data/gateway.receipt"] * keeps_receipts)
+    mint.start_gateway("--receipt-file=data/gateway.receipt")
+    mint.amend(range(5), f"--remove-gateway={FORMER_GATEWAY}")
     named = partial(Wallet.command_line, mint)
     kinds = {"wallets": partial(populate, mint, named, is_web=False)}
-    if web:
-        purse = partial(Wallet.web, mint, bundle=bundle(web, mint.folder))
-        kinds["purses"] = partial(populate, mint, purse, is_web=True)
+    library = bundle(web, mint.folder)
+    for kind in WEB_STORES:
+        purse = partial(Wallet.web, mint, bundle=library, kind=kind)
+        kinds[kind] = partial(populate, mint, purse, is_web=True)
     tokens = dict(zip(kinds, together(kinds.values()), strict=True))
 
     unpaid, *busy = map(named, ["unpaid", "busy-0", "busy-1", "busy-2", "busy-3"])
@@ -66,7 +71,7 @@ def live_and_die(mint: Mint, web: Path | None) -> None:
 
 def found(mint: Mint) -> None:
     """Holds the ceremony. No option shortens the epochs, so the charter is edited."""
-    for name in ["keys", "data", "purses", *(f"founder-{number}" for number in GUARDIANS)]:
+    for name in ["keys", "data", *WEB_STORES, *(f"founder-{number}" for number in GUARDIANS)]:
         (mint.folder / name).mkdir()
     places = [mint.addresses(number)["peer_address"] for number in GUARDIANS]
     code = partial(mint.run, "setup", "code")
@@ -91,7 +96,6 @@ def found(mint: Mint) -> None:
     for number, guardian in enumerate(roster):
         home = mint.folder / guardian["name"]
         (home / "guardian.keys").rename(mint.folder / f"keys/guardian-{number}")
-        (home / "data").rename(mint.folder / f"data/guardian-{number}")
     mint.move_here()
 
 

@@ -1,7 +1,9 @@
 """Both kinds of wallet, as commands that print JSON."""
 
 import json
+import sqlite3
 import subprocess
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -9,6 +11,8 @@ from typing import Any
 from .mint import PATIENCE_S, Mint
 
 FIXTURES = Path(__file__).parents[2] / "fixtures"
+# The folders of the web wallet's data, and how a member's name ends in each.
+WEB_STORES = {"purses": ".json", "stores": ""}
 
 
 @dataclass
@@ -21,8 +25,8 @@ class Wallet:
         return cls([str(mint.program), "wallet", folder, "--json", f"--timeout={PATIENCE_S}"])
 
     @classmethod
-    def web(cls, mint: Mint, name: str, bundle: Path) -> "Wallet":
-        return cls(["node", str(bundle), f"{mint.folder}/purses/{name}.json"])
+    def web(cls, mint: Mint, name: str, bundle: Path, kind: str) -> "Wallet":
+        return cls(["node", str(bundle), f"{mint.folder}/{kind}/{name}{WEB_STORES[kind]}"])
 
     def begin(self, *words: object) -> "subprocess.Popen[bytes]":
         command, pipe = [*self.command, *map(str, words)], subprocess.PIPE
@@ -43,7 +47,21 @@ class Wallet:
 def bundle(web: Path, folder: Path) -> Path:
     """Builds the command for `Wallet.web` from this web/ folder."""
     options = ["--bundle", "--platform=node", "--format=esm", f"--outfile={folder}/purse.mjs"]
-    library = "--alias:harbormint-web=./core/index.ts"
-    command = ["node_modules/.bin/esbuild", str(FIXTURES / "purse.ts"), library, *options]
+    options += ["--alias:harbormint-web=./core/index.ts", "--packages=external"]
+    options += ["--alias:harbormint-web/node=./core/node-store.ts"]
+    command = ["node_modules/.bin/esbuild", str(FIXTURES / "purse.ts"), *options]
+    (folder / "node_modules").symlink_to(web.resolve() / "node_modules")
     subprocess.run(command, cwd=web, check=True)
     return folder / "purse.mjs"
+
+
+def make_original(folder: Path) -> None:
+    """Has an unpacked wallet record its anchor's new inode and birth, as if it had never moved."""
+    with closing(sqlite3.connect(folder / "wallet.sqlite")) as database, database:
+        (anchor,) = database.execute("SELECT anchor FROM anchor").fetchone()
+        name = anchor[:-24]
+        command = ["stat", "--format=%i %.9W %.9Z", name[4:].decode()]
+        said = subprocess.check_output(command, cwd=folder, text=True)
+        inode, born, changed = map(int, said.replace(".", "").split())
+        identity = inode.to_bytes(8, "little") + (born or changed).to_bytes(16, "little")
+        database.execute("UPDATE anchor SET anchor = ?", [name + identity])
