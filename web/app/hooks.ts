@@ -74,6 +74,30 @@ export function useLoaded<T>(load: () => Promise<T>, inputs: unknown[]): T | und
   return value;
 }
 
+/**
+ * Whether the member can have read this question. Its button may appear under a finger that is still tapping
+ * the one before, so it counts only once the screen has been left alone for a moment.
+ */
+export function useIsRead(question: string | undefined): boolean {
+  const [read, setRead] = useState<string>();
+  useEffect(() => {
+    if (question === undefined) return;
+    const listening = new AbortController();
+    let timer: ReturnType<typeof setTimeout>;
+    const wait = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => (listening.abort(), setRead(question)), READING_MS);
+    };
+    wait();
+    addEventListener("pointerdown", wait, { signal: listening.signal, capture: true });
+    return () => (listening.abort(), clearTimeout(timer), setRead(undefined));
+  }, [question]);
+  return question !== undefined && read === question;
+}
+
+/** Longer than any system allows between the taps of a double tap, by default. */
+const READING_MS = 700;
+
 export interface Task {
   isBusy: boolean;
   error: Error | undefined;

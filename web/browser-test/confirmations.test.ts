@@ -132,13 +132,6 @@ describe("confirmations", () => {
   });
 });
 
-/** One who has deposited, and got what the wallet said she would. */
-async function member(deposit = "5000"): Promise<Phone> {
-  const phone = await Phone.member(browser, mint.walletUrl);
-  await phone.askToDeposit(deposit);
-  const net = await phone.fact("You get");
-  await photograph(phone.page, "confirm-deposit");
-  await phone.press("Deposit it");
-  await phone.sees(`+${net}`);
-  return phone;
+function member(deposit?: string): Promise<Phone> {
+  return Phone.feePayer(browser, mint.walletUrl, deposit);
 }

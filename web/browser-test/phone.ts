@@ -59,6 +59,17 @@ export class Phone {
     return phone;
   }
 
+  /** The same at a mint with a fee. She gets what the wallet has said she would. */
+  static async feePayer(browser: Browser, url: string, deposit = "5000"): Promise<Phone> {
+    const phone = await Phone.member(browser, url);
+    await phone.askToDeposit(deposit);
+    const net = await phone.fact("You get");
+    await photograph(phone.page, "confirm-deposit");
+    await phone.press("Deposit it");
+    await phone.sees(`+${net}`);
+    return phone;
+  }
+
   /** Stores a whole purse where earlier releases did, and opens the wallet again. */
   async keep(purse: Purse): Promise<void> {
     await this.page.getByLabel("Invite code").waitFor();
@@ -134,9 +145,34 @@ export class Phone {
 
   async receive(token: string, outcome: string | RegExp): Promise<void> {
     await this.go("Receive");
+    await this.take(token);
+    await this.sees(outcome);
+  }
+
+  /** Returns the request's link, and goes on showing it. */
+  async ask(amount: string): Promise<string> {
+    await this.go("Receive", "Ask for an amount");
+    await this.type("Amount", amount);
+    await this.press("Show the request");
+    return this.read("Request");
+  }
+
+  /** Returns the token. */
+  async pay(link: string): Promise<string> {
+    await this.page.goto(link);
+    await this.press(/^Pay \d/);
+    return this.read("Token");
+  }
+
+  /** Enters a token on the screen that is shown. */
+  async take(token: string): Promise<void> {
     await this.type("The payer's token", token);
     await this.press("Receive");
-    await this.sees(outcome);
+  }
+
+  /** The badge of the operation that is shown, or else the error. */
+  outcome(): Promise<string> {
+    return this.page.locator(".outcome .badge, [role=alert]").first().innerText();
   }
 
   async askToDeposit(amount: string): Promise<void> {

@@ -36,10 +36,11 @@ export function Form(props: {
   task: Task;
   action: string;
   isMinor?: boolean;
+  isDisabled?: boolean;
   onSubmit(signal: AbortSignal): Promise<unknown>;
   children?: ComponentChildren;
 }) {
-  const { task, action, isMinor, onSubmit, children } = props;
+  const { task, action, isMinor, isDisabled, onSubmit, children } = props;
   const mayBeDone = task.error instanceof Problem && !task.error.mayRepeat;
   return (
     <form onSubmit={(event) => (event.preventDefault(), task.run(onSubmit))}>
@@ -49,7 +50,7 @@ export function Form(props: {
           {task.error.message}
         </p>
       )}
-      <button class={isMinor ? "" : "primary"} disabled={task.isBusy || mayBeDone}>
+      <button class={isMinor ? "" : "primary"} disabled={isDisabled || task.isBusy || mayBeDone}>
         {task.isBusy && <span class="spinner" />}
         {action}
       </button>

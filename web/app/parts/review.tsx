@@ -2,7 +2,7 @@
 
 import type { ComponentChildren, VNode } from "preact";
 import { useState } from "preact/hooks";
-import { useTask, type Task } from "../hooks.ts";
+import { useIsRead, useTask, type Task } from "../hooks.ts";
 import { Form } from "./layout.tsx";
 
 export interface Proposal {
@@ -60,6 +60,7 @@ export function ReviewedForm(props: {
 }): VNode {
   const { review, action, isMinor, propose, children } = props;
   const { task, question } = review;
+  const isRead = useIsRead(question && JSON.stringify(question));
   if (!question) {
     return (
       <Form {...{ task, action, isMinor }} onSubmit={(signal) => review.begin(propose, signal)}>
@@ -69,12 +70,12 @@ export function ReviewedForm(props: {
   }
   return (
     <section class="card" aria-label="Confirmation" ref={reveal}>
-      <Form task={task} action={question.yes} onSubmit={review.agree}>
+      <Form task={task} action={question.yes} isDisabled={!isRead} onSubmit={review.agree}>
         <h3>{question.title}</h3>
         <Facts facts={question.facts} />
         {question.caution && <p class="notice wait">{question.caution}</p>}
       </Form>
-      <button disabled={task.isBusy} onClick={review.cancel}>
+      <button disabled={!isRead || task.isBusy} onClick={review.cancel}>
         Go back
       </button>
     </section>

@@ -14,7 +14,7 @@ import {
   type Wallet,
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useLoaded, useTask } from "../hooks.ts";
+import { useIsRead, useLoaded, useTask } from "../hooks.ts";
 import { Copy, Form, Headline, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
@@ -130,10 +130,16 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
   const [quote, setQuote] = useState<Quote>();
   const task = useTask();
   useEffect(() => void wallet.quoteReissue(restore).then(setQuote, () => {}), [restore]);
+  const isRead = useIsRead(quote && JSON.stringify(gains(quote)));
   if (!quote) return null;
   return (
     <section class="card urgent">
-      <Form task={task} action="Move it here" onSubmit={() => wallet.approve(restore)}>
+      <Form
+        task={task}
+        action="Move it here"
+        isDisabled={!isRead}
+        onSubmit={() => wallet.approve(restore)}
+      >
         <h3>Your 12 words have {figure(quote.amount)}</h3>
         <Facts facts={gains(quote)} />
         <small>Until you move it, it stays on the device that had it.</small>
