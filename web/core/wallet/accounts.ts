@@ -4,6 +4,7 @@ import { Code, Problem } from "../errors.ts";
 import { REFUSALS, type Refusal, type Transfer } from "../net/reserve.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import { publicKey } from "../protocol/signing.ts";
+import { AccountText } from "../protocol/text.ts";
 import { amendedFor, type Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
@@ -11,8 +12,9 @@ import { nextNumber, operationsBetween } from "./past.ts";
 import { at, begin, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 
-interface Holding {
-  account: Hex;
+/** The wallet's calls give the account in its text form. */
+export interface Holding {
+  account: string;
   amount: bigint;
 }
 
@@ -42,6 +44,13 @@ export function rememberAccount(
 /** The standing account, and then the payout accounts. */
 export function accountsOf(secrets: Secrets, { accounts }: Purse): Hex[] {
   return [publicKey(secrets.account()), ...accounts.map(({ account }) => account)];
+}
+
+/** Asks the reserve what each holds, in the same order. */
+export async function holdingsOf({ secrets, reserve }: Context, purse: Purse): Promise<Holding[]> {
+  const accounts = accountsOf(secrets, purse);
+  const amounts = await reserve.balances(accounts);
+  return accounts.map((it, i) => ({ account: AccountText.format(it), amount: amounts[i]! }));
 }
 
 /** Signs with the key of the account that it is from. Returns why it is refused, if it is. */

@@ -11,6 +11,7 @@ import { isLine, RequestText, signRequest, tokenId } from "../protocol/payments.
 import type { Answer, PaymentRequest, Terms } from "../protocol/payments.ts";
 import { sign } from "../protocol/signing.ts";
 import type { Context } from "./context.ts";
+import { knowsAllOf, markedSalt } from "./marks.ts";
 import type { Operation } from "./operation.ts";
 import { NAME, operationsNamed } from "./past.ts";
 import { newSalt, type Held, type Purse } from "./purse.ts";
@@ -39,24 +40,56 @@ export interface Delivery {
   operation?: Operation;
 }
 
+/**
+ * The requests that a wallet waits for, by their salts. It is never stored with the purse, so no copy of that can
+ * take the same locked token. Its values can be written as JSON.
+ */
+export type Waiting = Map<Hex, Awaited>;
+
+interface Awaited {
+  request: string;
+  /** The purse's `operationsOvertaken` when it was made. */
+  overtaken: number;
+  /** The serials that it has been paid with, which a purse that is put back has forgotten. */
+  taken: Hex[];
+}
+
+/** The purse, as it was last read and as it is now. */
+interface Reader {
+  last(): Purse;
+  read(): Promise<Purse>;
+}
+
 export class Till {
-  /** By their salts. It is never stored, so no copy of the purse can take the same locked token. */
-  readonly #waiting = new Map<Hex, Terms>();
+  /** The read that began with the latest request. */
+  #reading: Promise<unknown> | undefined;
 
   constructor(
     private readonly context: Context,
     private readonly runner: Runner,
+    private readonly purse: Reader,
+    private readonly waiting: Waiting = new Map(),
   ) {}
 
   request(wish: Wish): string {
     const { mint, secrets } = this.context;
     checkAmount("send", wish.amount, mint);
-    const salt = newSalt();
-    const terms = { payee: secrets.address(salt), ...checked(wish) };
-    if (!terms.deliverTo) this.#waiting.set(salt, terms);
-    const [oldest] = this.#waiting.keys();
-    if (this.#waiting.size > WAITING_REQUESTS_MAX) this.#waiting.delete(oldest!);
-    return RequestText.format(signRequest(terms, secrets.payee(salt)));
+    const fields = checked(wish);
+    const salt = fields.deliverTo ? markedSalt(secrets, this.purse.last()) : newSalt();
+    const terms = { payee: secrets.address(salt), ...fields };
+    const request = RequestText.format(signRequest(terms, secrets.payee(salt)));
+    const awaited = {
+      request,
+      overtaken: this.purse.last().notices.operationsOvertaken,
+      taken: [],
+    };
+    if (!terms.deliverTo) this.#await(salt, awaited);
+    // Another tab may have noticed a restore since the last read. If this one fails, the older number is the safe one.
+    this.#reading = this.purse.read().then(
+      ({ notices }) => (awaited.overtaken = notices.operationsOvertaken),
+      () => {},
+    );
+    return request;
   }
 
   /** A token is held against the request that is `shown`, even if it is locked to an earlier and cheaper one. */
@@ -68,20 +101,24 @@ export class Till {
       const message = "That request is paid by a delivery, so give its token to `takeDelivery`.";
       throw new Problem(Code.badRequest, message);
     }
-    const awaited = salt && this.#waiting.get(salt);
-    if (salt) this.#waiting.delete(salt);
-    const take = (purse: Purse) =>
-      beginReceiving(
-        purse,
-        { notes, salt, asked: meant ?? (awaited || undefined), isFinal: !!awaited },
-        mint.noteFee,
-      );
-    return this.runner.update(take).catch(async (error) => {
+    const awaited = salt === undefined ? undefined : this.waiting.get(salt);
+    const asked = meant ?? (awaited && RequestText.parse(awaited.request).terms);
+    const serials = notes.map(({ serial }) => serial);
+    const take = (purse: Purse) => {
+      // The device that has restored these words may have recovered the token.
+      const isFinal =
+        awaited?.overtaken === purse.notices.operationsOvertaken &&
+        !serials.some((it) => awaited.taken.includes(it));
+      return beginReceiving(purse, { notes, salt, asked, isFinal }, mint.noteFee);
+    };
+    await this.#reading;
+    const operation = await this.runner.update(take).catch(async (error: unknown) => {
       // A till may act on what became of the token the first time, so that must be on disk.
       if (error instanceof Repeated) await this.runner.sync();
-      else if (awaited) this.#waiting.set(salt, awaited);
       throw error;
     });
+    awaited?.taken.push(...serials);
+    return operation;
   }
 
   async takeDelivery(body: unknown, isOpen: (terms: Terms) => boolean): Promise<Delivery> {
@@ -104,7 +141,7 @@ export class Till {
     const operation = await this.runner.finish(taken);
     const isThisToken = operation.tokenId === tokenId(notes);
     if (operation.status !== "done") {
-      const isOver = isThisToken && operation.status !== "pending";
+      const isOver = isThisToken && operation.status === "failed";
       return { answer: { status: isOver ? "spent" : "pending" }, terms };
     }
     if (!isThisToken) return { answer: { status: "late" }, terms };
@@ -115,18 +152,32 @@ export class Till {
 
   /** The one operation that pays the request, whether or not it is for these notes, or else a refusal. */
   #take(asked: Terms, notes: Held[], isOpen: boolean) {
+    const { mint, secrets } = this.context;
     const take = (purse: Purse) => {
       const [first] = operationsNamed(purse, [NAME.answered(digestOf(asked))]);
       if (first) return first;
-      if (!isOpen || isExpired(asked)) return "late";
+      // A copy of this purse may have signed for it, so it is never refused.
+      const [same] = operationsNamed(purse, [NAME.received(tokenId(notes))]);
+      if (same?.status === "unknown" && same.asked?.payee.salt === asked.payee.salt) return same;
+      if (!isOpen || isExpired(asked) || !knowsAllOf(secrets, purse, asked)) return "late";
       if (worth(notes) < asked.amount) return "too_little";
       if (worth(notes) > asked.amount) return "too_much";
-      return beginReceiving(purse, { notes, asked }, this.context.mint.noteFee);
+      return beginReceiving(purse, { notes, asked }, mint.noteFee);
     };
     return this.runner.update(take).catch((error: unknown) => {
       if (error instanceof Problem && error.code === Code.seenBefore) return "spent" as const;
+      if (error instanceof Problem && error.code === Code.badAmount) return "too_little" as const;
       throw error;
     });
+  }
+
+  /** One that has been paid makes way first. It waits only for a second payer. */
+  #await(salt: Hex, awaited: Awaited): void {
+    if (this.waiting.size >= WAITING_REQUESTS_MAX) {
+      const all = [...this.waiting];
+      this.waiting.delete((all.find(([, { taken }]) => taken.length > 0) ?? all[0]!)[0]);
+    }
+    this.waiting.set(salt, awaited);
   }
 
   #own({ terms }: PaymentRequest): Terms {

@@ -5,6 +5,7 @@ import { Reserve } from "../net/reserve.ts";
 import { checkProxy, connectionTo, isFit } from "../net/routes.ts";
 import { amended, type Amended } from "../protocol/amendments.ts";
 import { Federation } from "../protocol/federation.ts";
+import type { Waiting } from "./asking.ts";
 import type { Purse } from "./purse.ts";
 import { Secrets } from "./secrets.ts";
 import type { RecordStore, Store } from "./store.ts";
@@ -13,6 +14,8 @@ import { Vault } from "./vault.ts";
 export interface Options extends Partial<Pick<Connection, "fetch" | "patienceMs" | "isOffline">> {
   /** Without one, the arithmetic is done on the caller's thread. */
   crew?: Crew;
+  /** Where it keeps the requests that it waits for, for a program that hands them on to its next wallet object. */
+  waiting?: Waiting;
 }
 
 /** What an open wallet works with. */

@@ -19,7 +19,7 @@ export function beginReceiving(
   refuseRepeat(purse, notes);
   if (salt && !isFinal && salt !== purse.salt) {
     const message =
-      "This token is for another address of your 12 words, or for a request that this wallet no longer waits for. It is no new payment.";
+      "This token is for another address of your 12 words, or for a request that this wallet no longer waits for. Another device may have taken it, so it must be recovered.";
     throw new Problem(Code.lockedToEarlierAddress, message);
   }
   const serials = notes.map(({ serial }) => serial);

@@ -1,5 +1,6 @@
 // Beginning the payments that end in a token: a send, a lock, and the answer to a request.
 
+import { Code, Problem } from "../errors.ts";
 import { IMPATIENCE } from "../limits.ts";
 import type { Payee } from "../protocol/locks.ts";
 import type { PaymentRequest } from "../protocol/payments.ts";
@@ -57,11 +58,13 @@ export async function beginAnswer(
   runner: Runner,
   request: PaymentRequest,
   signal: AbortSignal | undefined,
+  isLocked: boolean | undefined,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
   const order = { amount, request, signal, isOnline: await catchUpBriefly(context) };
-  if (kindFor(request, await context.store.read(), order.isOnline) === "lock")
+  if (kindFor(request, await context.store.read(), order.isOnline && isLocked !== false) === "lock")
     return beginLock(context, runner, { ...order, payee });
+  if (isLocked) throw new Problem(Code.noAnswer, "The mint cannot lock it now. Nothing was paid.");
   const payment = await beginSend(context, runner, order);
   // It is written down, so nothing may throw. `resume` delivers it later, with more patience.
   const patienceMs = context.gateways.connection.patienceMs / IMPATIENCE;

@@ -7,7 +7,8 @@ import type { Federation } from "../protocol/federation.ts";
 import type { Terms } from "../protocol/payments.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
-import { accountsOf, fundingFor, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
+import { fundingFor, holdingsOf, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
+import type { Holding } from "./accounts.ts";
 import { openRequest } from "./answering.ts";
 import { Till, type Delivery, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
@@ -26,7 +27,7 @@ import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
 import type { Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning } from "./receiving.ts";
-import { beginRestore, takeUpOffer } from "./restore.ts";
+import { beginRestore, findAccounts, takeUpOffer } from "./restore.ts";
 import { Runner } from "./runner.ts";
 import { beginAnswer, beginLock, beginSend, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
@@ -71,14 +72,15 @@ export class Wallet {
   readonly #runner: Runner;
   readonly #till: Till;
   readonly #upkeep: Upkeep;
-  /** For the backup alone, which is needed most when the store fails. */
+  /** For the backup, which is needed most when the store fails, and for `request`, which cannot wait. */
   #lastRead: Purse;
 
   private constructor(store: Store | RecordStore, purse: Purse, options: Options) {
     this.#context = contextOf(store, purse, options);
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
-    this.#till = new Till(this.#context, this.#runner);
+    const reader = { last: () => this.#lastRead, read: () => this.#read() };
+    this.#till = new Till(this.#context, this.#runner, reader, options.waiting);
     this.#upkeep = new Upkeep(this.#context, this.#runner);
     this.#lastRead = purse;
   }
@@ -161,11 +163,19 @@ export class Wallet {
     return AccountText.format(publicKey(this.#context.secrets.account()));
   }
 
-  /** The sum of all the member's accounts. */
+  /** The sum of `reserveAccounts`. */
   async reserveBalance(): Promise<bigint> {
-    const { secrets, reserve } = this.#context;
-    const amounts = await reserve.balances(accountsOf(secrets, await this.#read()));
-    return amounts.reduce((sum, amount) => sum + amount);
+    return (await this.reserveAccounts()).reduce((sum, { amount }) => sum + amount, 0n);
+  }
+
+  /** What the standing account holds, and then each payout account that this device knows. */
+  async reserveAccounts(): Promise<Holding[]> {
+    return holdingsOf(this.#context, await this.#read());
+  }
+
+  /** Learns the payout accounts of other devices, and counts the new ones. It shows the mint what a restore does. */
+  findAccounts(): Promise<number> {
+    return findAccounts(this.#context);
   }
 
   reserveTerms(): Promise<ReserveTerms> {
@@ -185,10 +195,13 @@ export class Wallet {
   }
 
   /** The same for `pay`, with what the request says. */
-  async quoteRequest(text: string): Promise<Quote & { terms: Terms; isLocked: boolean }> {
+  async quoteRequest(
+    text: string,
+    mayLock = true,
+  ): Promise<Quote & { terms: Terms; isLocked: boolean }> {
     const request = await openRequest(this.#context, text);
     const isOnline = !this.#context.gateways.connection.isOffline();
-    const [kind, { terms }] = [kindFor(request, await this.#read(), isOnline), request];
+    const [kind, { terms }] = [kindFor(request, await this.#read(), isOnline && mayLock), request];
     return { ...(await this.quote(kind, terms.amount)), terms, isLocked: kind === "lock" };
   }
 
@@ -248,12 +261,13 @@ export class Wallet {
    * Answers a payment request. One that names a shop is `pending` until that has signed for the token, and
    * has `failed` if it refuses and all comes back. For any other, show the payee the `token`. A request that this wallet has
    * paid before throws `AlreadyPaid`, so this may be repeated after a crash.
+   * With the `isLocked` of its quote it makes that kind of token, and throws 721 if the mint cannot lock it.
    */
-  async pay(request: string, signal?: AbortSignal): Promise<Started> {
+  async pay(request: string, signal?: AbortSignal, isLocked?: boolean): Promise<Started> {
     await this.#runner.sync();
     const opened = await openRequest(this.#context, request);
     checkAmount("send", opened.terms.amount, this.mint);
-    return this.finish(await beginAnswer(this.#context, this.#runner, opened, signal));
+    return this.finish(await beginAnswer(this.#context, this.#runner, opened, signal, isLocked));
   }
 
   /** Makes a payment request, with no network and no write. Without `deliverTo`, this object waits for it. */
