@@ -9,7 +9,8 @@ import {
   type Overview,
 } from "../core/index.ts";
 import { useInterval, usePersistence, useRegularly, useRoute } from "./hooks.ts";
-import { Ask } from "./screens/ask.tsx";
+import { nextNumber } from "./lines.ts";
+import { Ask, AskForRest, Asking } from "./screens/ask.tsx";
 import { Line } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
@@ -21,6 +22,7 @@ import { Send } from "./screens/send.tsx";
 import { Settings } from "./screens/settings.tsx";
 import { Unsaved } from "./screens/unsaved.tsx";
 import { Welcome } from "./screens/welcome.tsx";
+import { waiting } from "./waiting.ts";
 import type { WatchedStore } from "./watched-store.ts";
 import { countIn } from "./wording.ts";
 
@@ -42,7 +44,7 @@ export function App({ store }: { store: WatchedStore }) {
   const [unopened, setUnopened] = useState<Error | null>(null);
   const route = useRoute();
   const open = () =>
-    Wallet.open(store, { crew }).then((opened) => setWallet(opened ?? null), setUnopened);
+    Wallet.open(store, { crew, waiting }).then((opened) => setWallet(opened ?? null), setUnopened);
   useEffect(() => {
     if (wallet) return;
     void open();
@@ -52,7 +54,7 @@ export function App({ store }: { store: WatchedStore }) {
 
   const [hasJustJoined, setHasJustJoined] = useState(false);
   const join: Join = async (invite, words) => {
-    const options = { words, crew, feeMax: 0n, replacesEmpty: !!wallet };
+    const options = { words, crew, waiting, feeMax: 0n, replacesEmpty: !!wallet };
     const joined = await Wallet.join(store, invite, options);
     setHasJustJoined(!wallet && words === undefined);
     setWallet(joined);
@@ -66,8 +68,6 @@ export function App({ store }: { store: WatchedStore }) {
     />
   );
 }
-
-const lastNumber = ({ operations }: Overview) => operations.at(-1)?.number ?? -1;
 
 function Screens(given: {
   store: WatchedStore;
@@ -97,16 +97,21 @@ function Screens(given: {
   useEffect(() => void wallet.checkOvertaken().catch(() => {}), [wallet]);
   // No write tells of a store that has failed, or of what it holds when it is back.
   useInterval(refresh, RESUME_INTERVAL_MS, true);
-  const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
+  const { error: trouble, isSlow } = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [
+    wallet,
+  ]);
 
   if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
   const props = { wallet, join, mayBeDeleted, ...overview };
-  const [name, number] = route.split("/");
-  if (name === "history" && /^\d+$/.test(number!) && Number(number) <= lastNumber(overview))
-    return <Line key={number} {...props} number={Number(number)} />;
+  const [name, subject = ""] = route.split("/");
+  const number = Number(subject);
+  const isLine = /^\d+$/.test(subject) && number < nextNumber(overview.operations);
+  if (name === "history" && isLine) return <Line key={route} {...props} number={number} />;
   if (name === "send") return <Send {...props} />;
   if (name === "receive") return <Receive {...props} />;
-  if (name === "ask") return <Ask key={route} {...props} restOf={Number(number)} />;
+  if (name === "ask" && isLine) return <AskForRest key={route} {...props} number={number} />;
+  if (name === "ask" && subject) return <Asking key={route} {...props} request={subject} />;
+  if (name === "ask") return <Ask {...props} />;
   if (name === "pay") return <FindRequest />;
   if (RequestText.matches(route)) return <Pay key={route} {...props} request={route} />;
   if (name === "address") return <Address {...props} />;
@@ -116,7 +121,7 @@ function Screens(given: {
   if (name === "words") return <OtherWords {...props} />;
   // A history that may lack a payment would have the member make it again.
   if (unsaved) return <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
-  const home = <Home {...props} {...{ trouble, hasJustJoined }} />;
+  const home = <Home {...props} {...{ trouble, isSlow, hasJustJoined }} />;
   if (!InviteText.matches(route)) return home;
   return <Invited key={route} {...{ wallet, join }} invite={route} otherwise={home} />;
 }

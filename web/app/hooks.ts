@@ -1,4 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
+import { Problem } from "../core/index.ts";
 
 /** Shows another screen. With `replace`, going back skips the one that is left. */
 export function go(route: string, how: "push" | "replace" = "push"): void {
@@ -38,18 +39,23 @@ export function useRepeatedly(
   }, [isOnline, ...inputs]);
 }
 
-/** Begins `work` now and at every interval, even if the last has not ended. Returns its latest error. */
+/** Begins `work` now and at every interval, even if the last has not ended. Tells its latest error, and if it is slow. */
 export function useRegularly(work: () => Promise<unknown>, intervalMs: number, inputs: unknown[]) {
   const [error, setError] = useState<unknown>();
+  const [running, setRunning] = useState<Promise<unknown>[]>([]);
   const isOnline = useIsOnline();
   useEffect(() => {
     if (!isOnline) return;
-    const begin = () => void work().then(() => setError(undefined), setError);
+    const begin = () => {
+      const run = work().then(() => setError(undefined), setError);
+      setRunning((others) => [...others, run]);
+      void run.then(() => setRunning((all) => all.filter((it) => it !== run)));
+    };
     begin();
     const timer = setInterval(begin, intervalMs);
     return () => clearInterval(timer);
   }, [isOnline, ...inputs]);
-  return error;
+  return { error, isSlow: useIsLong(isOnline && running.length > 0) };
 }
 
 /** Begins `work` at every interval while `isWanted`, with a network or without. */
@@ -62,6 +68,19 @@ export function useInterval(work: () => unknown, intervalMs: number, isWanted: b
     return () => clearInterval(timer);
   }, [isWanted]);
 }
+
+/** Whether this wait, if there is one, has lasted so long that the member should be told. */
+export function useIsLong(wait: unknown): boolean {
+  const [long, setLong] = useState<unknown>();
+  useEffect(() => {
+    if (!wait) return;
+    const timer = setTimeout(() => setLong(wait), LONG_MS);
+    return () => (clearTimeout(timer), setLong(undefined));
+  }, [wait]);
+  return !!wait && long === wait;
+}
+
+const LONG_MS = 4000;
 
 /** What `load` gave last. It is called again when an input changes. */
 export function useLoaded<T>(load: () => Promise<T>, inputs: unknown[]): T | undefined {
@@ -103,6 +122,7 @@ export interface Task {
   error: Error | undefined;
   /** The signal is aborted when the member leaves the screen, or the page is hidden. */
   run(work: (signal: AbortSignal) => Promise<unknown>): void;
+  /** It keeps one after which the work `mayBeDone`. */
   forgetError(): void;
   /** Like `go`, unless the member has left the screen since the task began. */
   go: typeof go;
@@ -115,7 +135,7 @@ export function useTask(): Task {
   return {
     isBusy: state.isBusy,
     error: state.error,
-    forgetError: () => setState(({ isBusy }) => ({ isBusy })),
+    forgetError: () => setState((it) => (mayBeDone(it.error) ? it : { isBusy: it.isBusy })),
     go: (...where) => void (guard.isLeft || go(...where)),
     run(work) {
       if (guard.isBusy) return;
@@ -137,6 +157,11 @@ export function useTask(): Task {
       setTimeout(() => work(waiting.signal).then(() => end(), end), 30);
     },
   };
+}
+
+/** Whether the work that threw this must not be begun again. */
+export function mayBeDone(error: unknown): boolean {
+  return error instanceof Problem && !error.mayRepeat;
 }
 
 function useWindow<T>(read: () => T, events: string[]): T {

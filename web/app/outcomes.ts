@@ -24,13 +24,16 @@ export interface Story {
   warning?: string;
 }
 
-export function wordingOf(operation: Operation): Wording {
+/** Of one that is no part of a sale with other payments. */
+export const wordingOf = (operation: Operation): Wording => wordingAmong([], operation);
+
+export function wordingAmong(history: Operation[], operation: Operation): Wording {
   const { kind, status, amount, fee } = operation;
   const change = principalOf(operation) - fee;
   const isPlain = change === 0n || (status === "pending" && change > 0n);
   const sum = !isPlain ? signed(change) : amount > 0n ? figure(amount) : "";
   const story = storyOf(operation);
-  return { title: TITLES[kind], ...story, ...requestStory(operation, story), change, sum };
+  return { title: TITLES[kind], ...story, ...requestStory(operation, story, history), change, sum };
 }
 
 /** Whether it has a line in the history. */
@@ -94,6 +97,7 @@ function storyOf(operation: Operation): Story {
     case "change":
       return usual(operation, "The mint made change, so that you could pay an exact amount.");
     case "restore":
+      if (isRecovery(operation)) return recoveryStory(operation);
       return { ...restoreStory(operation), warning: restoreWarning(operation) };
     case "findDeposits":
       return usual(operation, "The wallet has looked for unfinished deposits.");
@@ -195,8 +199,21 @@ function receiveStory(operation: OperationOf<"receive" | "receiveLocked">): Stor
   }
 }
 
+/** It has taken one token, and is no restore to the member. */
+export function isRecovery({ kind, tokenId }: Operation): boolean {
+  return kind === "restore" && tokenId !== undefined;
+}
+
+function recoveryStory(operation: Operation): Story {
+  if (operation.status === "pending") return { title: "Not received yet", ...usual(operation, "") };
+  if (operation.problem) return { title: "Not received", ...usual(operation, "") };
+  const explanation =
+    "The money is in your wallet. It is a new payment, unless you took this token before on another device with your 12 words, or on a copy of this one.";
+  return { title: "Received", ...arrived(operation, explanation) };
+}
+
 function redeemStory(operation: OperationOf<"redeem">): Story {
-  const account = operation.payout.account ? "the account" : "your account";
+  const account = operation.payout.account ? "the account" : "a new account of yours";
   if (operation.step !== "delivering")
     return usual(operation, `The reserve has paid ${figure(operation.amount)} into ${account}.`);
   const explanation = `The money has left your wallet, but the reserve has not confirmed that it is in ${account}. It will get there by itself, so do not do it again.`;
@@ -214,7 +231,7 @@ function restoreStory(operation: OperationOf<"restore">): Story {
   }
   if (operation.amount > 0n) return arrived(operation, "Your money has moved to this device.");
   const explanation =
-    "These 12 words have no money to spend at this mint. If you expected some, check each word against your paper.";
+    "These 12 words have no cash at this mint. That leaves out any money in their accounts at the reserve.";
   return { badge: "No money found", tone: "plain", explanation };
 }
 
@@ -243,7 +260,7 @@ function usual(operation: Operation, done: string): Story {
     return { ...waiting(`${DELAYS[delay]} ${KEEPS_TRYING}`), badge: "Waiting for the reserve" };
   if (status === "pending") return waiting(`No answer has come yet. ${KEEPS_TRYING}`);
   if (cashedOut(operation) === 0n) return { tone: "good", explanation: done };
-  const explanation = `The mint could not put ${figure(cashedOut(operation))} in your wallet, so that goes to your account at the reserve. You will find it under Deposit.`;
+  const explanation = `The mint could not put ${figure(cashedOut(operation))} in your wallet, so that goes to a new account of yours at the reserve.`;
   return { badge: "Sent to your account", tone: "wait", explanation };
 }
 

@@ -1,34 +1,54 @@
 // What a member is told about an operation that has to do with a payment request.
 
-import { missing, type Operation, type Refusal } from "../core/index.ts";
+import type { Operation, Refusal } from "../core/index.ts";
 import type { Story } from "./outcomes.ts";
+import { isFinal, isFinalOffline, saleOf, type Sale } from "./sales.ts";
 import { figure } from "./wording.ts";
 
 /** What differs from the `usual` story of such an operation. */
-export function requestStory(operation: Operation, usual: Story): Partial<Story> {
-  if (operation.asked) return payeesStory(operation, usual);
+export function requestStory(
+  operation: Operation,
+  usual: Story,
+  history: Operation[],
+): Partial<Story> {
+  if (operation.asked) return payeesStory(operation, usual, saleOf(operation, history));
   return operation.request ? payersStory(operation, usual) : {};
 }
 
-export function isFinalOffline({ status, isFinal }: Operation): boolean {
-  return status === "pending" && !!isFinal;
-}
-
-function payeesStory(operation: Operation, usual: Story): Partial<Story> {
+/** The badge is the whole sale's, since the goods are handed over on it. */
+function payeesStory(operation: Operation, usual: Story, sale: Sale): Partial<Story> {
   if (operation.problem) return {};
-  const [short, asked] = [missing(operation), figure(operation.asked!.amount)];
-  const isFinal = operation.status === "done" || isFinalOffline(operation);
+  const { asked, got, unsettled } = sale;
+  const own = operation.amount - operation.lost;
   const story: Story = isFinalOffline(operation)
     ? { ...usual, title: "Received", tone: "good", explanation: FINAL }
     : usual;
-  const after = (lead: string) => `${lead} ${story.explanation}`;
-  if (short > 0n) {
-    const explanation = after(`You asked for ${asked}, and ${figure(short)} is missing.`);
-    return { ...story, badge: `${figure(short)} missing`, tone: "bad", explanation };
+  const say = (...sentences: (string | false)[]) =>
+    [sale.isSecond && SECOND, ...sentences].filter(Boolean).join(" ");
+  const part = `This part, of ${figure(own)}, is ${isFinal(operation) ? "" : "not "}final.`;
+  if (sale.isCut) return { ...story, badge: "Part of a sale", tone: "plain", explanation: part };
+  if (got < asked) {
+    const short = figure(asked - got);
+    const explanation = say(
+      `You asked for ${figure(asked)}, and ${short} is missing.`,
+      got === own && operation.asked!.amount === asked ? story.explanation : part,
+    );
+    return { ...story, badge: `${short} missing`, tone: "bad", explanation };
   }
-  const explanation =
-    short < 0n ? after(`That is ${figure(-short)} more than you asked for.`) : story.explanation;
-  return { ...story, explanation, ...(isFinal && story.tone === "good" && { badge: "Paid" }) };
+  if (got - unsettled < asked && got > own) {
+    const explanation = say(
+      `Of the ${figure(asked)} that you asked for, ${figure(asked - got + unsettled)} can still be lost, until your wallet has reached the mint.`,
+      part,
+    );
+    return { ...story, title: "Not received yet", badge: "Not final", tone: "wait", explanation };
+  }
+  const explanation = say(
+    got > own && `You asked for ${figure(asked)}, and ${figure(got)} has come in parts.`,
+    got > asked && `That is ${figure(got - asked)} more than you asked for.`,
+    story.explanation,
+  );
+  const isPaid = isFinal(operation) && story.tone === "good";
+  return { ...story, explanation, ...(isPaid && { badge: "Paid" }) };
 }
 
 function payersStory(operation: Operation, usual: Story): Partial<Story> {
@@ -57,6 +77,7 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
   return { title: "May be paid", badge: "Not known", tone: "bad", explanation };
 }
 
+const SECOND = "This request had been paid already, so this is a second payment.";
 const FINAL = "The payment is final. You can spend it once your wallet has reached the mint.";
 
 const REFUSALS: Record<Refusal, string> = {

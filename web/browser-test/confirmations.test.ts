@@ -26,10 +26,10 @@ describe("confirmations", () => {
     await ada.press("Go back");
     await ada.page.getByRole("checkbox").uncheck();
     await ada.press("Redeem");
-    assert.equal(await ada.fact("To"), "Your account at the reserve");
+    assert.equal(await ada.fact("To"), "A new account of yours at the reserve");
     const left = await ada.fact("Left in your wallet");
     await ada.press("Redeem it");
-    await ada.sees("The reserve has paid 300 into your account.");
+    await ada.sees("The reserve has paid 300 into a new account of yours.");
     await photograph(ada.page, "redeemed");
     await ada.holds(left);
     await ada.go("Deposit");

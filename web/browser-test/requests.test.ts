@@ -128,10 +128,13 @@ test("payment requests", async (suite) => {
     await ada.page.reload();
     await ada.sees("We close <b>in May</b>.");
     await photograph(ada.page, "closing");
-    await ada.go("Deposit");
-    await ada.type("Amount", "1");
-    await ada.press("Deposit");
-    await ada.sees(/^This mint is closing, and takes no more deposits/);
+    assert.equal(await ada.page.getByRole("link", { name: "Deposit", exact: true }).count(), 0);
+    await ada.go("Reserve");
+    await ada.read("Your account");
+    assert.equal(await ada.page.getByRole("button", { name: /Deposit|play money/ }).count(), 0);
+    const library = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    await until(async () => (await library.checkOvertaken(), (await library.overview()).windDown));
+    await assert.rejects(library.deposit(1n), /This mint is closing, and takes no more deposits/);
     await photograph(ada.page, "closing-deposit");
   });
 

@@ -1,7 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { Problem } from "../../core/index.ts";
-import { useIsOnline, type Task } from "../hooks.ts";
+import { mayBeDone, useIsLong, useIsOnline, type Task } from "../hooks.ts";
 
 export function Screen({ title, children }: { title: string; children: ComponentChildren }) {
   return (
@@ -41,19 +40,26 @@ export function Form(props: {
   children?: ComponentChildren;
 }) {
   const { task, action, isMinor, isDisabled, onSubmit, children } = props;
-  const mayBeDone = task.error instanceof Problem && !task.error.mayRepeat;
+  const isLong = useIsLong(task.isBusy);
   return (
-    <form onSubmit={(event) => (event.preventDefault(), task.run(onSubmit))}>
+    <form
+      onSubmit={(event) => (event.preventDefault(), task.run(onSubmit))}
+      onInput={task.forgetError}
+    >
       {children}
       {task.error && (
         <p class="notice bad" role="alert">
           {task.error.message}
         </p>
       )}
-      <button class={isMinor ? "" : "primary"} disabled={isDisabled || task.isBusy || mayBeDone}>
+      <button
+        class={isMinor ? "" : "primary"}
+        disabled={isDisabled || task.isBusy || mayBeDone(task.error)}
+      >
         {task.isBusy && <span class="spinner" />}
         {action}
       </button>
+      {isLong && <p class="notice wait">No answer has come yet. The wallet is still trying.</p>}
     </form>
   );
 }

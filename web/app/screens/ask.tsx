@@ -1,59 +1,89 @@
 // Asking for an amount, and taking the payer's answer.
 
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
-import { missing, type Wish } from "../../core/index.ts";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { RequestText, type Terms, type Wallet, type Wish } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useTask } from "../hooks.ts";
+import { go, useTask } from "../hooks.ts";
+import { useLine } from "../lines.ts";
 import { AmountField } from "../parts/fields.tsx";
 import { Copy, Form, Headline, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
+import { missingOf, restId } from "../sales.ts";
+import { waiting } from "../waiting.ts";
 import { amountOf, figure } from "../wording.ts";
 import { TakeToken } from "./receive.tsx";
 
-/** With `restOf`, it asks for what that operation has left missing. */
-export function Ask({ wallet, operations, restOf }: Props & { restOf: number }): VNode {
-  const ask = (wish: Wish) => ({ ...wish, text: wallet.request(wish) });
-  const [request, setRequest] = useState(() => {
-    const first = operations.find(({ number }) => number === restOf);
-    if (!first?.asked || missing(first) <= wallet.mint.noteFee) return undefined;
-    return ask({ amount: missing(first), id: first.asked.id, memo: first.asked.memo });
-  });
+export function Ask({ wallet }: Props): VNode {
   const [typed, setTyped] = useState("");
   const [memo, setMemo] = useState("");
   const task = useTask();
-  if (!request) {
-    const show = async () =>
-      setRequest(ask({ amount: amountOf(typed), memo: memo.replace(/\s+/g, " ").trim() }));
-    return (
-      <Screen title="Ask for a payment">
-        <Form task={task} action="Show the request" onSubmit={show}>
-          <AmountField value={typed} onChange={setTyped} hint="What the payer is to pay" />
-          <div class="field">
-            <label for="memo">What it is for</label>
-            <input
-              id="memo"
-              autoComplete="off"
-              placeholder="You can leave this empty"
-              value={memo}
-              onInput={(event) => setMemo(event.currentTarget.value)}
-            />
-          </div>
-        </Form>
-      </Screen>
-    );
-  }
-  const link = `${location.origin}${location.pathname}#${request.text}`;
+  const show = async () =>
+    ask(wallet, { amount: amountOf(typed), memo: memo.replace(/\s+/g, " ").trim() });
+  return (
+    <Screen title="Ask for a payment">
+      <Form task={task} action="Show the request" onSubmit={show}>
+        <AmountField value={typed} onChange={setTyped} hint="What the payer is to pay" />
+        <div class="field">
+          <label for="memo">What it is for</label>
+          <input
+            id="memo"
+            autoComplete="off"
+            placeholder="You can leave this empty"
+            value={memo}
+            onInput={(event) => setMemo(event.currentTarget.value)}
+          />
+        </div>
+      </Form>
+    </Screen>
+  );
+}
+
+/** Asks for what the sale of that operation still lacks. */
+export function AskForRest({ number, ...props }: Props & { number: number }): null {
+  const { wallet } = props;
+  const line = useLine(props, number);
+  useEffect(() => {
+    if (!line) return;
+    const [{ asked }, amount] = [line.operation, missingOf(line.operation, line.history)];
+    if (!asked || amount <= wallet.mint.noteFee) return go(`history/${number}`, "replace");
+    ask(wallet, { amount, id: restId(asked), memo: asked.memo });
+  }, [!line]);
+  return null;
+}
+
+export function Asking({ request, ...props }: Props & { request: string }): VNode {
+  const terms = useMemo(() => termsOf(request), [request]);
+  if (!terms) return <Ask {...props} />;
+  const isAwaited = waiting.get(terms.payee.salt)?.request === request;
+  const link = `${location.origin}${location.pathname}#${request}`;
   return (
     <Screen title="Ask for a payment">
       <section class="outcome">
-        <Headline label="Amount" text={figure(request.amount)} />
-        {request.memo && <bdi class="memo">{request.memo}</bdi>}
-        <Qr text={link} isWhole />
-        <p>Let the payer scan this, and then scan the payment that they show you.</p>
+        <Headline label="Amount" text={figure(terms.amount)} />
+        {terms.memo && <bdi class="memo">{terms.memo}</bdi>}
+        {isAwaited && <Qr text={link} isWhole />}
+        <p>
+          {isAwaited
+            ? "Let the payer scan this, and then scan the payment that they show you."
+            : "This request was made before the wallet was last opened. If it has been paid, scan the payment. If not, make a new one."}
+        </p>
       </section>
-      <Copy label="Request" text={link} />
-      <TakeToken wallet={wallet} request={request.text} />
+      {isAwaited && <Copy label="Request" text={link} />}
+      <TakeToken {...props} request={request} />
     </Screen>
   );
+}
+
+/** The request is in the address, so that a reload shows it again. */
+function ask(wallet: Wallet, wish: Wish): void {
+  go(`ask/${wallet.request(wish)}`, "replace");
+}
+
+function termsOf(request: string): Terms | undefined {
+  try {
+    return RequestText.parse(request).terms;
+  } catch {
+    return undefined;
+  }
 }

@@ -6,7 +6,6 @@ import { useEffect, useState } from "preact/hooks";
 import {
   AccountText,
   canTakeBack,
-  missing,
   Receipt,
   type Federation,
   type Operation,
@@ -14,24 +13,26 @@ import {
   type Wallet,
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useIsRead, useLoaded, useTask } from "../hooks.ts";
+import { useIsRead, useTask } from "../hooks.ts";
 import { Copy, Form, Headline, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
-import { unspentWording, wordingOf } from "../outcomes.ts";
+import { useLine, type Found } from "../lines.ts";
+import { unspentWording, wordingAmong } from "../outcomes.ts";
+import { missingOf } from "../sales.ts";
 import { figure, gains, particulars, when } from "../wording.ts";
 
-/** The overview has only the latest operations, so an older one is fetched. */
 export function Line({ number, ...props }: Props & { number: number }): VNode | null {
-  const { wallet, operations } = props;
-  const recent = operations.find((it) => it.number === number);
-  const older = useLoaded(() => wallet.history({ before: number + 1, count: 1 }), [operations]);
-  const operation = recent ?? older?.[0];
-  return operation ? <Details {...props} operation={operation} /> : null;
+  const line = useLine(props, number);
+  return line ? <Details {...props} {...line} /> : null;
 }
 
-function Details({ wallet, operation }: Props & { operation: Operation }) {
-  const { title, badge, tone, explanation, warning, change, sum } = wordingOf(operation);
+function Details({ wallet, operation, history }: Props & Found) {
+  const { title, badge, tone, explanation, warning, change, sum } = wordingAmong(
+    history,
+    operation,
+  );
+  const missing = missingOf(operation, history);
   const { status, amount, fee, timeMs, receipts, token, proof, isUndelivered } = operation;
   const terms = operation.asked ?? operation.request?.terms;
   const facts = terms ? particulars(terms, operation.asked && "You") : [];
@@ -90,11 +91,12 @@ function Details({ wallet, operation }: Props & { operation: Operation }) {
           <Facts facts={facts} />
         </section>
       )}
-      {!operation.asked?.deliverTo && missing(operation) > wallet.mint.noteFee && (
+      {!operation.asked?.deliverTo && missing > wallet.mint.noteFee && (
         <a class="button" href={`#ask/${operation.number}`}>
-          Ask for the missing {figure(missing(operation))}
+          Ask for the missing {figure(missing)}
         </a>
       )}
+      {status === "done" && !operation.payout?.account && <Payouts receipts={receipts} />}
       {status === "offered" && <Offer wallet={wallet} restore={operation} />}
       {token && <Copy label="Token" text={token} />}
       {token && !isUndelivered && (
@@ -144,6 +146,22 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
         <Facts facts={gains(quote)} />
         <small>Until you move it, it stays on the device that had it.</small>
       </Form>
+    </section>
+  );
+}
+
+/** Where the member's own money went. Each request pays an account of its own. */
+function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
+  const payouts = receipts.flatMap(({ fact }) => fact.payout ?? []);
+  if (payouts.length === 0) return null;
+  return (
+    <section class="card">
+      {payouts.map(({ account, amount }) => (
+        <div class="field">
+          <small>To take out the {figure(amount)}, give the reserve's keeper this address.</small>
+          <Copy label="Paid into" text={AccountText.format(account)} />
+        </div>
+      ))}
     </section>
   );
 }

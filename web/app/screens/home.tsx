@@ -1,17 +1,12 @@
 import { useState } from "preact/hooks";
-import {
-  cashedOut,
-  Code,
-  Problem,
-  worth,
-  type Operation,
-  type WindDown,
-} from "../../core/index.ts";
+import { cashedOut, Code, Problem, type Operation, type WindDown } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useLoaded } from "../hooks.ts";
+import { nextNumber } from "../lines.ts";
+import { useAccounts } from "../parts/accounts.tsx";
 import { Copy, Headline, Icon, Offline } from "../parts/layout.tsx";
-import { isWorthShowing, wordingOf } from "../outcomes.ts";
-import { isFinalOffline } from "../requests.ts";
+import { Unspendable } from "../parts/unspendable.tsx";
+import { isRecovery, isWorthShowing, wordingAmong, wordingOf } from "../outcomes.ts";
 import { figure, when } from "../wording.ts";
 import { BackupCard } from "./backup.tsx";
 import { Offer } from "./details.tsx";
@@ -19,15 +14,15 @@ import { Offer } from "./details.tsx";
 const PAGE_OPERATIONS = 100;
 const ACTIONS = { send: "Send", receive: "Receive", deposit: "Deposit", redeem: "Redeem" } as const;
 
-export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }) {
+export function Home(props: Props & { trouble: unknown; isSlow: boolean; hasJustJoined: boolean }) {
   const { wallet, balance, operations, isRestoring, isSeekingDeposits, trouble } = props;
-  const { isBackedUp, isEmpty, isMintSilent, mayBeDeleted, hasJustJoined } = props;
+  const { isBackedUp, isEmpty, isMintSilent, isSlow, mayBeDeleted, hasJustJoined, windDown } =
+    props;
   const [count, setCount] = useState(0);
   const older = useLoaded(() => wallet.history({ count }), [count, operations]) ?? [];
   const known = new Map([...older, ...operations].map((it) => [it.number, it]));
   const isOnline = useIsOnline();
   const history = [...known.values()].filter(isWorthShowing).sort((a, b) => b.number - a.number);
-  const paid = worth(operations.filter(isFinalOffline).flatMap(({ notes }) => notes));
   const offer = history.find(({ status }) => status === "offered");
   return (
     <main>
@@ -46,21 +41,14 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
         />
         {isRestoring && <p>Looking for your money…</p>}
         {!isRestoring && isSeekingDeposits && <p>Asking the reserve about your deposits…</p>}
-        {balance.pending > 0n && <p>{figure(balance.pending)} more is waiting for an answer</p>}
-        {paid > 0n && <p>{figure(paid)} more is paid, and can be spent once you are online</p>}
-        {balance.locked > paid && (
-          <p>{figure(balance.locked - paid)} more is locked to you, and not final yet</p>
-        )}
-        {!isRestoring && balance.unconfirmed > 0n && (
-          <p>{figure(balance.unconfirmed)} more is not final yet</p>
-        )}
+        <Unspendable {...props} />
         <nav>
           {Object.entries(ACTIONS).map(([name, label]) => (
             <a href={`#${name}`}>
               <span class="round">
                 <Icon name={name as keyof typeof ACTIONS} />
               </span>
-              {label}
+              {name === "deposit" && windDown ? "Reserve" : label}
             </a>
           ))}
         </nav>
@@ -73,8 +61,11 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
           The mint is not answering. Nothing is lost, and the wallet keeps trying.
         </p>
       )}
-      {props.windDown && <Closing windDown={props.windDown} />}
-      <News operations={operations} />
+      {isSlow && !isMintSilent && (
+        <p class="notice wait">The wallet is waiting for an answer. It keeps trying.</p>
+      )}
+      {windDown && <Closing windDown={windDown} />}
+      <News {...props} />
       {offer && <Offer wallet={wallet} restore={offer} />}
       {isEmpty && (
         <a class="centred" href="#words">
@@ -94,11 +85,11 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
       ) : (
         <ul class="card history">
           {history.map((operation) => (
-            <Row key={operation.number} operation={operation} />
+            <Row key={operation.number} {...{ operation, history }} />
           ))}
         </ul>
       )}
-      {known.size <= (operations.at(-1)?.number ?? -1) && (
+      {known.size < nextNumber(operations) && (
         <button onClick={() => setCount(known.size + PAGE_OPERATIONS)}>Show older</button>
       )}
     </main>
@@ -125,20 +116,34 @@ function isSilence(error: Error): boolean {
 }
 
 /** Says why money is missing, until the member does something else. */
-export function News({ operations }: Pick<Props, "operations">) {
+export function News({ wallet, operations, isSeekingDeposits }: Props) {
   // The locked payments that a restore finds come after it.
   const last = operations.findLast((it) => isWorthShowing(it) && !(it.kind === "lock" && it.known));
   if (!last) return null;
   const { explanation, warning } = wordingOf(last);
   if (last.kind === "overtaken" || last.kind === "gone")
     return <p class="notice bad">{explanation}</p>;
-  if (last.kind !== "restore" || last.status === "pending") return null;
-  const news = warning ?? (last.amount === 0n || cashedOut(last) > 0n ? explanation : undefined);
+  if (last.kind !== "restore" || last.status === "pending" || isRecovery(last)) return null;
+  if (!warning && last.amount === 0n) return isSeekingDeposits ? null : <NoCash wallet={wallet} />;
+  const news = warning ?? (cashedOut(last) > 0n ? explanation : undefined);
   return news ? <p class="notice wait">{news}</p> : null;
 }
 
-function Row({ operation }: { operation: Operation }) {
-  const { title, badge, tone, change, sum } = wordingOf(operation);
+/** Only the reserve can tell whether words that have no cash own nothing. */
+function NoCash({ wallet }: Pick<Props, "wallet">) {
+  const { sum } = useAccounts(wallet, false);
+  if (sum === undefined) return null;
+  return (
+    <p class="notice wait">
+      {sum > 0n
+        ? `Your money is at the reserve, where these 12 words have ${figure(sum)}.`
+        : "These 12 words have no money at this mint or its reserve. If you expected some, check each word against your paper."}
+    </p>
+  );
+}
+
+function Row({ operation, history }: { operation: Operation; history: Operation[] }) {
+  const { title, badge, tone, change, sum } = wordingAmong(history, operation);
   const gain = tone === "wait" ? "quiet" : "gain";
   const none = operation.status === "failed" || operation.status === "takenBack" ? "void" : "quiet";
   return (

@@ -1,8 +1,8 @@
 // Paying a request: it is shown, and one tap pays it.
 
 import type { VNode } from "preact";
-import { useEffect, useState } from "preact/hooks";
-import { AlreadyPaid, RequestText } from "../../core/index.ts";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { AlreadyPaid, Code, Problem, RequestText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { go, useIsOnline, useTask } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
@@ -32,24 +32,34 @@ export function FindRequest(): VNode {
 export function Pay({ wallet, request }: Props & { request: string }): VNode {
   const [review, isOnline] = [useReview(), useIsOnline()];
   const { task } = review;
+  const mayLock = useRef(true);
   const propose = async (): Promise<Proposal> => {
-    const { terms, isLocked, ...quote } = await wallet.quoteRequest(request);
+    const { terms, isLocked, ...quote } = await wallet.quoteRequest(request, mayLock.current);
+    const [online, offline] = terms.deliverTo ? [FOR_SHOP, LATER] : [UNLOCKED, OFFLINE];
     const shop = terms.deliverTo ? [{ name: "To", value: new URL(terms.deliverTo).host }] : [];
     return {
       question: {
         title: `Pay ${figure(terms.amount)}?`,
         facts: [...shop, ...particulars(terms), ...costs(quote)],
-        caution:
-          isLocked || isOnline ? "You cannot take it back." : terms.deliverTo ? LATER : OFFLINE,
+        caution: isLocked ? "You cannot take it back." : isOnline ? online : offline,
         // A long memo pushes the title off the screen.
         yes: `Pay ${figure(terms.amount)}`,
       },
       async carryOut(signal) {
-        task.go(`history/${(await wallet.pay(request, signal)).number}`, "replace");
+        try {
+          task.go(`history/${(await wallet.pay(request, signal, isLocked)).number}`, "replace");
+        } catch (error) {
+          if (!(isLocked && error instanceof Problem && error.code === Code.noAnswer)) throw error;
+          mayLock.current = false;
+          await review.begin(propose, signal);
+        }
       },
     };
   };
-  useEffect(() => task.run((signal) => review.begin(propose, signal)), [isOnline]);
+  useEffect(() => {
+    mayLock.current = true;
+    task.run((signal) => review.begin(propose, signal));
+  }, [isOnline]);
   return (
     <Screen title="Pay a request">
       {task.error instanceof AlreadyPaid ? (
@@ -70,5 +80,8 @@ export function Pay({ wallet, request }: Props & { request: string }): VNode {
   );
 }
 
+const FOR_SHOP = "Once the shop has it, you cannot take it back.";
+const UNLOCKED =
+  "Nothing is paid yet. The mint cannot lock this payment now, so whoever scans it first can take the money. Show it only to the payee.";
 const LATER = "You are offline. The wallet sends it once it can, or a till can scan it.";
 const OFFLINE = "You are offline, so the payee must scan your payment.";

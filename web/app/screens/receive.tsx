@@ -1,13 +1,14 @@
 import { useState } from "preact/hooks";
-import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
+import { Code, Problem, Repeated } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
+import { useFollowing } from "../lines.ts";
 import { CodeField } from "../parts/fields.tsx";
 import { Copy, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
-import { ReviewedForm, useReview, type Proposal, type Review } from "../parts/review.tsx";
+import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { figure, gains } from "../wording.ts";
 
-export function Receive({ wallet }: Props) {
+export function Receive(props: Props) {
   return (
     <Screen title="Receive">
       <a class="card choice" href="#ask">
@@ -16,7 +17,7 @@ export function Receive({ wallet }: Props) {
           <small>You then see whether all of it was paid, even while you are offline.</small>
         </span>
       </a>
-      <TakeToken wallet={wallet} />
+      <TakeToken {...props} />
       <a class="card choice" href="#address">
         <span>
           <b>Show my address</b>
@@ -28,11 +29,11 @@ export function Receive({ wallet }: Props) {
 }
 
 /** With a `request`, the token is held against that. */
-export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request?: string }) {
+export function TakeToken({ wallet, operations, request }: Props & { request?: string }) {
   const [token, setToken] = useState("");
   const [review, recovery] = [useReview(), useReview()];
   const { task } = review;
-  const show = (by: Review, { number }: Operation) => by.task.go(`history/${number}`, "replace");
+  const follow = useFollowing(operations, ["receive", "receiveLocked", "restore"]);
   const question = async (text: string): Promise<Proposal["question"]> => {
     if (wallet.mint.noteFee === 0n) return undefined;
     const quote = await wallet.quoteToken(text);
@@ -40,19 +41,20 @@ export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request
   };
   const receive = async (text: string): Promise<Proposal> => ({
     question: await question(text),
-    async carryOut() {
-      const operation = await wallet.accept(text, request);
-      // With a network the member sees the outcome, and not a moment of "not final" before it.
-      await Promise.race([
-        wallet.finish(operation),
-        new Promise((resolve) => setTimeout(resolve, OUTCOME_WAIT_MS)),
-      ]);
-      show(review, operation);
-    },
+    carryOut: () =>
+      follow(task, async () => {
+        const operation = await wallet.accept(text, request);
+        // With a network the member sees the outcome, and not a moment of "not final" before it.
+        await Promise.race([
+          wallet.finish(operation),
+          new Promise((resolve) => setTimeout(resolve, OUTCOME_WAIT_MS)),
+        ]);
+        return operation;
+      }),
   });
   const recover = async (): Promise<Proposal> => ({
     question: await question(token),
-    carryOut: () => wallet.recover(token).then((it) => show(recovery, it)),
+    carryOut: () => follow(recovery.task, () => wallet.recover(token)),
   });
   const canRecover =
     task.error instanceof Problem && task.error.code === Code.lockedToEarlierAddress;
@@ -75,8 +77,8 @@ export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request
       {canRecover && (
         <ReviewedForm review={recovery} action="Recover it" isMinor propose={recover}>
           <small>
-            The money is yours. If the wallet was closed since you asked for it, or it was paid to a
-            device that you have lost, you can still get it.
+            The money is yours, and you must be online to get it. If the wallet was only closed
+            since you asked for it, it is a new payment.
           </small>
         </ReviewedForm>
       )}

@@ -1,23 +1,32 @@
 // Money in from the reserve, and out to it.
 
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { AccountText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useIsOnline, useRepeatedly, useTask } from "../hooks.ts";
+import { useRepeatedly, useTask } from "../hooks.ts";
+import { nextNumber, useFollowing } from "../lines.ts";
 import { wordingOf } from "../outcomes.ts";
+import { AccountsCard, OtherAccounts, RESERVE_PAUSE_MS, useAccounts } from "../parts/accounts.tsx";
 import { AmountField, CodeField } from "../parts/fields.tsx";
-import { Copy, Form, Screen } from "../parts/layout.tsx";
+import { Form, Screen } from "../parts/layout.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { Unspendable } from "../parts/unspendable.tsx";
 import { costs, figure, gains, amountOf } from "../wording.ts";
 import { Closing } from "./home.tsx";
 
 const PLAY_MONEY = 10_000n;
-const RESERVE_PAUSE_MS = 2000;
 
-export function Deposit({ wallet, operations, windDown }: Props) {
+export function Deposit(props: Props) {
+  const { wallet, operations, windDown } = props;
   const [typed, setTyped] = useState("");
-  const review = useReview();
+  const [review, follow] = [useReview(), useFollowing(operations, ["deposit"])];
+  const accounts = useAccounts(wallet, true, [operations.at(-1)?.status]);
+  // An error says that the reserve is silent, or holds too little.
+  useEffect(review.task.forgetError, [accounts.changes]);
+  const waiting = operations.filter(
+    ({ kind, status }) => kind === "deposit" && status === "pending",
+  );
   const deposit = async (): Promise<Proposal> => {
     const amount = amountOf(typed);
     const quote = await wallet.quote("deposit", amount);
@@ -28,37 +37,47 @@ export function Deposit({ wallet, operations, windDown }: Props) {
     };
     return {
       question: quote.fee || quote.reserveFee ? question : undefined,
-      async carryOut(signal) {
-        review.task.go(`history/${(await wallet.deposit(amount, signal)).number}`, "replace");
-      },
+      carryOut: (signal) => follow(review.task, () => wallet.deposit(amount, signal)),
     };
   };
   return (
-    <Screen title="Deposit">
+    <Screen title={windDown ? "Reserve" : "Deposit"}>
       {windDown && <Closing windDown={windDown} />}
-      <Account {...{ wallet, operations }} />
-      {!review.question && <PlayMoney {...{ wallet, operations }} />}
-      <ReviewedForm review={review} action="Deposit" propose={deposit}>
-        <AmountField
-          value={typed}
-          onChange={setTyped}
-          hint="From your account at the reserve, into this wallet"
-        />
-      </ReviewedForm>
+      <AccountsCard {...{ wallet, accounts }} />
+      {!windDown && !review.question && <PlayMoney {...{ wallet, operations }} />}
+      {!review.task.isBusy &&
+        waiting.map(({ amount }) => (
+          <p class="notice wait">
+            Your deposit of {figure(amount)} is waiting. The wallet keeps trying, so do not make it
+            again.
+          </p>
+        ))}
+      {!windDown && (
+        <ReviewedForm review={review} action="Deposit" propose={deposit}>
+          <AmountField
+            value={typed}
+            onChange={setTyped}
+            hint="From your accounts at the reserve, into this wallet"
+          />
+        </ReviewedForm>
+      )}
+      <OtherAccounts wallet={wallet} />
     </Screen>
   );
 }
 
-export function Redeem({ wallet, balance }: Props) {
+export function Redeem(props: Props) {
+  const { wallet, balance, operations } = props;
   const [typed, setTyped] = useState("");
   const [isForOther, setIsForOther] = useState(false);
   const [account, setAccount] = useState("");
-  const review = useReview();
+  const [review, follow] = [useReview(), useFollowing(operations, ["redeem"])];
   const redeem = async (): Promise<Proposal> => {
     const amount = amountOf(typed);
     const to = isForOther ? AccountText.format(AccountText.parse(account)) : undefined;
     const isOwn = !to || to === wallet.account;
-    const payee = { name: "To", value: isOwn ? "Your account at the reserve" : to, isCode: !isOwn };
+    const own = to ? "Your account at the reserve" : "A new account of yours at the reserve";
+    const payee = { name: "To", value: isOwn ? own : to, isCode: !isOwn };
     return {
       question: {
         title: isOwn ? `Redeem ${figure(amount)}?` : `Pay ${figure(amount)} to another account?`,
@@ -66,9 +85,7 @@ export function Redeem({ wallet, balance }: Props) {
         caution: isOwn ? undefined : "You cannot take it back.",
         yes: "Redeem it",
       },
-      async carryOut(signal) {
-        review.task.go(`history/${(await wallet.redeem(amount, to, signal)).number}`, "replace");
-      },
+      carryOut: (signal) => follow(review.task, () => wallet.redeem(amount, to, signal)),
     };
   };
   return (
@@ -77,8 +94,9 @@ export function Redeem({ wallet, balance }: Props) {
         <AmountField
           value={typed}
           onChange={setTyped}
-          hint={`Out of this wallet's ${figure(balance.spendable)}, to ${isForOther ? "another" : "your"} account at the reserve`}
+          hint={`Out of this wallet's ${figure(balance.spendable)}, to ${isForOther ? "another account" : "a new account of yours"} at the reserve`}
         />
+        <Unspendable {...props} class="quiet centred" />
         <label class="card choice">
           <input type="checkbox" checked={isForOther} onChange={() => setIsForOther(!isForOther)} />
           <b>Pay it to another account</b>
@@ -97,25 +115,9 @@ export function Redeem({ wallet, balance }: Props) {
   );
 }
 
-function Account({ wallet, operations }: Pick<Props, "wallet" | "operations">) {
-  const [held, setHeld] = useState("…");
-  const isOnline = useIsOnline();
-  const ask = async () => setHeld(await wallet.reserveBalance().then(figure, () => "Not known"));
-  useRepeatedly(ask, RESERVE_PAUSE_MS, [operations.at(-1)?.status]);
-  return (
-    <section class="card">
-      <p class="pair">
-        <span>Your account at the reserve</span>
-        <output aria-label="At the reserve">{!isOnline ? "Offline" : held}</output>
-      </p>
-      <Copy label="Your account" text={wallet.account} />
-    </section>
-  );
-}
-
 function PlayMoney({ wallet, operations }: Pick<Props, "wallet" | "operations">): VNode | null {
   const [hasFaucet, setHasFaucet] = useState<boolean>();
-  const [countBefore] = useState((operations.at(-1)?.number ?? -1) + 1);
+  const [countBefore] = useState(nextNumber(operations));
   const task = useTask();
   const ask = async () => hasFaucet ?? setHasFaucet((await wallet.reserveTerms()).hasFaucet);
   useRepeatedly(ask, RESERVE_PAUSE_MS, [hasFaucet]);

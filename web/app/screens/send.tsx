@@ -2,25 +2,28 @@ import { useState } from "preact/hooks";
 import { PayeeText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline } from "../hooks.ts";
+import { useFollowing } from "../lines.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Screen } from "../parts/layout.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { Unspendable } from "../parts/unspendable.tsx";
 import { costs, figure, amountOf } from "../wording.ts";
 import { News } from "./home.tsx";
 
-export function Send({ wallet, balance, operations, offlineReach }: Props) {
+export function Send(props: Props) {
+  const { wallet, balance, operations, offlineReach } = props;
   const [typed, setTyped] = useState("");
   const [isLocked, setIsLocked] = useState(false);
   const [address, setAddress] = useState("");
   const [review, isOnline] = [useReview(), useIsOnline()];
-  const show = ({ number }: { number: number }) => review.task.go(`history/${number}`, "replace");
+  const follow = useFollowing(operations, ["send", "lock"]);
   const send = async (): Promise<Proposal> => {
     const amount = amountOf(typed);
     const quote = await wallet.quote("send", amount);
     const question = { title: `Send ${figure(amount)}?`, facts: costs(quote), yes: "Send it" };
     return {
       question: quote.fee > 0n ? question : undefined,
-      carryOut: (signal) => wallet.send(amount, signal).then(show),
+      carryOut: (signal) => follow(review.task, () => wallet.send(amount, signal)),
     };
   };
   const lock = async (): Promise<Proposal> => {
@@ -33,12 +36,12 @@ export function Send({ wallet, balance, operations, offlineReach }: Props) {
         caution: "You cannot take it back.",
         yes: "Send it",
       },
-      carryOut: (signal) => wallet.lock(amount, payee, signal).then(show),
+      carryOut: (signal) => follow(review.task, () => wallet.lock(amount, payee, signal)),
     };
   };
   return (
     <Screen title="Send">
-      <News operations={operations} />
+      <News {...props} />
       <ReviewedForm
         review={review}
         action={isLocked ? "Lock and show the payment" : "Show the payment"}
@@ -49,6 +52,7 @@ export function Send({ wallet, balance, operations, offlineReach }: Props) {
           onChange={setTyped}
           hint={`Your balance is ${figure(balance.spendable)}`}
         />
+        <Unspendable {...props} class="quiet centred" />
         {!isOnline && offlineReach < balance.spendable && (
           <p class="notice wait">
             {offlineReach > 0n

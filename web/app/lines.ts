@@ -1,0 +1,56 @@
+// Finding the line of the history that a screen is about.
+
+import { useEffect, useState } from "preact/hooks";
+import type { Operation } from "../core/index.ts";
+import type { Props } from "./app.tsx";
+import { go, mayBeDone, useLoaded, type Task } from "./hooks.ts";
+import { saleOf } from "./sales.ts";
+
+export interface Found {
+  operation: Operation;
+  /** It has all the payments of the operation's sale. */
+  history: Operation[];
+}
+
+/** The overview has only the latest operations, so older ones are fetched. */
+export function useLine({ wallet, operations }: Props, number: number): Found | undefined {
+  const end = nextNumber(operations);
+  const recent = operations.filter((it, i) => it.number === end - operations.length + i);
+  const isWhole = (line: Found) =>
+    !line.operation.asked || !saleOf(line.operation, line.history).isCut;
+  const operation = recent.find((it) => it.number === number);
+  const near = operation && { operation, history: recent };
+  const far = useLoaded(async () => {
+    if (near && isWhole(near)) return undefined;
+    const [operation] = await wallet.history({ before: number + 1, count: 1 });
+    if (!operation?.asked) return operation && { operation, history: [] };
+    return { operation, history: await wallet.history({ count: Infinity }) };
+  }, [operations]);
+  return near && isWhole(near) ? near : far;
+}
+
+/**
+ * For a screen that begins an operation of these kinds, and then shows it. After a reload in between it is
+ * shown all the same, since an empty form would have the member do it again.
+ */
+export function useFollowing(operations: Operation[], kinds: Operation["kind"][]) {
+  const [since] = useState(() => history.state?.since as number | undefined);
+  useEffect(() => {
+    if (since === undefined) return;
+    history.replaceState(null, "");
+    const begun = operations.find(({ kind, number }) => number >= since && kinds.includes(kind));
+    if (begun) go(`history/${begun.number}`, "replace");
+  }, []);
+  return async (task: Task, begin: () => Promise<Operation>): Promise<void> => {
+    history.replaceState({ since: nextNumber(operations) }, "");
+    const { number } = await begin().catch((error: unknown) => {
+      if (!mayBeDone(error)) history.replaceState(null, "");
+      throw error;
+    });
+    task.go(`history/${number}`, "replace");
+  };
+}
+
+export function nextNumber(operations: Operation[]): number {
+  return (operations.at(-1)?.number ?? -1) + 1;
+}

@@ -1,0 +1,58 @@
+// A sale is a request, the requests for its rest, and all that was paid for them.
+
+import type { Operation, Terms } from "../core/index.ts";
+
+export interface Sale {
+  asked: bigint;
+  /** What has come and has not failed, whether or not it is final. */
+  got: bigint;
+  /** The part of that which is not final. */
+  unsettled: bigint;
+  /** It had been paid in full, and this is what came after that. */
+  isSecond: boolean;
+  /** Its first payment is older than the history that was given, so none of these sums is the whole. */
+  isCut: boolean;
+}
+
+/** The operation must be held against a request. */
+export function saleOf(operation: Operation, history: Operation[]): Sale {
+  const id = restId(operation.asked!);
+  const parts = history
+    .filter((it) => it.number !== operation.number && it.asked && restId(it.asked) === id)
+    .concat(operation)
+    .sort((a, b) => a.number - b.number);
+  const isCut = parts[0]!.asked!.id === id;
+  let sale: Sale | undefined;
+  for (const part of parts) {
+    if (!sale || sale.got >= sale.asked) {
+      if (part.number > operation.number) break;
+      sale = { asked: part.asked!.amount, got: 0n, unsettled: 0n, isSecond: !!sale, isCut };
+    }
+    const worth = part.problem ? 0n : part.amount - part.lost;
+    sale.got += worth;
+    if (!isFinal(part)) sale.unsettled += worth;
+  }
+  return sale!;
+}
+
+/** What is still to be asked for. */
+export function missingOf(operation: Operation, history: Operation[]): bigint {
+  if (!operation.asked) return 0n;
+  const { asked, got } = saleOf(operation, history);
+  return asked - got;
+}
+
+/** The id of each request for the rest of this one. */
+export function restId({ id, payee }: Terms): string {
+  return id.startsWith(REST) ? id : REST + payee.salt.slice(0, 12);
+}
+
+export function isFinal(operation: Operation): boolean {
+  return operation.status === "done" || isFinalOffline(operation);
+}
+
+export function isFinalOffline({ status, isFinal }: Operation): boolean {
+  return status === "pending" && !!isFinal;
+}
+
+const REST = "Rest of ";
