@@ -29,6 +29,16 @@ test("a shop that is restored takes no second payment, and takes new orders", as
   }
 });
 
+test("KNOWN BUG: a shop that has lost its store cannot say `paid` again", async (t) => {
+  const { world, shop, order, token, say } = await shopping(t);
+  const [request, paid] = [order(shop), await token()];
+  assert.equal(await say(shop, request, paid), "paid");
+  const heir = await world.device(await shop.wallet.words());
+  await world.run(heir.wallet.resume());
+  const answer = await say(heir, request, paid);
+  assert.throws(() => assert.equal(answer, "paid"), { actual: "late" }, "it is mended, or worse");
+});
+
 test("what a shop has signed for stays paid through a restore of its own store", async (t) => {
   const { world, shop, order, token, say } = await shopping(t);
   const [request, paid] = [order(shop), await token()];
