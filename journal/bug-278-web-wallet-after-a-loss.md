@@ -18,4 +18,4 @@ The usual fee, unasked, once for each accepted loss. A restore reads the whole l
 
 ## The test
 
-`web/test/losses.test.ts`, and `browser-test/both-wallets.test.ts`.
+`web/test/losses.test.ts`.
