@@ -48,6 +48,25 @@ for (const call of ["takeBack", "receive"] as const) {
   });
 }
 
+test("a backup that is slow to learn what its original has paid does not pay meanwhile", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(5000n), await world.member()];
+  const [backup, request] = [await world.copyOf(ada), stall.wallet.request({ amount: 16n })];
+  await world.run(ada.wallet.pay(request));
+  backup.network = without(/recall/);
+  await assert.rejects(world.run(backup.wallet.pay(request)), { code: 721 });
+});
+
+test("a token that is being taken back is not delivered", async (t) => {
+  const { world, ada, shop, request, viaShop } = await shopping(t);
+  ada.network = without(/shop/);
+  const payment = await world.run(ada.wallet.pay(request));
+  ada.network = (call) => (call.url.endsWith("/submit") ? SILENCE : viaShop(call));
+  assert.equal((await world.run(ada.wallet.takeBack(payment))).progress, "pending");
+  await world.run(ada.wallet.resume());
+  assert.equal(await shop.spendable(), 0n);
+});
+
 test("an own token is returned only as far as the mint says so", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(1000n), await world.member()];

@@ -22,7 +22,7 @@ export async function catchUp(context: Context): Promise<void> {
 /** Before a token is made. Returns whether the mint answered in time. If not, it goes on asking. */
 export async function catchUpBriefly(
   context: Context,
-  alsoAsk?: (context: Context) => Promise<void>,
+  alsoAsk?: (context: Context) => Promise<unknown>,
 ): Promise<boolean> {
   // The last gateway must have time to answer, whatever the others do.
   const { connection, mint, urls, crew } = context.gateways;

@@ -7,6 +7,7 @@ import type { PaymentRequest } from "../protocol/payments.ts";
 import { deliverPayment, refuseUnlessDue } from "./answering.ts";
 import { price } from "./change.ts";
 import type { Context } from "./context.ts";
+import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { beginPayment } from "./drafts.ts";
 import { isFresh, noneLeftForFee } from "./needs.ts";
 import type { Operation } from "./operation.ts";
@@ -14,7 +15,6 @@ import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Purse } from "./purse.ts";
-import { noticeCopy } from "./restore.ts";
 import type { Runner } from "./runner.ts";
 import { handOver } from "./tokens.ts";
 
@@ -63,9 +63,13 @@ export async function beginAnswer(
   isLocked: boolean | undefined,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
-  const order = { amount, request, signal, isOnline: await catchUpBriefly(context, noticeCopy) };
+  let copied: number | undefined;
+  const isOnline = await catchUpBriefly(context, async (it) => (copied = await counterOfCopy(it)));
+  // The copy may have paid this request, so nothing is paid before that is known, however long it takes.
+  await catchUpWithCopy(context, copied);
+  const order = { amount, request, signal, isOnline };
   await context.store.look((purse) => refuseUnlessDue(purse, request));
-  if (kindFor(request, await context.store.read(), order.isOnline && isLocked !== false) === "lock")
+  if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")
     return beginLock(context, runner, { ...order, payee });
   if (isLocked) throw new Problem(Code.noAnswer, "The mint cannot lock it now. Nothing was paid.");
   const payment = await beginSend(context, runner, order);

@@ -15,12 +15,13 @@ import { backupOf, type Backup } from "./backup.ts";
 import { ascending, reach } from "./change.ts";
 import { checkPayment, dropSpent, unspentOf } from "./checks.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
+import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
 import type { PaymentKind, Purpose } from "./needs.ts";
 import { takeUpOffer, toRestore } from "./offers.ts";
 import { started, takenBack, type Operation, type Started } from "./operation.ts";
-import { catchUpBriefly, settleDoubt } from "./overtaken.ts";
+import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber, operationAt, operationsBetween } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
 import { gather } from "./pile.ts";
@@ -28,7 +29,7 @@ import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
 import type { Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning, refuseKnown } from "./receiving.ts";
-import { beginRestore, findAccounts, noticeCopy } from "./restore.ts";
+import { beginRestore, findAccounts } from "./restore.ts";
 import { Runner } from "./runner.ts";
 import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
@@ -348,7 +349,7 @@ export class Wallet {
   async takeBack(payment: Operation, signal?: AbortSignal): Promise<Started> {
     await this.#upkeep.catchUp();
     const ended = await this.#run((purse) => beginReturning(lookUp(purse, payment)), signal);
-    if (!ended.unanswered) return takenBack(ended);
+    if (ended.status !== "done" || !ended.unanswered) return takenBack(ended);
     await carry(this.#context, this.#runner, ended).catch(() => {});
     return takenBack(await this.finish(ended));
   }
@@ -365,8 +366,7 @@ export class Wallet {
    */
   async checkOvertaken(): Promise<void> {
     await this.#upkeep.catchUp();
-    await noticeCopy(this.#context);
-    await settleDoubt(this.#context);
+    await catchUpWithCopy(this.#context, await counterOfCopy(this.#context));
     const exposed = (await this.#look(gather)).notes.filter(({ isExposed }) => isExposed);
     if (exposed.length > 0) await dropSpent(this.#context, exposed);
   }

@@ -1,0 +1,46 @@
+// Noticing an exact copy of the purse that has gone on without it, such as the original of data that was put back.
+
+import { RESTORE_GAP_TAGS } from "../limits.ts";
+import { publicKey } from "../protocol/signing.ts";
+import { rememberAccount } from "./accounts.ts";
+import type { Context } from "./context.ts";
+import { markFiled, takeOwn } from "./counters.ts";
+import { settleDoubt } from "./overtaken.ts";
+import { raiseDoubt } from "./purse.ts";
+import { listLocks } from "./restore.ts";
+import { collectAll, follow, span } from "./search.ts";
+
+/** The purse's next counter, if a copy has used it. */
+export async function counterOfCopy({
+  store,
+  secrets,
+  gateways,
+}: Context): Promise<number | undefined> {
+  const purse = await store.read();
+  const { nextCounter, operations } = purse;
+  if (operations.length === 0 || operations.some(({ search }) => search)) return undefined;
+  const next = new Set([nextCounter, takeOwn({ ...purse })].filter((it) => it >= nextCounter));
+  const records = await gateways.records([...next].map((it) => publicKey(secrets.tag(it))));
+  // Another tab may have taken the counter meanwhile.
+  const isCopy = records.some(Boolean) && (await store.read()).nextCounter === nextCounter;
+  return isCopy ? nextCounter : undefined;
+}
+
+/** Lists what the copy has locked from that counter on, and drops the notes that it has spent. */
+export async function catchUpWithCopy(
+  context: Context,
+  counter: number | undefined,
+): Promise<void> {
+  if (counter === undefined) return;
+  const filed = await follow(context, span(counter, counter + RESTORE_GAP_TAGS), 0n);
+  const found = await collectAll(context, filed, [], () => false);
+  await context.store.update((purse) => {
+    for (const record of filed) {
+      markFiled(purse, record.counter);
+      rememberAccount(context.secrets, purse, record);
+    }
+    listLocks(context, purse, found);
+    raiseDoubt(purse, "refusal");
+  });
+  await settleDoubt(context);
+}

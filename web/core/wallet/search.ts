@@ -1,0 +1,123 @@
+// Finding the ledger's records of a wallet's requests, and what their outputs are.
+
+import { atOnce, inParts } from "../crew.ts";
+import {
+  COLLECTIONS_AT_ONCE_MAX,
+  PART_KEYS_MIN,
+  RESTORE_GAP_TAGS,
+  SERIES_COUNT,
+  SERIES_LENGTH,
+} from "../limits.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import type { Payee } from "../protocol/locks.ts";
+import { requestId } from "../protocol/request.ts";
+import type { Context } from "./context.ts";
+import { seriesOf } from "./counters.ts";
+import { couldBeLocked, payeeIn } from "./memos.ts";
+import { Outputs, seedsOf, type Outline } from "./outputs.ts";
+import type { Held } from "./purse.ts";
+
+/** An accepted request. Unless it locked its notes to a payee, they have these serials. */
+export interface Filed extends Outline {
+  id: Hex;
+  position: bigint;
+  tag: Hex;
+  serials: Hex[];
+}
+
+/** All but those that are `known`, and those of the series that is `skipped`. */
+export function findRecords(
+  context: Context,
+  known: Filed[],
+  since: bigint,
+  skipped?: number,
+): Promise<Filed[]> {
+  // No tag is shown before it must be: the guardians will know it when it is used.
+  const ends = span(0, SERIES_COUNT).map((it) => (it ? it * SERIES_LENGTH + 1 : RESTORE_GAP_TAGS));
+  const taken = new Set(known.map(({ counter }) => counter));
+  // The records of a series are in the order of their counters.
+  for (const counter of taken) ends[seriesOf(counter)] = counter + 1 + RESTORE_GAP_TAGS;
+  const counters = ends
+    .flatMap((end, series) => span(series * SERIES_LENGTH, end))
+    .filter((counter) => seriesOf(counter) !== skipped && !taken.has(counter));
+  return follow(context, counters, since);
+}
+
+export const span = (from: number, to: number) =>
+  Array.from({ length: to - from }, (_, i) => from + i);
+
+/** The records under these counters, and all that come after them in their series. */
+export async function follow(
+  { secrets, gateways, crew }: Context,
+  counters: number[],
+  since: bigint,
+): Promise<Filed[]> {
+  const filed: Promise<Filed[]>[] = [];
+  while (counters.length > 0) {
+    const keys = counters.map((counter) => secrets.tag(counter));
+    const tags = await inParts(crew, keys, PART_KEYS_MIN, (part) => crew.run("publicKeys", part));
+    const records = await gateways.records(tags, since);
+    const round: Omit<Filed, "serials">[] = [];
+    const [asked, hits] = [new Map<number, number>(), new Map<number, number>()];
+    for (const [i, counter] of counters.entries()) {
+      asked.set(seriesOf(counter), counter);
+      const record = records[i];
+      if (!record) continue;
+      hits.set(seriesOf(counter), counter);
+      round.push({ counter, tag: tags[i]!, ...record, ...record.acceptance });
+    }
+    // The next round need not wait for these.
+    filed.push(withSerials(round));
+    counters = [...hits].flatMap(([series, last]) =>
+      span(asked.get(series)! + 1, last + 1 + RESTORE_GAP_TAGS),
+    );
+  }
+  return (await Promise.all(filed)).flat();
+
+  async function withSerials(records: Omit<Filed, "serials">[]): Promise<Filed[]> {
+    const seeds = records.flatMap((record) => seedsOf(secrets, record));
+    const serials = await inParts(crew, seeds, PART_KEYS_MIN, (part) =>
+      crew.run("serialsOf", part),
+    );
+    return records.map((record) => ({
+      ...record,
+      serials: serials.splice(0, record.denominations.length),
+    }));
+  }
+}
+
+/** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
+export type Found = { record: Filed } & (
+  | { kind: "own"; notes: Held[] }
+  /** It has no notes if it is claimed. */
+  | { kind: "locked"; notes?: Held[]; payee: Payee; lacksMemo: boolean }
+  | { kind: "untraced" }
+);
+
+/** A record whose memo names no payee is tried with each of these. Outputs that are not locked have none. */
+export async function collectAll(
+  context: Context,
+  records: Filed[],
+  payees: (Payee | undefined)[],
+  isWanted: (serial: Hex) => boolean,
+): Promise<Found[]> {
+  const { gateways, mint, secrets } = context;
+  const tags = records.filter((it) => couldBeLocked(it.denominations)).map(({ tag }) => tag);
+  const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
+  const memos = new Map((await gateways.memos(tags, since)).map((memo, i) => [tags[i], memo]));
+  return atOnce(COLLECTIONS_AT_ONCE_MAX, records, async (record): Promise<Found> => {
+    const memo = memos.get(record.tag);
+    const named = payeeIn(secrets, memo);
+    for (const payee of named ? [named] : payees) {
+      const outputs = await Outputs.of(context, record, payee);
+      if (requestId(mint.id, outputs.summary) !== record.id) continue;
+      const lock = payee && ({ kind: "locked", record, payee, lacksMemo: !memo } as const);
+      if (lock && (await gateways.spent(outputs.serials.slice(-1))).size > 0) return lock;
+      const open = (signatures: Hex[]) =>
+        outputs.open(mint, signatures, lock ? undefined : isWanted);
+      const { notes } = await gateways.collect(outputs.summary, open);
+      return lock ? { ...lock, notes } : { kind: "own", record, notes };
+    }
+    return { kind: "untraced", record };
+  });
+}
