@@ -40,7 +40,9 @@ export function wordingAmong(history: Operation[], operation: Operation): Wordin
 export function isWorthShowing(operation: Operation): boolean {
   const { kind, status, fee, lost, sequelOf } = operation;
   if (kind === "change") return status === "failed" || fee > 0n;
-  if (sequelOf !== undefined) return status !== "done" || fee + lost + cashedOut(operation) > 0n;
+  if (operation.followsLoss && status === "pending") return false;
+  if (sequelOf !== undefined || operation.followsLoss)
+    return status !== "done" || fee + lost + cashedOut(operation) > 0n;
   return kind !== "findDeposits" && (kind !== "faucet" || status !== "done");
 }
 
@@ -69,6 +71,8 @@ const TITLES: Record<Operation["kind"], string> = {
 const KEEPS_TRYING = "The wallet keeps trying, so do not do it again.";
 const UNCHECKED =
   "The mint has not confirmed this money. If your 12 words or a copy of this wallet were used elsewhere, it may be spent already. The payee's wallet will tell once it is online.";
+const RENEWED =
+  "The mint lost some recent records, so the wallet renewed your money, for your 12 words to find it.";
 const STILL_PAYS = "Whoever has the token can still spend it.";
 
 function storyOf(operation: Operation): Story {
@@ -98,13 +102,14 @@ function storyOf(operation: Operation): Story {
       return usual(operation, "The mint made change, so that you could pay an exact amount.");
     case "restore":
       if (isRecovery(operation)) return recoveryStory(operation);
+      if (operation.followsLoss) return { title: "Renewal", ...arrived(operation, RENEWED) };
       return { ...restoreStory(operation), warning: restoreWarning(operation) };
     case "findDeposits":
       return usual(operation, "The wallet has looked for unfinished deposits.");
     case "overtaken": {
       const explanation = operation.isByRestore
         ? `Your 12 words were entered on another device, and ${amount} has moved there. Use that device from now on.`
-        : `Another device with your 12 words, or a copy of this one, has taken ${amount}. Any change is on that device.`;
+        : `Another device with your 12 words, or a copy of this one, has taken ${amount}. Any change is on that device. If you no longer have it, restore this wallet under "Backup and settings".`;
       const theft = "If that was not you, someone else has your words: put no more money here.";
       return { badge: "Moved", tone: "bad", explanation: `${explanation} ${theft}` };
     }
@@ -140,8 +145,8 @@ function sendStory(operation: OperationOf<"send">): Story {
       return { badge: "May not be paid", tone: "bad", explanation };
     }
     case "returned": {
-      const explanation =
-        "The token came back to this wallet. What that brought has its own line in the history.";
+      const spent = lost > 0n ? `${figure(lost)} of it was already spent. ` : "";
+      const explanation = `${spent}The token came back to this wallet. What that brought has its own line in the history.`;
       return { badge: "Returned", tone: "plain", explanation };
     }
     case "takenBack": {
@@ -232,7 +237,7 @@ function restoreStory(operation: OperationOf<"restore">): Story {
   if (operation.amount > 0n) return arrived(operation, "Your money has moved to this device.");
   const explanation =
     "These 12 words have no cash at this mint. That leaves out any money in their accounts at the reserve.";
-  return { badge: "No money found", tone: "plain", explanation };
+  return { badge: "No cash found", tone: "plain", explanation };
 }
 
 function restoreWarning({ lost, untraced }: OperationOf<"restore">): string | undefined {

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { PATIENCE_MS as WALLETS_PATIENCE_MS } from "../core/limits.ts";
 import { until } from "./federation.ts";
 import { photograph, type Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";
@@ -58,6 +59,14 @@ describe("in an outage", () => {
     await photograph(ada.page, "pay-unlocked");
     await ada.press("Pay 74");
     assert.match(await ada.read("Token"), /^hmtoken/);
+  });
+
+  test("the accounts at the reserve are shown without the mint", async () => {
+    const ada = await member("1,000");
+    await ada.page.route(MINT, (route) => route.abort());
+    await ada.beUnhurried(WALLETS_PATIENCE_MS);
+    await ada.go("Deposit");
+    await ada.sees("9,000");
   });
 
   test("no screen is silent until the wallet gives up", async () => {

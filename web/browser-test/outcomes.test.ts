@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Purse } from "../core/index.ts";
-import { NOTICES_WAIT_MS } from "../core/limits.ts";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 const mint = new LocalFederation();
@@ -38,16 +37,7 @@ describe("what the screens say", () => {
   test("a phone that has been online all along does not pay with spent notes", async () => {
     const old = await member("1,000");
     await restoreElsewhere(await old.words());
-    // The wallet gives the question only a moment, which a busy machine may not fit into.
-    await old.page.evaluate(
-      ([moment, patience]) => {
-        const usual = setTimeout;
-        const patient = (work: () => void, ms: number, ...values: []) =>
-          usual(work, ms === moment ? patience : ms, ...values);
-        Object.assign(window, { setTimeout: patient });
-      },
-      [NOTICES_WAIT_MS, PATIENCE_MS],
-    );
+    await old.beUnhurried();
     await old.go("Send");
     await old.type("Amount", "1");
     await old.press("Show the payment");

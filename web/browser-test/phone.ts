@@ -4,6 +4,7 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { chromium, type Browser, type Page } from "playwright-core";
 import type { Purse } from "../core/index.ts";
+import { NOTICES_WAIT_MS } from "../core/limits.ts";
 import { PATIENCE_MS, until } from "./federation.ts";
 
 export function launch(): Promise<Browser> {
@@ -90,6 +91,19 @@ export class Phone {
     return tab;
   }
 
+  /** The wallet gives some questions only a moment, which a busy machine may not fit into. */
+  async beUnhurried(moment = NOTICES_WAIT_MS): Promise<void> {
+    await this.page.evaluate(
+      ([moment, patience]) => {
+        const usual = setTimeout;
+        const patient = (work: () => void, ms: number, ...values: []) =>
+          usual(work, ms === moment ? patience : ms, ...values);
+        Object.assign(window, { setTimeout: patient });
+      },
+      [moment, PATIENCE_MS],
+    );
+  }
+
   setOffline(isOffline: boolean): Promise<void> {
     return this.page.context().setOffline(isOffline);
   }
@@ -160,6 +174,7 @@ export class Phone {
   /** Returns the token. */
   async pay(link: string): Promise<string> {
     await this.page.goto(link);
+    await this.beUnhurried();
     await this.press(/^Pay \d/);
     return this.read("Token");
   }

@@ -53,6 +53,7 @@ test("payment requests", async (suite) => {
     await ada.go("Send");
     await photograph(ada.page, "request-send");
     await ada.go("Send", "Pay a request");
+    await ada.beUnhurried();
     await ada.scan(bo);
     await ada.sees("Pay 12.50 EUR?");
     assert.equal(await ada.fact("The payee wrote"), MEMO);

@@ -106,7 +106,7 @@ test("a deposit that a lost device claims during a restore is not passed over", 
   const badges = (await heir.purse()).operations
     .filter(isWorthShowing)
     .map((it) => wordingOf(it).badge);
-  assert.deepEqual(badges, ["No money found", "On another device"]);
+  assert.deepEqual(badges, ["No cash found", "On another device"]);
   await world.run(heir.wallet.restore());
   assert.equal(await heir.spendable(), 100n);
 });

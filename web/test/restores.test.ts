@@ -346,5 +346,5 @@ test("a restore that finds nothing says so", async (t) => {
   const badges = (await ada.purse()).operations
     .filter(isWorthShowing)
     .map((it) => wordingOf(it).badge);
-  assert.deepEqual(badges, ["No money found"]);
+  assert.deepEqual(badges, ["No cash found"]);
 });

@@ -144,7 +144,7 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
       >
         <h3>Your 12 words have {figure(quote.amount)}</h3>
         <Facts facts={gains(quote)} />
-        <small>Until you move it, it stays on the device that had it.</small>
+        <small>Until you move it, another device with these words can spend it.</small>
       </Form>
     </section>
   );

@@ -123,7 +123,8 @@ export function News({ wallet, operations, isSeekingDeposits }: Props) {
   const { explanation, warning } = wordingOf(last);
   if (last.kind === "overtaken" || last.kind === "gone")
     return <p class="notice bad">{explanation}</p>;
-  if (last.kind !== "restore" || last.status === "pending" || isRecovery(last)) return null;
+  if (last.kind !== "restore" || isRecovery(last) || last.followsLoss) return null;
+  if (last.status === "pending" || last.status === "offered") return null;
   if (!warning && last.amount === 0n) return isSeekingDeposits ? null : <NoCash wallet={wallet} />;
   const news = warning ?? (cashedOut(last) > 0n ? explanation : undefined);
   return news ? <p class="notice wait">{news}</p> : null;

@@ -36,7 +36,7 @@ export function TakeToken({ wallet, operations, request }: Props & { request?: s
   const follow = useFollowing(operations, ["receive", "receiveLocked", "restore"]);
   const question = async (text: string): Promise<Proposal["question"]> => {
     if (wallet.mint.noteFee === 0n) return undefined;
-    const quote = await wallet.quoteToken(text);
+    const quote = await wallet.checkToken(text);
     return { title: `Receive ${figure(quote.amount)}?`, facts: gains(quote), yes: "Receive it" };
   };
   const receive = async (text: string): Promise<Proposal> => ({

@@ -16,15 +16,16 @@ export function Settings({ wallet, balance, join, isBackedUp, mayBeDeleted }: Pr
   const restore = async (): Promise<Proposal> => {
     const addresses = findAll(payees, "hmpayee");
     if (payees.trim() && addresses.length === 0) throw new Error("That is not a payee's address.");
-    const { fee } = await wallet.quoteReissue();
+    // Only the search can tell the fee, so the offer that follows it names that.
+    const isFree = noteFee === 0n;
     return {
       question: {
         title: "Move all your money here?",
-        facts: [{ name: "Fee", value: fee > 0n ? figure(fee) : "None" }],
+        facts: [{ name: "Fee", value: isFree ? "None" : "Shown before anything moves" }],
         caution: "Any other device with your 12 words will be left with nothing.",
-        yes: "Move it here",
+        yes: isFree ? "Move it here" : "Look for it",
       },
-      carryOut: () => wallet.restore(addresses, fee).then(() => restoring.task.go("")),
+      carryOut: () => wallet.restore(addresses, 0n).then(() => restoring.task.go("")),
     };
   };
   return (
@@ -39,9 +40,10 @@ export function Settings({ wallet, balance, join, isBackedUp, mayBeDeleted }: Pr
         <ReviewedForm review={restoring} action="Restore" isMinor propose={restore}>
           <small>
             Do this only if your money is on a device that you have lost, or will no longer use, or
-            if you have put back a backup of this browser. It moves all of it here, cancels payments
-            that nobody has collected unless they are locked, and changes your address. The mint
-            will see that your past payments were one person's.
+            if you have put back a backup of this browser. It moves all of it here, and changes your
+            address. The payments in this history stay good. Another device's are cancelled, unless
+            they are collected or locked. The mint will see that your past payments were one
+            person's.
           </small>
           <CodeField
             label="Payees' addresses, if a restore asked for them"

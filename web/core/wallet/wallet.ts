@@ -166,13 +166,19 @@ export class Wallet {
 
   /** The sum of `reserveAccounts`. */
   async reserveBalance(): Promise<bigint> {
+    await this.#upkeep.follow();
     return (await this.reserveAccounts()).reduce((sum, { amount }) => sum + amount, 0n);
   }
 
   /** What the standing account holds, and then each payout account that this device knows. */
   async reserveAccounts(): Promise<Holding[]> {
-    await this.#upkeep.follow();
-    return holdingsOf(this.#context, await this.#read());
+    const [purse, { reserve }] = [await this.#read(), this.#context];
+    // The accounts matter most while the mint is down, so it is asked for a new address only if this one fails.
+    return holdingsOf(this.#context, purse).catch(async (error: unknown) => {
+      await this.#upkeep.follow();
+      if (this.#context.reserve === reserve) throw error;
+      return holdingsOf(this.#context, purse);
+    });
   }
 
   /** Learns the payout accounts of other devices, and counts the new ones. It shows the mint what a restore does. */
