@@ -56,6 +56,8 @@ export function App({ store }: { store: WatchedStore }) {
   const join: Join = async (invite, words) => {
     const options = { words, crew, waiting, feeMax: 0n, replacesEmpty: !!wallet };
     const joined = await Wallet.join(store, invite, options);
+    // Other words could not take what is paid for the requests of the last.
+    if (!wallet || words !== undefined) waiting.clear();
     setHasJustJoined(!wallet && words === undefined);
     setWallet(joined);
   };
@@ -64,7 +66,7 @@ export function App({ store }: { store: WatchedStore }) {
   return (
     <Screens
       {...{ store, wallet, route, join, hasJustJoined }}
-      reopen={() => setWallet(undefined)}
+      reopen={() => (waiting.clear(), setWallet(undefined))}
     />
   );
 }

@@ -21,7 +21,7 @@ export function Settings({ wallet, balance, join, isBackedUp, mayBeDeleted }: Pr
     return {
       question: {
         title: "Move all your money here?",
-        facts: [{ name: "Fee", value: isFree ? "None" : "Shown before anything moves" }],
+        facts: [{ name: "Fee", value: isFree ? "None" : "You are asked first" }],
         caution: "Any other device with your 12 words will be left with nothing.",
         yes: isFree ? "Move it here" : "Look for it",
       },
