@@ -55,7 +55,7 @@ A device that shares a series catches up by one refusal for each counter that th
 
 A *locked* token that is accepted with no network could still be shown to a copy of the wallet's files. We first held that no fix was possible, since the copy has the same bytes.
 A separate review pointed out that it need not have the same *files*. The database now records the inode and time of birth of an empty file beside it
-([`anchor.rs`](../crates/wallet/src/store/anchor.rs)), and a wallet that does not find that very file draws a new address, as a restore does. The token is then error 718 there, and can be recovered.
+([`anchor.rs`](../crates/anchor/src/lib.rs)), and a wallet that does not find that very file draws a new address, as a restore does. The token is then error 718 there, and can be recovered.
 A backup that is written over the files would keep their inodes, so the anchor is replaced whenever a locked token is accepted.
 
 `a_locked_token_pays_one_of_two_copies…`, in [`copies.rs`](../crates/wallet/tests/wallet/copies.rs), was expected to fail and now passes. Beside it are the backup that is written back and the folder that is renamed, and

@@ -1,6 +1,5 @@
 //! How a wallet is kept in SQLite. No rule lives here.
 
-mod anchor;
 mod migrate;
 mod notes;
 mod requests;
@@ -14,8 +13,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anchor::Anchor;
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_anchor::Anchor;
 use harbormint_protocol::{
     Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
 };
@@ -202,14 +201,14 @@ impl Store {
         self.write("UPDATE wallet SET salt = ?", [salt.0])
     }
 
-    /// Whether the last operation began in these very files: see `anchor.rs`.
+    /// Whether the last operation began in these very files: see [`Anchor`].
     pub fn is_anchored(&self) -> Result<bool, Error> {
         Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?)
     }
 
     /// From now on no earlier copy of the files passes for these, once [`Self::remove_old_anchors`] has run.
     pub fn anchor_anew(&self) -> Result<(), Error> {
-        let anchor = Anchor::create(&self.folder)?;
+        let anchor = Anchor::create(&self.folder, LOCK)?;
         let home = fs::canonicalize(&self.folder)?.into_os_string().into_vec();
         self.write("UPDATE wallet SET home = ? WHERE NOT is_copy", [home])?;
         Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
@@ -342,7 +341,7 @@ fn make_private(folder: &Path) -> Result<(), Error> {
                 ))
             })?;
         } else {
-            is_all_ours &= name.starts_with(anchor::PREFIX);
+            is_all_ours &= name.starts_with(harbormint_anchor::PREFIX);
         }
     }
     if is_all_ours {

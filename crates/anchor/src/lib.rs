@@ -1,9 +1,12 @@
-//! Telling a wallet's files from a copy of them, and from a backup that was put back.
+//! Telling a folder from a copy of it, and from a backup that was put back.
 //!
-//! A copy has the same bytes as the original had, and knows nothing of what that has paid or accepted
-//! since. But no program that copies a file can give it the original's inode and time of birth. So the
-//! database records those of an empty file beside it, the *anchor*, which each new operation replaces.
-//! A copy of a whole disk has them all the same.
+//! A copy has the same bytes as the original had, and knows nothing of what that has done since. But no
+//! program that copies a file can give it the original's inode and time of birth. So the folder's data
+//! records those of an empty file beside it, the *anchor*. A copy of a whole disk has them all the same.
+//!
+//! A backup that is written over the folder in place leaves an anchor of the same name as it is. So
+//! replace the anchor before doing what a backup must not forget: [`Anchor::create`], store it durably,
+//! and [`Anchor::remove_others`].
 
 use std::{
     fs::{self, File, Metadata},
@@ -15,18 +18,21 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub(super) const PREFIX: &str = "anchor-";
+/// How the name of every anchor begins.
+pub const PREFIX: &str = "anchor-";
 
-/// One file, which a copy of it is not.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Anchor {
+/// One file, which a copy of it is not. Its Borsh encoding is a stored format.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
     name: String,
     identity: (u64, u128),
 }
 
 impl Anchor {
     /// Makes a new one, which is on disk before anything can refer to it.
-    pub fn create(folder: &Path) -> io::Result<Self> {
+    ///
+    /// `neighbour` names any file that is always in `folder`. The anchor may be a link to it.
+    pub fn create(folder: &Path, neighbour: &str) -> io::Result<Self> {
         let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
         let path = folder.join(&name);
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
@@ -35,7 +41,7 @@ impl Anchor {
         // file, but passes over a symbolic link.
         if file.metadata()?.created().is_err() {
             let link = path.with_extension("link");
-            if symlink(super::LOCK, &link).is_ok() {
+            if symlink(neighbour, &link).is_ok() {
                 fs::rename(link, &path)?;
             }
         }
@@ -43,6 +49,7 @@ impl Anchor {
         Ok(Self { name, identity: identity(&fs::symlink_metadata(path)?) })
     }
 
+    /// Whether this very file is in `folder`.
     pub fn is_in(&self, folder: &Path) -> io::Result<bool> {
         match fs::symlink_metadata(folder.join(&self.name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
