@@ -19,8 +19,8 @@ use std::{ops::Range, time::Duration};
 use futures::Stream;
 use harbormint_checkpoint::Totals;
 use harbormint_ledger::Credit;
-use harbormint_protocol::{Federation, GuardianId, Position, RequestId};
-use harbormint_reserve::HttpReserve;
+use harbormint_protocol::{Federation, Finding, GuardianId, Pin, Position, RequestId};
+use harbormint_reserve::{HttpReserve, Reserve, Subject};
 use reqwest::Client;
 use tokio::time::{Instant, sleep};
 
@@ -57,11 +57,16 @@ pub struct Findings {
     pub is_unmatched: bool,
     /// Set if the reserve has gone back behind the ledger's pin. Deposits and redemptions then wait.
     pub divergence: Option<Divergence>,
+    /// Whether the reserve runs from a copy of its folder that nobody has vouched for. It may then
+    /// lack movements that no pin covers, and deposits and redemptions wait too.
+    pub is_copy: bool,
     /// Whether too few guardians agreed on single deposits or payouts, so that sums had to do. The
     /// shortfall may then be greater than it shows.
     pub is_lower_bound: bool,
     /// How many of the reserve's movements were read.
     pub movements: u64,
+    /// How many of them paid into the mint's account without being deposits.
+    pub top_ups: usize,
 }
 
 /// A checkpoint whose signatures verify.
@@ -103,7 +108,10 @@ pub async fn audit(
     timeout: Duration,
 ) -> Result<Findings, Error> {
     let http = guardians::client(federation, timeout)?;
-    decide(&mut Network { federation, reserve, http }, federation, timeout).await
+    let findings = decide(&mut Network { federation, reserve, http }, federation, timeout).await?;
+    // Every journal extends the empty pin, so only a copy says that it does not.
+    let excerpt = reserve.excerpt(Pin::default(), Subject::Extension { hashes: 0 }).await?;
+    Ok(Findings { is_copy: excerpt.finding == Finding::Diverged, ..findings })
 }
 
 /// Those whom an audit hears. Each answer is verified, and no older than the call.
@@ -227,8 +235,10 @@ impl Findings {
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
             is_unmatched,
             divergence: Divergence::find(answers, federation.f(), journal, credits),
+            is_copy: false,
             is_lower_bound: false,
             movements: journal.length,
+            top_ups: journal.top_ups.len(),
         }
     }
 
@@ -239,6 +249,7 @@ impl Findings {
             && !self.is_halted
             && !self.is_unmatched
             && self.divergence.is_none()
+            && !self.is_copy
     }
 
     /// What the reserve lacks, by the checkpoint or by the current books.

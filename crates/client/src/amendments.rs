@@ -1,4 +1,4 @@
-//! Following a mint's amendments. Guardians and gateways serve them alike, and neither is trusted.
+//! Following a mint's amendments. Guardians, gateways and the reserve serve them, and none is trusted.
 
 use std::time::Duration;
 
@@ -9,6 +9,9 @@ use reqwest::StatusCode;
 use tokio::time::timeout;
 
 use crate::gateway::Failure;
+
+/// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
+pub const CARRIED_HEADER: &str = "harbormint-carried";
 
 /// Has `federation` follow every later link that the server at `url` shows. It needs a Tokio runtime.
 ///
@@ -32,6 +35,11 @@ pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.
 pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) {
+    follow_quorum(federation, proxy, patience).await;
+}
+
+/// Returns whether t guardians have answered.
+async fn follow_quorum(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
     let ask = async |it: Guardian| timeout(patience, follow(federation, &it.url, proxy)).await;
     // One round may learn where the guardians are that did not answer.
     loop {
@@ -40,7 +48,28 @@ pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: 
         let answers = calls.filter(|it| ready(matches!(it, Ok(Ok(())))));
         let is_quorum = answers.take(federation.t()).count().await == federation.t();
         if is_quorum || federation.amendments().0.len() == known {
-            return;
+            return is_quorum;
         }
     }
+}
+
+/// Gets today's roster from whoever is still where `federation` says: the guardians, or else the reserve.
+///
+/// `reserve_url` overrides the federation's. Returns whether t guardians or the reserve have answered.
+pub async fn follow_mint(
+    federation: &Federation,
+    reserve_url: Option<&str>,
+    patience: Duration,
+) -> bool {
+    let proxy = Proxy::default();
+    // The reserve comes last, since it keeps a link that a signed restart has lost.
+    if follow_quorum(federation, &proxy, patience).await {
+        return true;
+    }
+    let known = federation.amendments().0.len();
+    let url = reserve_url.map_or_else(|| federation.reserve_url(), String::from);
+    let url = format!("{}/mints/{}", url.trim_end_matches('/'), federation.id());
+    let answer = timeout(patience, follow(federation, &url, &proxy)).await;
+    let has_learnt = federation.amendments().0.len() > known;
+    has_learnt && follow_quorum(federation, &proxy, patience).await || matches!(answer, Ok(Ok(())))
 }

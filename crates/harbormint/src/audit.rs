@@ -5,8 +5,8 @@ use std::{process::ExitCode, time::Duration};
 use anyhow::Result;
 use clap::Args;
 use harbormint_audit::{Findings, Reckoning, audit};
-use harbormint_client::amendments::follow_guardians;
-use harbormint_protocol::{Federation, Invite};
+use harbormint_client::amendments::follow_mint;
+use harbormint_protocol::{Amount, Federation, Invite, Unit};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::fetch_federation;
@@ -50,7 +50,7 @@ impl Command {
         let timeout = Duration::from_secs(self.timeout.into());
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let federation = fetch_federation(&invite, &Proxy::default(), timeout).await?;
-            follow_guardians(&federation, &Proxy::default(), timeout).await;
+            follow_mint(&federation, None, timeout).await;
             let findings =
                 audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
             Ok((federation, findings))
@@ -64,7 +64,7 @@ fn describe(federation: &Federation, findings: &Findings) {
     if let Some(checkpoint) = &findings.checkpoint {
         let (epoch, signers) = (checkpoint.epoch, checkpoint.signers);
         println!("By checkpoint {epoch}, which {signers} of {n} guardians signed:");
-        tabulate(&checkpoint.reckoning);
+        tabulate(federation, &checkpoint.reckoning);
     } else {
         println!("There is no checkpoint yet.\n");
     }
@@ -72,7 +72,7 @@ fn describe(federation: &Federation, findings: &Findings) {
     println!(
         "By the reports that {reports} of {n} guardians signed just now (here no. {reporter}):"
     );
-    tabulate(&findings.current);
+    tabulate(federation, &findings.current);
     println!("{TAKEN_ON_TRUST}\n");
     if findings.is_overdrawn {
         println!("A keyset is closed, because more was spent of it than was issued.");
@@ -90,6 +90,9 @@ fn describe(federation: &Federation, findings: &Findings) {
             "The reserve has gone back behind the ledger's pin. Deposits and redemptions wait."
         );
     }
+    if findings.is_copy {
+        println!("The reserve runs from a copy of its folder, which its keeper has not confirmed.");
+    }
     if findings.is_lower_bound {
         println!("Too few guardians agree on single deposits or payouts, so more may be missing.");
     }
@@ -104,12 +107,24 @@ fn describe(federation: &Federation, findings: &Findings) {
         0 if findings.divergence.is_some() => {
             println!("The mint is NOT backed: it relies on movements that the reserve has lost.");
         }
+        0 if findings.is_copy => {
+            println!("The mint is NOT backed: the reserve may have lost movements.");
+        }
         0 => println!("The mint is fully backed."),
-        shortfall => println!("The mint is NOT backed: it has a shortfall of {shortfall}."),
+        shortfall => {
+            let shortfall = in_unit(federation, shortfall);
+            println!("The mint is NOT backed: it has a shortfall of {shortfall}.");
+        }
     }
 }
 
-fn tabulate(it: &Reckoning) {
+/// A sum as the mint's members write it.
+pub fn in_unit(federation: &Federation, sum: u128) -> String {
+    Unit::show_on_this_thread(federation.charter().unit.clone());
+    u64::try_from(sum).map_or(format!("{sum} of the least amount"), |it| Amount(it).to_string())
+}
+
+fn tabulate(federation: &Federation, it: &Reckoning) {
     let notes = format!("  notes outstanding at position {}", it.totals.position.0);
     let usual = [
         (notes.as_str(), it.totals.outstanding),
@@ -126,7 +141,7 @@ fn tabulate(it: &Reckoning) {
         ("! gone from the account, with no movement", it.vanished),
     ];
     for (label, amount) in usual.into_iter().chain(unusual.into_iter().filter(|row| row.1 > 0)) {
-        println!("  {label:<44} {amount:>20}");
+        println!("  {label:<44} {:>20}", in_unit(federation, amount));
     }
     println!();
 }

@@ -2,11 +2,11 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Address, Amount, Nonce, hash};
 use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust};
-use harbormint_reserve_server::{Config, identity, read_key, serve};
+use harbormint_reserve_server::{Config, confirm, identity, read_key, serve};
 
 use crate::files;
 
@@ -48,6 +48,14 @@ enum Order {
     Credit(Entry),
     /// Take from a member's account, for money that you hand out once this has succeeded.
     Debit(Entry),
+    /// Go on with a folder that is a copy, as after a move to a new disk. The reserve must be stopped.
+    ///
+    /// Whatever a newer folder has is then lost, until you repeat it.
+    Confirm {
+        /// The reserve's folder.
+        #[arg(long, env = "HARBORMINT_DATA")]
+        data: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -67,8 +75,14 @@ struct Entry {
     url: String,
 
     /// Your name for this entry, such as a receipt's number. It makes the command safe to repeat.
-    #[arg(long, value_name = "TEXT")]
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<String>,
+}
+
+/// An empty one, as from a script's unset variable, would make different entries count as one.
+fn parse_reference(text: &str) -> Result<String> {
+    ensure!(!text.trim().is_empty(), "a reference cannot be empty");
+    Ok(text.trim().into())
 }
 
 impl Command {
@@ -76,6 +90,13 @@ impl Command {
         let folder = match self.order {
             Some(Order::Credit(entry)) => return entry.post(Direction::Credit),
             Some(Order::Debit(entry)) => return entry.post(Direction::Debit),
+            Some(Order::Confirm { data }) => {
+                let length = confirm(&data).with_context(|| {
+                    format!("{} is not confirmed: that takes a stopped reserve", data.display())
+                })?;
+                println!("The reserve goes on from this folder, after movement {length}.");
+                return Ok(());
+            }
             None => self.data.expect("clap requires it"),
         };
         if self.print_identity {
@@ -95,7 +116,7 @@ impl Entry {
         let folder = data.display();
         let key = read_key(&data).with_context(|| format!("{folder} has no reserve's key"))?;
         let name = reference.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        let reference = Nonce(hash("harbormint/1/reserve/reference", &name.trim()).0);
+        let reference = Nonce(hash("harbormint/1/reserve/reference", &name).0);
         let adjustment =
             Adjustment { account: account.0, direction, amount: Amount(amount), reference };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -108,7 +129,8 @@ impl Entry {
             }
             (Err(error), _) => bail!(
                 "{error}. The entry may have been made. Once the reserve answers at {url}, repeat \
-                 the command with --reference {name:?}"
+                 the command with --reference={}",
+                shlex::try_quote(&name)?
             ),
         }
         Ok(())

@@ -25,6 +25,8 @@ pub(crate) struct Book {
     pub identity: SigningKey,
     pub tables: Tables,
     pub terms: Terms,
+    /// Whether a verdict, payout or approval has been added since the folder's anchor was made.
+    pub has_news: bool,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -50,7 +52,7 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, terms, mints };
+        let mut book = Self { identity, tables, terms, has_news: false, mints };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
@@ -230,6 +232,7 @@ impl Book {
             tables.set_supply(tables.supply()?.try_sub(amount).expect(WITHIN_SUPPLY))?;
         }
         count(&mut self.mints, movement);
+        self.has_news = true;
         tables.add_movement(movement.id(&self.identity.public()), movement)
     }
 }

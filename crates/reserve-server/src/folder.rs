@@ -11,7 +11,7 @@ use harbormint_reserve::Terms;
 use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, rot, schema, tables, watermark::Watermark};
+use crate::{book::Book, copies::Anchorage, rot, schema, tables, watermark::Watermark};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -31,12 +31,20 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
     Ok(())
 }
 
+/// Takes the keeper's word that the stopped reserve in `folder` is to go on, although it may be a copy.
+///
+/// Returns how many movements its journal has.
+pub fn confirm(folder: &Path) -> io::Result<u64> {
+    let (mut book, anchorage, _, _lock) = open(folder, read_key(folder)?, Terms::default())?;
+    anchorage.transact(&mut book, |book| book.tables.set_copy(false).and(book.tables.length()))
+}
+
 /// Opens the book. The folder stays locked until the file that comes with it is dropped.
 pub(crate) fn open(
     folder: &Path,
     identity: SigningKey,
     terms: Terms,
-) -> io::Result<(Book, Watermark, File)> {
+) -> io::Result<(Book, Anchorage, Watermark, File)> {
     let lock = File::create(folder.join("lock"))?;
     let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
     lock.try_lock().map_err(in_use)?;
@@ -54,14 +62,16 @@ pub(crate) fn open(
             watermark.commits()
         )));
     }
-    let book = Book::open(Connection::open(&database).map_err(io::Error::other)?, identity, terms)?;
+    let mut book =
+        Book::open(Connection::open(&database).map_err(io::Error::other)?, identity, terms)?;
     if is_version_0 {
         // Only migrated tables can be checked for rot. From now on a missing watermark is damage.
         commits_in(&database)?;
         draft(folder, &[KEY_LINE, book.identity.seed()])?.persist(folder.join(KEY_FILE))?;
     }
     sync_names(folder)?;
-    Ok((book, watermark, lock))
+    let anchorage = Anchorage::open(folder, &mut book)?;
+    Ok((book, anchorage, watermark, lock))
 }
 
 /// How many commits a sound database holds.

@@ -6,6 +6,7 @@
 mod board;
 mod book;
 mod chain;
+mod copies;
 mod endorsements;
 mod excerpts;
 mod folder;
@@ -21,6 +22,6 @@ mod tables;
 mod verdicts;
 mod watermark;
 
-pub use folder::{identity, read_key, save_identity};
+pub use folder::{confirm, identity, read_key, save_identity};
 pub use local::LocalReserve;
 pub use server::{Config, serve, serve_on};

@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    board, chain, refusals, rows,
+    board, chain, copies, refusals, rows,
     tables::{Tables, decoded},
 };
 
@@ -15,7 +15,8 @@ pub(crate) const VERSION: u32 = 6;
 const RELEASED: [u32; 2] = [0, 5];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
-const PARTS: &[&str] = &[BOOK, chain::SCHEMA, refusals::SCHEMA, rows::SCHEMA, board::SCHEMA];
+const PARTS: &[&str] =
+    &[BOOK, chain::SCHEMA, refusals::SCHEMA, rows::SCHEMA, board::SCHEMA, copies::SCHEMA];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.

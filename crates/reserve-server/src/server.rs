@@ -15,16 +15,17 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
+use harbormint_client::amendments::follow_guardians;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
+    Account, Bulletin, Chain, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
 };
 use harbormint_reserve::{
     Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Terms,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
-        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
+        CONNECTIONS_MAX, GUARDIAN_PATIENCE, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND,
+        INQUIRY_TRANSFERS_MAX, PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
     },
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
@@ -32,17 +33,19 @@ use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
     http::{self, CallProgress, Site},
+    proxy::Proxy,
 };
 use serde::Deserialize;
 use tokio::{
     net::TcpListener,
-    sync::{mpsc, oneshot},
+    sync::{OnceCell, mpsc, oneshot},
     time::{Instant, sleep},
 };
 use tower_http::cors::CorsLayer;
 
 use crate::{
     book::{Book, Genuine},
+    copies::Anchorage,
     endorsements::Delivery,
     excerpts::excerpt,
     folder,
@@ -81,18 +84,27 @@ pub async fn serve_on(
     terms: Terms,
 ) -> io::Result<()> {
     let identity = folder::identity(&folder)?;
-    let (mut book, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
+    let (mut book, anchorage, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
+    if book.tables.is_copy().map_err(io::Error::other)? {
+        tracing::error!(
+            "{} is a copy or a backup, and may lack what the original has answered. Transfers, \
+             deposits and redemptions wait. If there is no newer folder, stop the reserve and run \
+             `harbormint reserve confirm`: see \"Its folder\" in docs/reserve.md",
+            folder.display()
+        );
+    }
 
-    let mints = book.federations().cloned().collect();
+    let mints = Vec::from_iter(book.federations().cloned());
+    let asked = vec![OnceCell::new(); mints.len()];
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, watermark, waiting)
+        keep(book, &anchorage, watermark, waiting)
     });
     let run = Nonce(rand::random());
-    let desk = Arc::new(Desk { identity, run, mints, calls, known: Known::default() });
+    let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
@@ -140,6 +152,8 @@ pub(crate) struct Desk {
     run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
     mints: Vec<Federation>,
+    /// For each of them, whether its guardians have been asked for amendments.
+    asked: Vec<OnceCell<()>>,
     calls: mpsc::Sender<Call>,
     known: Known,
 }
@@ -163,13 +177,14 @@ pub(crate) struct Failure(Error);
 
 fn keep(
     mut book: Book,
+    anchorage: &Anchorage,
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
-        let tells = book.transact(|book| calls.drain(..).map(|call| call(book)).collect());
-        let tells: Vec<_> = tells.map_err(io::Error::other)?;
+        let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
+        let tells: Vec<_> = anchorage.transact(&mut book, work)?;
         watermark.raise(book.commits().map_err(io::Error::other)?)?;
         tells.into_iter().for_each(|tell| tell());
     }
@@ -199,6 +214,16 @@ impl Desk {
 
     pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
         self.mints.iter().find(|federation| federation.id() == mint).ok_or(Rejection::UnknownMint)
+    }
+
+    /// If `account` is a mint's, its amendments. It may have wound down while the reserve was not
+    /// running, so the first deposit since the start waits until the guardians have been asked.
+    async fn amendments(&self, account: Account) -> Option<(FederationId, Arc<Chain>)> {
+        let mut mints = self.mints.iter().zip(&self.asked);
+        let (mint, asked) = mints.find(|(it, _)| it.account() == account)?;
+        let proxy = Proxy::default();
+        asked.get_or_init(|| follow_guardians(mint, &proxy, GUARDIAN_PATIENCE)).await;
+        Some((mint.id(), mint.amendments()))
     }
 
     /// How many signatures the largest movement has.
@@ -297,8 +322,13 @@ async fn transfer(
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
+    let amended = desk.amendments(transfer.transfer.to).await;
     let payment = caller.book.pay(price::TRANSFER).await;
-    Ok(Json(desk.sign(desk.call(payment, move |book| book.transfer(transfer)).await??)))
+    let work = move |book: &mut Book| {
+        amended.map(|(mint, chain)| book.amend(mint, &chain.0)).transpose()?;
+        book.transfer(transfer)
+    };
+    Ok(Json(desk.sign(desk.call(payment, work).await??)))
 }
 
 async fn adjust(
@@ -371,8 +401,8 @@ impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let Self(error) = self;
         let (status, rejection) = match error {
-            Error::Rejected(busy @ Rejection::Busy) => {
-                (StatusCode::SERVICE_UNAVAILABLE, Some(busy))
+            Error::Rejected(passing @ (Rejection::Busy | Rejection::Copy)) => {
+                (StatusCode::SERVICE_UNAVAILABLE, Some(passing))
             }
             Error::Rejected(rejection) => (StatusCode::BAD_REQUEST, Some(rejection)),
             Error::Refused(_) | Error::Unknown(_) => (StatusCode::INTERNAL_SERVER_ERROR, None),

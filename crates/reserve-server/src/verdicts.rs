@@ -27,21 +27,31 @@ impl Book {
         if let Some(recorded) = self.recorded(id)? {
             return Ok(Ok(recorded));
         }
+        // The original may have given it another verdict, or paid the money to somebody else.
+        if self.tables.is_copy()? {
+            return Ok(Err(Rejection::Copy));
+        }
         if let Some(refusal) = self.lasting_objection(&transfer)? {
             return verdict(Some(refusal));
         }
         if let Some(payer) = transfer.from {
             let balance = self.tables.balance(payer)?;
-            if !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance) {
+            let is_short = !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance);
+            // The fee would take the last place before the expiry. It may be dropped, so this
+            // refusal needs a record.
+            let is_late =
+                fee > Amount::ZERO && transfer.expiry() == Some(self.tables.length()? + 1);
+            if is_short || is_late {
+                let refusal = if is_short { Refusal::InsufficientFunds } else { Refusal::Expired };
                 // Keys are free, so one that has never had money must not cost a row.
                 if balance == Amount::ZERO && !self.tables.has_paid(payer)?
                     || self.tables.count_refusals(payer)? >= REFUSALS_PER_PAYER_MAX
                 {
                     return Ok(Err(Rejection::NoFunds));
                 }
-                self.tables.add_refusal(id.0, Refusal::InsufficientFunds)?;
+                self.refuse(id, refusal)?;
                 self.tables.charge_refusal(payer, id.0, transfer.expiry())?;
-                return verdict(Some(Refusal::InsufficientFunds));
+                return verdict(Some(refusal));
             }
             if fee > Amount::ZERO {
                 let (direction, reference) = (Direction::Debit, Nonce(id.0));
@@ -72,10 +82,15 @@ impl Book {
             }
         };
         match refusal {
-            Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
+            Some(refusal) => self.refuse(id, refusal)?,
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
         Ok(Ok(Verdict { transfer: id, refusal }))
+    }
+
+    fn refuse(&mut self, id: TransferId, refusal: Refusal) -> Result<()> {
+        self.has_news = true;
+        self.tables.add_refusal(id.0, refusal)
     }
 
     fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {

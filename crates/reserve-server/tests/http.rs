@@ -136,9 +136,7 @@ async fn what_was_answered_is_in_the_files() {
     let journal = reserve.journal(0).await.unwrap();
 
     // The files of a running server are what `kill -9` would leave.
-    for file in std::fs::read_dir(first.path()).unwrap().map(Result::unwrap) {
-        std::fs::copy(file.path(), second.path().join(file.file_name())).unwrap();
-    }
+    copy(first.path(), second.path());
     let (reserve, _) = start(&cast, second.path()).await;
     assert_eq!(reserve.deposit(id).await.unwrap().unwrap().amount, Amount(10_000));
     assert_eq!(reserve.endorse(cast.endorsements(5, &facts)).await, Ok(paid));
@@ -161,9 +159,7 @@ async fn holdings_are_fresh_and_after_a_restart_differ_only_in_their_run() {
         assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 7))).await, Ok(true));
     }
     let before = reserve.holdings(asked.clone()).await.unwrap();
-    for file in std::fs::read_dir(first.path()).unwrap().map(Result::unwrap) {
-        std::fs::copy(file.path(), second.path().join(file.file_name())).unwrap();
-    }
+    copy(first.path(), second.path());
     let after = start(&cast, second.path()).await.0.holdings(asked).await.unwrap();
     assert_ne!(before.run, after.run);
     assert_eq!(before.run, reserve.holdings(vec![]).await.unwrap().run);
@@ -393,4 +389,11 @@ async fn an_excerpt_answers_only_its_own_question() {
     }
     let greedy = reserve.excerpt(Pin::default(), Subject::Extension { hashes: u32::MAX }).await;
     assert_eq!(greedy, Err(Rejection::Malformed.into()));
+}
+
+fn copy(from: &Path, to: &Path) {
+    for name in ["identity.key", "commits", "reserve.sqlite", "reserve.sqlite-wal"] {
+        std::fs::copy(from.join(name), to.join(name)).expect("it is there");
+    }
+    harbormint_reserve_server::confirm(to).expect("it is whole");
 }

@@ -3,14 +3,14 @@
 mod common;
 
 use common::{Cast, PAYEE, redemption};
-use harbormint_protocol::{Account, Amount, Nonce};
+use harbormint_protocol::{Account, Amount, Era, Finding, Motion, Nonce, Pin};
 use harbormint_reserve::{
-    Accounts, Adjustment,
+    Accounts, Adjustment, Board,
     Direction::{self, Credit, Debit},
-    Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Transfer, adjust,
+    Error, HttpReserve, Refusal, Rejection, Reserve, Subject, Terms, Transfer, adjust,
     limits::{REFUSALS_PER_PAYER_MAX, SUPPLY_MAX},
 };
-use harbormint_reserve_server::{save_identity, serve_on};
+use harbormint_reserve_server::{LocalReserve, save_identity, serve_on};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -134,4 +134,81 @@ async fn a_payer_has_few_refusals_on_record_and_an_expired_one_is_never_made() {
     assert_eq!(expiring(5, 1).await, Err(Refusal::Expired.into()));
     assert_eq!(expiring(1, 0).await, Ok(made));
     assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, refused);
+}
+
+#[tokio::test]
+async fn a_fee_does_not_push_its_transfer_past_the_expiry() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(1).await;
+    kept.enter(Credit, cast.account(), 100).await.unwrap();
+    let expiring = |length| {
+        let nonce = Transfer::expiring_nonce(length, [0; 16]);
+        reserve.transfer(cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer }))
+    };
+    assert_eq!(expiring(2).await, Err(Refusal::Expired.into()));
+    assert_eq!(kept.rows("refusals"), 1);
+    expiring(3).await.unwrap();
+    assert_eq!(["journal", "refusals"].map(|it| kept.rows(it)), [3, 0]);
+}
+
+fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
+    let runtime = tokio::runtime::Runtime::new().expect("there are threads");
+    harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
+}
+
+#[test]
+fn a_transfer_that_was_rejected_is_never_made() {
+    fails(230, "it was made", async {
+        let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+        reserve.transfer(cast.deposit(5, 0)).await.unwrap_err();
+        kept.enter(Credit, cast.account(), 5).await.unwrap();
+        assert!(reserve.transfer(cast.deposit(5, 0)).await.is_err(), "it was made");
+    });
+}
+
+#[test]
+fn one_unit_does_not_grow_the_journal_without_end() {
+    fails(231, "each was stored", async {
+        let kept @ Kept { cast, reserve, .. } = &Kept::start(Terms::default().transfer_fee.0).await;
+        kept.enter(Credit, cast.account(), 1).await.unwrap();
+        for number in 0..100 {
+            let (to, deposit) = (cast.account(), cast.deposit(1, number).transfer);
+            let _ = reserve.transfer(cast.sign(Transfer { to, claim: None, ..deposit })).await;
+        }
+        assert!(kept.rows("journal") <= 100, "each was stored");
+    });
+}
+
+/// A reserve in memory goes back as the image of a whole disk does.
+fn with_image(cast: &Cast) -> LocalReserve {
+    LocalReserve::new(cast.dealt.reserve.clone(), &cast.dealt.federation)
+}
+
+#[test]
+fn an_image_that_lacks_what_no_guardian_has_seen_is_noticed() {
+    fails(221, "nobody can tell", async {
+        let cast = Cast::new(1);
+        let reserve = with_image(&cast);
+        let image = reserve.backup();
+        reserve.transfer(cast.faucet(777, 0)).await.unwrap();
+        reserve.restore(&image);
+        let excerpt = reserve.excerpt(Pin::default(), Subject::Extension { hashes: 0 }).await;
+        assert_eq!(excerpt.unwrap().finding, Finding::Diverged, "nobody can tell");
+    });
+}
+
+#[test]
+fn an_image_brings_back_no_withdrawn_approval() {
+    fails(222, "it is back", async {
+        let cast = Cast::new(1);
+        let (reserve, mut images) = (with_image(&cast), Vec::new());
+        for motion in [Some(Motion::Seal(Era::FIRST)), None] {
+            let (minutes, keys) = (reserve.minutes().await.unwrap(), &cast.dealt.guardians[0]);
+            let approval = minutes.next_approval(&cast.dealt.federation, keys, motion);
+            reserve.approve(approval.unwrap()).await.unwrap();
+            images.push(reserve.backup());
+        }
+        reserve.restore(&images[0]);
+        let approvals = reserve.minutes().await.unwrap().approvals;
+        assert!(approvals.iter().all(|it| it.motion.is_none()), "it is back");
+    });
 }

@@ -66,6 +66,8 @@ pub enum Rejection {
     Busy,
     #[error("the account at the reserve does not hold that much yet")]
     NoFunds,
+    #[error("the reserve runs from a backup, and takes no transfer until its keeper confirms that")]
+    Copy,
 }
 
 impl Error {

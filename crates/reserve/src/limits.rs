@@ -60,6 +60,9 @@ pub const CALLS_WAITING_MAX: usize = 4096;
 /// Calls that share one write to disk.
 pub const CALLS_PER_COMMIT_MAX: usize = 512;
 
+/// How long the reserve waits for a guardian's amendments.
+pub const GUARDIAN_PATIENCE: Duration = Duration::from_secs(3);
+
 /// How long the client waits for an answer.
 pub const CALL_TIMEOUT_MS: u64 = 20_000;
 

@@ -1,8 +1,8 @@
-//! Holds the reserve's journal against the ledger's pin, and moves the pin when that is needed.
+//! Holds the reserve's journal against the ledger's pin, and moves the pin as the journal grows.
 //!
 //! The pause is each guardian's own finding, from the reserve's signed answer to a fresh question. No
-//! entry can cause it. The pin moves only to cover a deposit or a payout of this mint, so other
-//! transfers cost the ledger nothing. The ledger's side is `pinned.rs` in its crate.
+//! entry can cause it. The pin moves at once to cover a deposit or a payout of this mint, and for all
+//! else with the next check. The ledger's side is `pinned.rs` in its crate.
 
 pub(crate) mod claims;
 pub(crate) mod repay;
@@ -70,18 +70,18 @@ pub(crate) async fn run<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let (clock, signals) = (&guardian.context, &guardian.pin);
     let (mut wanted, mut under_way, mut next_check) = (0, None::<UnderWay>, clock.current());
+    // How long the journal was at the last check.
+    let mut seen = 0;
     loop {
         let (moved, now) = (signals.moved.notified(), clock.current());
-        let (pin, credits) = guardian.monitor.read(|status| (status.pin, status.credits));
+        let pin = guardian.monitor.read(|status| status.pin);
         let (generation, pinned) = (pin.generation, pin.head.length);
         under_way.take_if(|it| it.generation != generation || it.ends_at <= pinned);
         if under_way.take_if(|it| now >= it.since + ENTRY_ORDERING_PATIENCE).is_some() {
             // Whoever still waits will ask again.
             wanted = 0;
         }
-        // A ledger from before the pin relies on the journal already.
-        let first = (pin == Pin::default() && credits > 0).into();
-        wanted = mem::take(&mut *signals.wanted.lock()).max(wanted).max(first);
+        wanted = mem::take(&mut *signals.wanted.lock()).max(wanted);
 
         let stuck = under_way.as_ref().filter(|it| it.pinned == pinned);
         let (next_move, gap) =
@@ -91,14 +91,15 @@ pub(crate) async fn run<E: Runtime>(
         if must_move || now >= next_check {
             next_check = now + PIN_CHECK_INTERVAL;
             // Other moves may come first. Ours still counts if they end at one of these hashes.
-            let hashes =
-                if must_move { (wanted - pinned - 1).min(EXCERPT_HASHES_MAX.into()) } else { 0 };
+            let goal: u64 = if must_move { wanted } else { seen };
+            let hashes = goal.saturating_sub(pinned + 1).min(EXCERPT_HASHES_MAX.into());
             let subject = Subject::Extension { hashes: hashes as u32 };
             let excerpt =
                 guardian.excerpt(&reserve, subject).await.filter(|_| guardian.may_order());
+            seen = excerpt.as_ref().map_or(0, |it| it.head.length);
             let (entry, ends_at, length) = match excerpt {
                 Some(it @ Excerpt { finding: Finding::Extends(_), head, .. })
-                    if must_move && head.length > pinned =>
+                    if (must_move || under_way.is_none()) && head.length > pinned =>
                 {
                     let ends_at = head.length.min(pinned + hashes + 1);
                     (Admitted::excerpt(it, &guardian.federation), ends_at, head.length)

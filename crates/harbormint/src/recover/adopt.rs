@@ -7,7 +7,7 @@ use harbormint_audit::{Objection, audit};
 use harbormint_protocol::{Address, Motion};
 
 use super::board::Signatory;
-use crate::operator::say;
+use crate::{audit::in_unit, operator::say};
 
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,17 +24,26 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
         Reverse(motions().filter(|motion| **motion == Motion::Adopt(*it)).count())
     });
 
-    let adoption = match audit(federation, reserve, TIMEOUT).await?.adoption(&proposed) {
+    let findings = audit(federation, reserve, TIMEOUT).await?;
+    let adoption = match findings.adoption(&proposed) {
         Ok(adoption) => adoption,
+        Err(Objection::NotNeeded) if findings.is_copy => bail!(
+            "the reserve's journal extends the ledger's pin, but its folder is a copy. If there is \
+             no newer one, the keeper stops it and runs `harbormint reserve confirm --data FOLDER`"
+        ),
         Err(Objection::NotNeeded) => {
             return say(
                 "The reserve's journal extends the ledger's pin. There is nothing to adopt.",
             );
         }
-        Err(why @ Objection::Shortfall(amount)) => bail!(
-            "{why}, so nothing is signed. Once that is paid in, the keeper runs `harbormint reserve \
-             credit {} {amount} --data FOLDER`",
-            Address(federation.account())
+        // Every operator is given the same reference, so the keeper cannot pay it in twice.
+        Err(Objection::Shortfall(amount)) => bail!(
+            "the mint's account at the reserve lacks {}, so nothing is signed. Once that is paid \
+             in, the keeper runs `harbormint reserve credit {} {amount} --reference top-up-{} \
+             --data FOLDER`",
+            in_unit(federation, amount),
+            Address(federation.account()),
+            findings.top_ups + 1
         ),
         Err(why) => bail!(why),
     };

@@ -23,7 +23,7 @@ use futures::future::join_all;
 use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
-use harbormint_testkit::local::{Local, Node};
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use rusqlite::Connection;
 use tokio::{
     net::TcpListener,
@@ -32,7 +32,9 @@ use tokio::{
 };
 
 use crate::{
-    harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules},
+    harness::{
+        Folder, Member, PROGRAM, guardian, payout, with_federation, with_new_member, with_rules,
+    },
     shell::wait_until,
 };
 
@@ -125,7 +127,11 @@ pub async fn bury_thefts(local: &mut Local) -> Arc<RwLock<()>> {
 pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir(to).unwrap();
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        if file.path().is_dir() {
+            copy_folder(&file.path(), &to.join(file.file_name()));
+        } else {
+            fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
     }
 }
 
@@ -138,7 +144,8 @@ pub async fn lose_deposit(local: &mut Local, member: &Member, denominations: &[u
     member.deposit(denominations).await;
     local.kill(Node::Reserve).unwrap();
     fs::remove_dir_all(&data).unwrap();
-    fs::rename(backup, data).unwrap();
+    fs::rename(backup, &data).unwrap();
+    harbormint_reserve_server::confirm(&data).unwrap();
     local.start_all().unwrap();
 }
 
@@ -191,6 +198,20 @@ fn a_young_mint_is_audited_and_a_deposit_that_the_reserve_lost_is_found() {
         audit(&invite, 1, "shortfall of 37.").await;
         local.kill(guardian(1)).unwrap();
         audit(&invite, 3, "too few guardians").await;
+    });
+}
+
+#[test]
+fn sums_are_shown_in_the_mints_unit() {
+    let folder = Folder::new();
+    let (layout, unit) = (Layout::new(folder.path()), Unit { code: "EUR".into(), decimals: 2 });
+    let euros = |charter: &mut Charter| charter.unit = Some(unit);
+    let mut local =
+        Local::found(PROGRAM.as_ref(), layout, Ports::any().unwrap(), 4, euros).unwrap();
+    with_new_member(&mut local, async |local, member| {
+        lose_deposit(local, &member, &[12]).await;
+        let said = audit(&invite(local), 1, "shortfall of 40.96 EUR.").await;
+        assert!(!said.contains("4096"), "{said}");
     });
 }
 
@@ -287,11 +308,18 @@ async fn through_recorder(local: &Local) -> Invite {
     for path in (0..=length).map(|after| format!("/journal?after={after}")).chain([balance]) {
         recorded.insert(path.clone(), fetch(real.clone() + &path).await);
     }
+    let excerpts = format!("/mints/{}/excerpts", local.federation().id());
+    let there = format!("{real}{excerpts}");
+    let pass_on = async move |axum::Json::<String>(question)| {
+        let call = harbormint_transport::tls::client_for([&*there]).build().unwrap().post(&there);
+        call.json(&question).send().await.unwrap().bytes().await.unwrap()
+    };
+    let router = Router::new().route(&excerpts, axum::routing::post(pass_on));
     let answer = async move |uri: Uri| match recorded.get(&uri.to_string()) {
         Some(old) => old.clone(),
         None => fetch(format!("{real}{uri}")).await,
     };
-    serve_file(local, charter, listener, Router::new().fallback(answer))
+    serve_file(local, charter, listener, router.fallback(answer))
 }
 
 pub fn serve_file(

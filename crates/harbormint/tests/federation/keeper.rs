@@ -1,8 +1,15 @@
 //! A reserve as it runs outside `dev`: no faucet, and a keeper at the command line.
 
+use std::process::Command;
+
+use harbormint_protocol::{Account, Address};
 use harbormint_testkit::local::Node;
 
-use crate::{audit::invite, harness::with_federation, shell::Shell};
+use crate::{
+    audit::invite,
+    harness::{PROGRAM, with_federation},
+    shell::Shell,
+};
 
 #[test]
 fn money_enters_and_leaves_only_by_the_keepers_commands() {
@@ -22,7 +29,7 @@ fn money_enters_and_leaves_only_by_the_keepers_commands() {
         };
         local.kill(Node::Reserve).unwrap();
         let unknown = shell.fail(&entry("credit", 100));
-        let reference = unknown.rsplit('"').nth(1).unwrap();
+        let reference = unknown.trim().rsplit('=').next().unwrap();
         local.start_all().unwrap();
         for _ in 0..2 {
             shell.succeed(&format!("{} --reference {reference}", entry("credit", 100)));
@@ -42,5 +49,30 @@ fn money_enters_and_leaves_only_by_the_keepers_commands() {
                 .contains("no reserve's key")
         );
         assert!(!shell.path("typo").exists());
+    });
+}
+
+#[test]
+fn the_advised_repeat_is_the_same_entry_when_a_shell_has_read_it() {
+    with_federation(4, async |local, member| {
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let account = Account([7; 32]);
+        let credit = |more: &str, reference: &str| {
+            let line = format!("\"$0\" reserve credit {} 1 --url {url} {more}", Address(account));
+            let mut shell = Command::new("sh");
+            shell.args(["-c", &line, PROGRAM, reference]).env("HARBORMINT_DATA", &data);
+            shell.output().unwrap()
+        };
+        let (first, names) =
+            (r#"--reference="$1""#, ["cash $50", "`id` Ada's", "-5\t\"é\u{301}\\"]);
+        local.kill(Node::Reserve).unwrap();
+        let said = names.map(|name| String::from_utf8(credit(first, name).stderr).unwrap());
+        local.start_all().unwrap();
+        for (name, said) in names.into_iter().zip(said) {
+            assert!(credit(first, name).status.success());
+            assert!(credit(said.split_once("the command with ").unwrap().1, "").status.success());
+        }
+        assert_eq!(member.balance(account).await, 3);
+        assert_eq!(credit(first, " ").status.code(), Some(2));
     });
 }

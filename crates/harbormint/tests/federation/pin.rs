@@ -118,7 +118,12 @@ fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_de
             assert!(said.contains(&format!("reserve credit {mint} {lacking} ")), "{said}");
             let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
             let data = data.display();
-            shell.succeed(&format!("reserve credit {mint} {paid_in} --data {data} --url {url}"));
+            // Two operators pass on what they were told, and it is paid in once.
+            for said in [said, shell.fail(&adopt(local, 1))] {
+                let reference = said.split(' ').skip_while(|it| *it != "--reference").nth(1);
+                let options = format!("--reference {} --data {data}", reference.unwrap());
+                shell.succeed(&format!("reserve credit {mint} {paid_in} {options} --url {url}"));
+            }
         }
         for operator in 0..3 {
             assert_eq!(member.gateway.submit(kept_claim.clone()).await, Err(Error::Paused));
@@ -180,22 +185,19 @@ fn a_wallet_is_told_why_it_waits_and_finishes_once_the_true_journal_is_back() {
 }
 
 #[test]
-fn strangers_transfers_and_questions_do_not_move_the_pin() {
+fn a_reserve_that_loses_only_a_members_money_pauses_the_mint() {
     with_federation(4, async |local, member| {
-        let mut notes = member.deposit(&[0]).await;
-        let (deposit, _) = member.transfer(Amount(1)).await;
-        member.attest(deposit).await;
-        let pin = until_all(local, |it| it.pin.head.length == 4).pin;
         back_up(local, "old");
-        for _ in 0..20 {
-            member.transfer(Amount(1)).await;
-            member.attest(deposit).await;
-            notes = member.reissue(&notes).await;
-        }
-        assert_eq!(local.settled_status().unwrap().pin, pin);
-
-        // So a reserve that loses only those pauses nothing.
+        funded(&member, 777).await;
+        until_all(local, |it| it.pin.head.length == 1);
         restore(local, "old");
+        until_all(local, |it| it.pause.is_some());
+        audit(&invite(local), 1, "The reserve has gone back").await;
+
+        // The keeper repeats it, and the journal is another all the same.
+        funded(&member, 777).await;
+        (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
+        until_all(local, |it| it.pin.generation.is_some() && it.pause.is_none());
         member.deposit(&[0]).await;
     });
 }
@@ -221,31 +223,33 @@ impl Paying {
     }
 }
 
-async fn funded(member: &Member, amount: u64) -> SigningKey {
+pub async fn funded(member: &Member, amount: u64) -> SigningKey {
     let (owner, reserve) = (random_key(), member.federation.charter().reserve.identity);
     let gift = Transfer::faucet(owner.public(), Amount(amount), Nonce([0; 32]));
     member.reserve.transfer(gift.sign(&reserve, &owner)).await.unwrap();
     owner
 }
 
-fn back_up(local: &mut Local, name: &str) {
+pub fn back_up(local: &mut Local, name: &str) {
     local.kill(Node::Reserve).unwrap();
     copy_folder(&local.layout().data(Node::Reserve), &local.layout().root().join(name));
     local.start_all().unwrap();
 }
 
+/// The keeper confirms it, so only the pin can tell that it is old, as with the image of a disk.
 fn restore(local: &mut Local, name: &str) {
     local.kill(Node::Reserve).unwrap();
     fs::remove_dir_all(local.layout().data(Node::Reserve)).unwrap();
     copy_folder(&local.layout().root().join(name), &local.layout().data(Node::Reserve));
+    harbormint_reserve_server::confirm(&local.layout().data(Node::Reserve)).unwrap();
     local.start_all().unwrap();
 }
 
-fn adopt(local: &Local, operator: u8) -> String {
+pub fn adopt(local: &Local, operator: u8) -> String {
     format!("recover adopt --keys {}", local.layout().keys(guardian(operator)).display())
 }
 
-fn until_all(local: &Local, holds: impl Fn(&Status) -> bool) -> Status {
+pub fn until_all(local: &Local, holds: impl Fn(&Status) -> bool) -> Status {
     let is_so = |node| local.status(node).is_ok_and(|it| it.is_ready() && holds(&it));
     wait_until(|| local.guardians().all(is_so));
     local.status(guardian(0)).unwrap()

@@ -452,7 +452,8 @@ fn swap_reserve(local: &mut Local, away: &str, back: &str) {
     let reserve = local.layout().data(Node::Reserve);
     local.kill(Node::Reserve).unwrap();
     std::fs::rename(&reserve, reserve.with_extension(away)).unwrap();
-    copy(reserve.with_extension(back), reserve);
+    copy(reserve.with_extension(back), reserve.clone());
+    harbormint_reserve_server::confirm(&reserve).unwrap();
     local.start_all().unwrap();
 }
 

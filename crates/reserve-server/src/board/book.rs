@@ -20,6 +20,10 @@ pub(crate) const SCHEMA: &str = "
     ) STRICT;
     CREATE TABLE IF NOT EXISTS eras (mint BLOB PRIMARY KEY, eras BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS amendments (mint BLOB PRIMARY KEY, chain BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS board (
+        one INTEGER PRIMARY KEY CHECK (one = 1),
+        series INTEGER NOT NULL
+    ) STRICT;
 ";
 
 /// Whether any mint's eras are not the ones that were signed. To forget them would reopen an old one.
@@ -53,28 +57,46 @@ impl Book {
             let bytes: Vec<u8> = bytes?;
             approvals.extend(decode::<Approval>(&bytes).ok());
         }
-        Ok(Minutes { eras: self.eras(mint)?, approvals })
+        let series = self.tables.read("SELECT series FROM board", (), |row| row.get(0))?;
+        Ok(Minutes { eras: self.eras(mint)?, approvals, series: series.unwrap_or_default() })
+    }
+
+    /// A copy has forgotten withdrawals. In a new `series`, nobody can post an old approval again.
+    pub fn clear_board(&self, series: u32) -> Result<()> {
+        self.tables.write("DELETE FROM approvals", ())?;
+        self.tables.write("REPLACE INTO board VALUES (1, ?)", [series])
     }
 
     /// Takes an approval, and countersigns the seal or restart that it carries.
-    pub(super) fn approve(&self, mint: FederationId, approval: &Approval) -> Answer<()> {
+    pub(super) fn approve(&mut self, mint: FederationId, approval: &Approval) -> Answer<()> {
         let Some(federation) = self.signer_of(mint, |it| approval.verify(it)) else {
             return Ok(Err(Rejection::BadSignature));
         };
         let stays = |kept: &Approval| kept.number >= approval.number && kept.verify(federation);
-        if self.minutes(mint)?.approval_of(approval.guardian).is_some_and(stays) {
+        let before = self.minutes(mint)?;
+        if !before.is_in_series(approval)
+            || before.approval_of(approval.guardian).is_some_and(stays)
+        {
             return Ok(Ok(()));
         }
         let insert = "INSERT OR REPLACE INTO approvals VALUES (?, ?, ?)";
         self.tables.write(insert, (mint.0, approval.guardian.0, encode(approval)))?;
 
         let minutes = self.minutes(mint)?;
-        if let Some(carried) = minutes.carried(federation)
+        let carried = minutes.carried(federation);
+        // The operators of one mint cannot speak for another's members.
+        if carried.as_ref().is_some_and(|it| matches!(it.motion, Motion::Adopt(_)))
+            && self.federations().count() == 1
+        {
+            self.tables.set_copy(false)?;
+        }
+        if let Some(carried) = carried
             && self.reaches_rows(federation, &carried.motion)?
             && let Some(eras) = minutes.eras.resolve(&self.identity, mint, carried)
         {
             self.set_eras(mint, &eras)?;
         }
+        self.has_news = true;
         Ok(Ok(()))
     }
 
@@ -84,19 +106,23 @@ impl Book {
         federation.map_or(Ok(()), |_| self.set_eras(mint, eras))
     }
 
-    /// Follows `link` if it is the mint's next. Returns how many links the reserve has then.
-    pub(super) fn amend(&self, mint: FederationId, link: Link) -> Answer<u64> {
+    /// Follows each of `links` that is the mint's next. Returns how many links the reserve has then.
+    pub fn amend(&self, mint: FederationId, links: &[Link]) -> Answer<u64> {
         let Some(federation) = self.signer_of(mint, |_| true) else {
             return Ok(Err(Rejection::UnknownMint));
         };
         let known = federation.amendments().0.len();
-        federation.follow(&[link]);
+        federation.follow(links);
         let chain = federation.amendments();
         if chain.0.len() > known {
             let insert = "INSERT OR REPLACE INTO amendments VALUES (?, ?)";
             self.tables.write(insert, (mint.0, encode(&*chain)))?;
         }
         Ok(Ok(chain.0.len() as u64))
+    }
+
+    pub(super) fn link(&self, mint: FederationId, number: u64) -> Option<Vec<u8>> {
+        self.signer_of(mint, |_| true)?.amendments().link(number).map(encode)
     }
 
     /// Follows the links on disk. Guardians bring again any that have rotted.

@@ -16,7 +16,7 @@ impl Board for LocalReserve {
     }
 
     async fn amend(&self, link: Link) -> Result<u64, Error> {
-        Ok(self.call(|book| book.amend(self.mint.id(), link))?)
+        Ok(self.call(|book| book.amend(self.mint.id(), &[link]))?)
     }
 
     async fn minutes(&self) -> Result<Minutes, Error> {

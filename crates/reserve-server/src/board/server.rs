@@ -8,6 +8,7 @@ use axum::{
         Path, Query, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
+    http::StatusCode,
     routing::{get, post},
 };
 use harbormint_protocol::{Approval, Eras, FederationId, Link};
@@ -18,13 +19,14 @@ use harbormint_reserve::{
 
 use crate::{
     price,
-    server::{Caller, Desk, Reply, malformed},
+    server::{Caller, Desk, Failure, Reply, malformed},
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new()
         .route("/mints/{mint}/approvals", post(approve))
         .route("/mints/{mint}/amendments", post(amend))
+        .route("/mints/{mint}/amendments/{number}", get(link))
         .route("/mints/{mint}/eras", post(remind))
         .route("/mints/{mint}/minutes", get(minutes))
 }
@@ -60,7 +62,19 @@ async fn amend(
 ) -> Reply<u64> {
     let (Path(mint), Json(Hex(link))) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let payment = caller.book.pay(price::receipt(link.endorsements.len())).await;
-    Ok(Json(desk.call(payment, move |book| book.amend(mint, link)).await??))
+    Ok(Json(desk.call(payment, move |book| book.amend(mint, &[link])).await??))
+}
+
+/// As guardians and gateways serve it.
+async fn link(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<(FederationId, u64)>, PathRejection>,
+) -> Result<Result<Vec<u8>, StatusCode>, Failure> {
+    let Path((mint, number)) = path.map_err(malformed)?;
+    let payment = caller.book.pay(price::page(1, desk.federation(mint)?.n())).await;
+    let link = desk.call(payment, move |book| Ok(book.link(mint, number))).await?;
+    Ok(link.ok_or(StatusCode::NOT_FOUND))
 }
 
 async fn minutes(
@@ -73,5 +87,5 @@ async fn minutes(
         (path.map_err(malformed)?, query.map_err(malformed)?);
     let payment = caller.book.pay(price::page(desk.federation(mint)?.n(), 1)).await;
     let minutes = desk.call(payment, move |book| book.minutes(mint)).await?;
-    Ok(Json(desk.sign(FreshMinutes { mint, nonce, minutes })))
+    Ok(Json(desk.sign(FreshMinutes { mint, nonce, series: minutes.series, minutes })))
 }

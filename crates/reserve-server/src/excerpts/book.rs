@@ -20,7 +20,9 @@ impl Book {
         };
         let pinned = question.pin.head;
         let finding = match &question.subject {
-            _ if !chain::passes(&self.tables.0, pinned)? => Finding::Diverged,
+            _ if self.tables.is_copy()? || !chain::passes(&self.tables.0, pinned)? => {
+                Finding::Diverged
+            }
             Subject::Extension { hashes } if *hashes <= EXCERPT_HASHES_MAX => {
                 Finding::Extends(self.tables.hashes_after(pinned.length, *hashes)?)
             }

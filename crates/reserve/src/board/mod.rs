@@ -41,6 +41,9 @@ pub struct Minutes {
     pub eras: Eras,
     /// Each operator's newest, in ascending order of the guardians.
     pub approvals: Vec<Approval>,
+    /// The upper half of the number of each approval that the board takes. A copy draws a new one.
+    #[borsh(skip)]
+    pub series: u32,
 }
 
 /// What the reserve signs in answer to a call for the minutes.
@@ -53,6 +56,10 @@ pub struct FreshMinutes {
     /// As they were after the call came.
     #[serde(with = "hex_borsh")]
     pub minutes: Minutes,
+    /// See [`Minutes::series`]. It needs no signature: a false one only has an approval dropped.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub series: u32,
 }
 
 impl Statement for FreshMinutes {
@@ -70,6 +77,11 @@ impl Minutes {
         self.approvals.iter().find(|approval| approval.guardian == guardian)
     }
 
+    /// Whether `approval` was made for this board.
+    pub fn is_in_series(&self, approval: &Approval) -> bool {
+        approval.number >> 32 == u64::from(self.series)
+    }
+
     /// Signs the approval that replaces this operator's. `None` if the keys are no guardian's.
     pub fn next_approval(
         &self,
@@ -79,7 +91,7 @@ impl Minutes {
     ) -> Option<Approval> {
         let guardian = federation.charter().find(&keys.identity.public())?;
         let earlier = self.approval_of(guardian).filter(|it| it.verify(federation));
-        let number = earlier.map_or(0, |it| it.number.saturating_add(1));
+        let number = earlier.map_or(u64::from(self.series) << 32, |it| it.number.saturating_add(1));
         Some(Approval::sign(&keys.identity, federation.id(), guardian, number, motion))
     }
 }

@@ -1,0 +1,108 @@
+//! The reserve runs from a copy of its folder, which lacks what no pin covers.
+
+use std::process::Command;
+
+use harbormint_protocol::*;
+use harbormint_reserve::{Accounts, Board, Transfer};
+use harbormint_testkit::local::{Local, Node};
+
+use crate::{
+    audit::{audit, invite},
+    harness::{guardian, random_key, with_federation},
+    pin::{adopt, back_up, funded, until_all},
+    shell::Shell,
+};
+
+/// Runs `script` on the reserve's folder, `$1`, and the backup's, `$2`.
+fn sh(local: &Local, script: &str) {
+    let folders = [local.layout().data(Node::Reserve), local.layout().root().join("old")];
+    assert!(
+        Command::new("sh").args(["-ec", script, "sh"]).args(folders).status().unwrap().success()
+    );
+}
+
+fn put_back(local: &mut Local, script: &str) {
+    local.kill(Node::Reserve).unwrap();
+    sh(local, script);
+    local.start_all().unwrap();
+}
+
+const REPLACE: &str = r#"rm -r "$1"; cp -a "$2" "$1""#;
+const OVERWRITE: &str = r#"cp -a "$2"/. "$1""#;
+
+#[test]
+fn a_copy_gives_no_verdict_and_pauses_the_mint_until_its_keeper_confirms_it() {
+    with_federation(4, async |local, member| {
+        let data = local.layout().data(Node::Reserve);
+        let (shell, confirm) = (Shell::new(), format!("reserve confirm --data {}", data.display()));
+        for way in [REPLACE, OVERWRITE] {
+            // The backup is of a running reserve, and no guardian sees the credit.
+            local.guardians().for_each(|node| local.kill(node).unwrap());
+            member.reserve.journal_length().await.unwrap();
+            local
+                .pause(Node::Reserve)
+                .and_then(|()| local.wait_until_paused(Node::Reserve))
+                .unwrap();
+            sh(local, r#"rm -rf "$2"; cp -a "$1" "$2""#);
+            local.resume(Node::Reserve).unwrap();
+            funded(&member, 777).await;
+            put_back(local, way);
+
+            let (owner, reserve) = (random_key(), member.federation.charter().reserve.identity);
+            let gift = Transfer::faucet(owner.public(), Amount(1), Nonce([0; 32]));
+            for _ in 0..2 {
+                let verdict = member.reserve.transfer(gift.sign(&reserve, &owner)).await;
+                assert_eq!(verdict.map_err(|it| it.code()), Err(626));
+                put_back(local, "true");
+            }
+            until_all(local, |it| it.pause.is_some());
+            audit(&invite(local), 1, "runs from a copy").await;
+            assert!(shell.fail(&adopt(local, 0)).contains("reserve confirm"));
+            assert!(shell.fail(&confirm).contains("stopped reserve"));
+
+            local.kill(Node::Reserve).unwrap();
+            shell.succeed(&confirm);
+            local.start_all().unwrap();
+            member.deposit(&[0]).await;
+        }
+        // Neither a new name nor new rights make a copy.
+        put_back(local, r#"mv "$1" "$1.x"; chmod -R go-rwx "$1.x"; mv "$1.x" "$1""#);
+        audit(&invite(local), 0, "fully backed").await;
+    });
+}
+
+#[test]
+fn an_adoption_does_for_the_keepers_word() {
+    with_federation(4, async |local, member| {
+        back_up(local, "old");
+        funded(&member, 777).await;
+        until_all(local, |it| it.pin.head.length == 1);
+        put_back(local, REPLACE);
+        (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
+        member.deposit(&[0]).await;
+    });
+}
+
+#[test]
+fn withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again() {
+    with_federation(4, async |local, member| {
+        let keys = [0, 1, 2].map(|it| local.layout().keys(guardian(it)));
+        let recover = |operator: usize, step| {
+            Shell::new().succeed(&format!("recover {step} --keys {}", keys[operator].display()))
+        };
+        member.deposit(&[0]).await;
+        (0..2).for_each(|operator| drop(recover(operator, "seal 0")));
+        back_up(local, "old");
+        let withdrawn = member.reserve.minutes().await.unwrap().approvals;
+        assert_eq!(withdrawn.len(), 2, "a restart keeps them");
+        (0..2).for_each(|operator| drop(recover(operator, "withdraw")));
+        put_back(local, REPLACE);
+        for approval in withdrawn {
+            member.reserve.approve(approval).await.unwrap();
+        }
+        for (count, operator) in (1..).zip([2, 1, 0]) {
+            let said = recover(operator, "seal 0");
+            assert!(said.contains(&format!("Signed. It has {count} of the 3")), "{said}");
+        }
+    });
+}

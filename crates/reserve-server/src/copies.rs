@@ -1,0 +1,87 @@
+//! Notices that the folder is a copy, or that a backup has been copied over it.
+//!
+//! A copy cannot tell what the original has answered since. The pin shows most of that, but not the
+//! last second, nor what came while the mint was closed, nor any refusal or approval. Only the keeper
+//! knows whether there is a newer folder.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use harbormint_anchor::Anchor;
+use harbormint_protocol::{decode, encode};
+use rusqlite::Result;
+
+use crate::{book::Book, tables::Tables};
+
+/// It has no row in a database from before there were anchors.
+pub(crate) const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS folder (
+        one INTEGER PRIMARY KEY CHECK (one = 1),
+        anchor BLOB NOT NULL,
+        is_copy INTEGER NOT NULL
+    ) STRICT;
+";
+
+/// The subfolder that holds the anchor.
+pub(crate) struct Anchorage(PathBuf);
+
+impl Anchorage {
+    /// Marks `book` as a copy unless its anchor is in `folder`.
+    pub fn open(folder: &Path, book: &mut Book) -> io::Result<Self> {
+        let anchorage = Self(folder.join("anchor"));
+        fs::create_dir_all(&anchorage.0)?;
+        File::open(folder)?.sync_all()?;
+        let recorded = book.tables.read("SELECT anchor FROM folder", (), |row| row.get(0));
+        let is_original = match recorded.map_err(io::Error::other)? {
+            Some::<Vec<u8>>(bytes) => {
+                decode::<Anchor>(&bytes).map_or(Ok(false), |it| it.is_in(&anchorage.0))?
+            }
+            None => true,
+        };
+        anchorage.transact(book, |book| {
+            book.has_news = true;
+            if !is_original {
+                book.tables.set_copy(true)?;
+                book.clear_board(rand::random())?;
+            }
+            Ok(())
+        })?;
+        Ok(anchorage)
+    }
+
+    /// [`Book::transact`]. After news, the anchor that an earlier backup names is gone.
+    pub fn transact<T>(
+        &self,
+        book: &mut Book,
+        calls: impl FnOnce(&mut Book) -> Result<T>,
+    ) -> io::Result<T> {
+        let done = book.transact(|book| {
+            let answers = calls(book)?;
+            let renew = || Anchor::create(&self.0, "../lock");
+            let anchor = std::mem::take(&mut book.has_news).then(renew).transpose();
+            if let Ok(Some(anchor)) = &anchor {
+                let query =
+                    "INSERT INTO folder VALUES (1, ?1, 0) ON CONFLICT DO UPDATE SET anchor = ?1";
+                book.tables.write(query, [encode(anchor)])?;
+            }
+            Ok((answers, anchor))
+        });
+        let (answers, anchor) = done.map_err(io::Error::other)?;
+        anchor?.map_or(Ok(()), |it| it.remove_others(&self.0))?;
+        Ok(answers)
+    }
+}
+
+impl Tables {
+    /// Whether this is a copy that nobody has vouched for.
+    pub fn is_copy(&self) -> Result<bool> {
+        Ok(self.read("SELECT is_copy FROM folder", (), |row| row.get(0))?.unwrap_or_default())
+    }
+
+    pub fn set_copy(&self, is_copy: bool) -> Result<()> {
+        self.write("UPDATE folder SET is_copy = ?", [is_copy])
+    }
+}

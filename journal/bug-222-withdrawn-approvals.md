@@ -1,0 +1,19 @@
+# Bug 222: withdrawn approvals came back with the reserve's backup
+
+**Found by** a separate test of the reserve.
+
+**How it showed.** Four operators approved a seal, and withdrew. The reserve went back to a backup from between. One operator's `recover seal` then closed the mint.
+
+**The cause.** A withdrawal is kept only on the reserve's board, and no pin covers that.
+
+**The fix.** A reserve that [finds itself a copy](bug-221-reserve-loses-a-credit.md) clears its board. Anybody can read approvals, and could then post the old ones again.
+So it also draws a new series, which is the upper half of each approval's number. Signed formats do not change.
+
+An expiry would need clocks that agree. Clearing the board at every start would also cover images of a disk, but a plain restart would then lose approvals that were confirmed, and an adoption that guardians had yet to read.
+
+**The cost.** Operators repeat their approvals after a restore or a move.
+
+**What remains.** An image of the whole disk is not known as a copy, and brings its approvals back.
+
+**The test.** federation: `withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again`.
+reserve-server: `an_image_brings_back_no_withdrawn_approval` is expected to fail.
