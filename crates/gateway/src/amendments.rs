@@ -1,12 +1,12 @@
 //! Keeps up with the mint's amendments, which the gateway needs itself and passes on to wallets.
 
 use std::{
-    fs,
+    fs, mem,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use harbormint_client::amendments::follow;
+use harbormint_client::amendments::{follow, follow_mint};
 use harbormint_protocol::{Chain, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{
@@ -24,13 +24,18 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
         // A hung disk must not keep the guardians from being asked.
         spawn_blocking(move || load(&file, &federation));
     }
-    let (mut turns, mut saved) = (interval(AMENDMENTS_INTERVAL), 0);
+    let (mut turns, mut saved, mut heard) = (interval(AMENDMENTS_INTERVAL), 0, true);
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     for guardian in (0..federation.n()).cycle() {
         turns.tick().await;
         let (url, proxy) = (federation.roster().swap_remove(guardian).url, Proxy::default());
-        // Another guardian is asked next, so no failure matters.
-        let _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
+        let answer = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
+        // All guardians may have moved, or be in reach only at the addresses that it was given.
+        let hears = matches!(answer, Ok(Ok(())))
+            || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
+        if mem::replace(&mut heard, hears) && !hears {
+            tracing::warn!("cannot ask for amendments, at the guardians' pages or at the reserve");
+        }
         let chain = federation.amendments();
         if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
             saved = chain.0.len();

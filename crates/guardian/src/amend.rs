@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL},
+    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL, RESERVE_RETRY_INTERVAL},
     spread::Admitted,
 };
 
@@ -92,7 +92,7 @@ pub(crate) async fn remind_reserve<E: Runtime>(
         let amendments = shown.map_err(|_| Error::Stopped)?.clone();
         let length = amendments.chain.0.len();
         let knows_all = show_links(&guardian, &reserve, &amendments.chain).await;
-        let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { ENTRY_ORDERING_PATIENCE };
+        let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { RESERVE_RETRY_INTERVAL };
         select! {
             _ = async { ledger.wait_for(|it| it.chain.0.len() > length).await.map(drop) } => {},
             () = guardian.context.sleep(gap) => {},

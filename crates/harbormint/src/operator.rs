@@ -8,10 +8,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Args;
-use harbormint_client::amendments::follow_guardians;
+use harbormint_client::amendments::follow_mint;
 use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianId, GuardianKeys};
-use harbormint_transport::proxy::Proxy;
 
 use crate::files;
 
@@ -41,7 +40,8 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub async fn new(files: &Files) -> Result<Self> {
+    /// `reserve_url` is for a reserve that is not where the mint says.
+    pub async fn new(files: &Files, reserve_url: Option<&str>) -> Result<Self> {
         let path = files.keys.as_deref().context("name your guardian's key file with --keys")?;
         let passphrase = files.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
         let (founded, keys) = secrets::read_keys(path, passphrase.as_ref())?;
@@ -49,9 +49,15 @@ impl Operator {
         let federation = files.federation.as_deref().map_or(Ok(founded), files::read_json)?;
         let guardian = keys.owner(&federation).filter(|_| federation.id() == id);
         let guardian = guardian.context("the key file belongs to another federation")?;
-        follow_guardians(&federation, &Proxy::default(), PATIENCE).await;
+        follow_mint(&federation, reserve_url, PATIENCE).await;
         Ok(Self { federation, guardian, keys })
     }
+}
+
+/// [`follow_mint`], for a command that has no runtime.
+pub fn follow_amendments(federation: &Federation) -> Result<bool> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(follow_mint(federation, None, PATIENCE)))
 }
 
 pub fn say(line: &str) -> Result<()> {

@@ -9,7 +9,7 @@ use harbormint_protocol::{Federation, Nonce, Receipt, Serial, Statement, decode}
 use harbormint_runtime as runtime;
 use tokio::time::{sleep, timeout};
 
-use crate::pages;
+use crate::{operator::follow_amendments, pages};
 
 /// For the guardians to be reached and to ask each other. They send no verdict, and only halt.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -21,6 +21,7 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
     let receipt = hex::decode(hex.trim_ascii()).ok().and_then(|bytes| decode(&bytes).ok());
     let receipt: Receipt = receipt.context("the file holds no receipt in hex")?;
     ensure!(receipt.verify(&federation), "this federation's guardians did not sign the receipt");
+    follow_amendments(&federation)?;
     let (fact, federation) = (receipt.fact, Arc::new(federation));
 
     let config =

@@ -1,16 +1,22 @@
 //! `harbormint worker`.
 
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use commonware_runtime::Supervisor;
+use harbormint_client::amendments::follow_mint;
 use harbormint_crypto::{bls, ed25519::SigningKey};
 use harbormint_guardian::secrets;
 use harbormint_protocol::Federation;
 use harbormint_transport::address;
 use harbormint_worker::Remote;
+use tokio::time::sleep;
 
-use crate::files;
+use crate::{files, operator::PATIENCE};
+
+/// Between a worker's questions for new amendments.
+const AMENDMENTS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Lend this machine's cores to a guardian. It gets that guardian's key shares.
 #[derive(Args)]
@@ -27,7 +33,7 @@ pub struct Command {
     #[arg(long, env = "HARBORMINT_WORKER_KEY", value_name = "FILE")]
     key: PathBuf,
 
-    /// Where the guardian listens for clients [default: as in the federation file].
+    /// Where the guardian listens for clients [default: as in the federation file, or as amended].
     #[arg(long, env = "HARBORMINT_GUARDIAN_ADDRESS", value_name = "HOST:PORT")]
     address: Option<String>,
 
@@ -46,7 +52,7 @@ impl Command {
             let names: Vec<_> = roster.iter().map(|it| it.name.as_str()).collect();
             format!("there is no guardian {:?}. From number 0 they are {names:?}", self.guardian)
         })?;
-        let address = self.address.unwrap_or_else(|| guardian.client_address.clone());
+        let address = self.address.clone().unwrap_or_else(|| guardian.client_address.clone());
         address::check(&address)?;
         if !self.key.exists() {
             let key = SigningKey::random(&mut rand::rng());
@@ -57,13 +63,34 @@ impl Command {
         tracing::info!("the guardian's list of workers must have this line: {}", key.public());
 
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        let worker = Remote {
+        let mut worker = Remote {
             federation: federation.id(),
             guardian: guardian.identity,
             address,
             key: Arc::new(key),
             cores: self.threads.unwrap_or_else(all_cores),
         };
-        match harbormint_runtime::without_disk(1, |context| worker.run(context))? {}
+        match harbormint_runtime::without_disk(1, async |context| {
+            loop {
+                let address = tokio::select! {
+                    never = worker.clone().run(context.child("worker")) => return never,
+                    address = next_address(&federation, &worker), if self.address.is_none() => address,
+                };
+                tracing::info!(address, "the guardian has moved");
+                worker.address = address;
+            }
+        })? {}
+    }
+}
+
+/// Waits until amendments have the guardian elsewhere than `worker` dials it.
+async fn next_address(federation: &Federation, worker: &Remote) -> String {
+    loop {
+        follow_mint(federation, None, PATIENCE).await;
+        let listed = federation.roster().into_iter().find(|it| it.identity == worker.guardian);
+        if let Some(moved) = listed.filter(|it| it.client_address != worker.address) {
+            return moved.client_address;
+        }
+        sleep(AMENDMENTS_INTERVAL).await;
     }
 }

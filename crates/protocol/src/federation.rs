@@ -156,7 +156,8 @@ struct File {
     charter: Charter,
     keysets: Vec<KeysetSpec>,
     /// Each guardian that has moved, as it was before. The latest move comes first. No hash covers
-    /// these: they only lead back to the files that older invites pin.
+    /// these: they lead back to the files that older invites pin. An entry that is given twice in a
+    /// row sets aside one amendment that moved the guardian there.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     former: Vec<Guardian>,
@@ -169,12 +170,16 @@ impl Federation {
     }
 
     /// The file after `guardian` has moved to these addresses, if it is on the roster.
+    ///
+    /// The move beats the amendments that have been followed, and no later one.
     pub fn after_move(mut self, guardian: Guardian) -> Option<Self> {
-        let was = self.file.relist(guardian.clone())?;
-        if was != guardian {
-            self.file.former.insert(0, was);
-            self.file.former.truncate(MOVES_MAX);
+        let id = self.charter().find(&guardian.identity)?;
+        if let Some((amended, count)) = self.amended(id).filter(|(it, _)| *it != guardian) {
+            self.file.list(amended.clone())?;
+            self.file.former.splice(..0, vec![amended; count]);
         }
+        self.file.list(guardian)?;
+        self.file.former.truncate(MOVES_MAX);
         Some(self)
     }
 
@@ -199,7 +204,7 @@ impl Federation {
         self.amendments.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Takes each of `links` that comes next and is valid. Nothing ever takes one back.
+    /// Takes each of `links` that comes next and is valid. It never takes one back.
     pub fn follow(&self, links: &[Link]) {
         let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
         let mut head = chain.head(self.id);
@@ -211,17 +216,38 @@ impl Federation {
         }
     }
 
+    /// Replaces its amendments with a ledger's, which lacks any that a signed restart has lost.
+    ///
+    /// Returns whether they were others.
+    pub fn rely_on(&self, ledger: &Chain) -> bool {
+        let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
+        let is_other = chain.head(self.id) != ledger.head(self.id);
+        if is_other {
+            *chain = Arc::new(ledger.clone());
+        }
+        is_other
+    }
+
     /// The guardians, at the addresses that they have now.
     pub fn roster(&self) -> Vec<Guardian> {
-        let (chain, mut roster) = (self.amendments(), self.charter().guardians.clone());
-        for (id, guardian) in self.guardian_ids().zip(&mut roster) {
-            if let Some(site) = chain.site(id) {
-                guardian.peer_address = site.peer_address.to_string();
-                guardian.client_address = site.client_address.to_string();
-                guardian.url = site.url.to_string();
-            }
-        }
-        roster
+        let listed = self.guardian_ids().zip(&self.charter().guardians);
+        listed.map(|(id, it)| self.amended(id).map_or_else(|| it.clone(), |(it, _)| it)).collect()
+    }
+
+    /// Where amendments have last moved a guardian, and how many that name that place still count.
+    fn amended(&self, id: GuardianId) -> Option<(Guardian, usize)> {
+        let chain = self.amendments();
+        let last = chain.sites(id).next_back()?;
+        let guardian = Guardian {
+            peer_address: last.peer_address.to_string(),
+            client_address: last.client_address.to_string(),
+            url: last.url.to_string(),
+            ..self.guardian(id)?.clone()
+        };
+        let is_twice = |pair: &&[Guardian]| pair.iter().all(|it| *it == guardian);
+        let set_aside = self.file.former.windows(2).filter(is_twice).count();
+        let count = chain.sites(id).filter(|it| *it == last).count().saturating_sub(set_aside);
+        (count > 0).then_some((guardian, count))
     }
 
     /// Where the reserve is now.
@@ -366,6 +392,14 @@ impl File {
             self.relist(former.next()?)?;
         }
         Some(self)
+    }
+
+    fn list(&mut self, guardian: Guardian) -> Option<()> {
+        let was = self.relist(guardian.clone())?;
+        if was != guardian {
+            self.former.insert(0, was);
+        }
+        Some(())
     }
 
     /// Returns the entry that `guardian` replaces. Only addresses change, so the id does not.

@@ -1,6 +1,7 @@
-//! The pages of amendments: the links for everyone, and the ballots for `harbormint amend`.
+//! The pages of amendments: the links for everyone, and the ballots for `harbormint amend`. And how
+//! a guardian whose ledger lacks amendments finds the others.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Router,
@@ -9,20 +10,33 @@ use axum::{
     http::StatusCode,
     routing::get,
 };
+use commonware_runtime::{Clock, Spawner};
+use harbormint_client::amendments::{CARRIED_HEADER, follow_mint};
 use harbormint_protocol::{Ballot, Federation, decode, encode, limits::AMENDMENT_BYTES_MAX, price};
 use harbormint_transport::fair::Allowance;
 
-use crate::Monitor;
+use crate::{Monitor, Setup};
+
+/// Between the questions of a guardian that has not caught up.
+const ASKING_GAP: Duration = Duration::from_secs(2);
+/// How long it waits for each answer.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
-    let known = federation.clone();
+    let shown = monitor.clone();
     let link = async move |Path(number): Path<u64>| {
-        known.amendments().link(number).map(encode).ok_or(StatusCode::NOT_FOUND)
+        let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
+        shown.ballots.ledger.borrow().chain.link(number).map(encode).ok_or(missing)
     };
-    let ballots = monitor.ballots.clone();
+    let shown = monitor.clone();
     let list = async move || {
-        let (ledger, handed_in) = (ballots.ledger.borrow().clone(), ballots.handed_in.borrow());
-        encode(&[&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values())))
+        caught_up(&shown).map(|()| {
+            let ledger = shown.ballots.ledger.borrow().clone();
+            let handed_in = shown.ballots.handed_in.borrow();
+            let carried = ledger.carried.as_ref().map(|it| it.amendment.id().to_string());
+            let ballots = [&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values()));
+            (carried.map(|id| [(CARRIED_HEADER, id)]), encode(&ballots))
+        })
     };
     let ballots = monitor.ballots.clone();
     let cast = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
@@ -34,4 +48,31 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
     Router::new()
         .route("/amendments/{number}", get(link))
         .route("/ballots", get(list).post(cast).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
+}
+
+/// A ledger that is empty or behind cannot say what there is not.
+fn caught_up(monitor: &Monitor) -> Result<(), StatusCode> {
+    monitor.lifecycle().may_testify().then_some(()).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+}
+
+/// Takes the addresses from whoever shows amendments until the ledger has caught up, and then from that.
+pub(super) fn keep_up<R>(
+    context: impl Clock + Spawner,
+    setup: &Setup<R>,
+    reserve_url: Option<String>,
+) {
+    let (federation, monitor) = (setup.federation.clone(), setup.monitor.clone());
+    context.spawn(async move |clock| {
+        loop {
+            clock.sleep(ASKING_GAP).await;
+            // Whoever dials watches the ledger's amendments, and so is woken.
+            let ledger = &monitor.ballots.ledger;
+            if caught_up(&monitor).is_ok() {
+                ledger.send_if_modified(|it| federation.rely_on(&it.chain));
+            } else {
+                follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
+                ledger.send_modify(|_| ());
+            }
+        }
+    });
 }

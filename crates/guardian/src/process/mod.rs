@@ -121,6 +121,7 @@ impl Config {
             );
             let monitor = setup.monitor.clone();
             front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
+            amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
             let (clock, monitor) = (front.child("space"), setup.monitor.clone());
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {

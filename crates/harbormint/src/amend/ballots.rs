@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use harbormint_client::amendments::follow_guardians;
+use harbormint_client::amendments::{CARRIED_HEADER, follow_guardians};
 use harbormint_ledger::Amendments;
 use harbormint_protocol::{
-    Amendment, Ballot, GuardianId, decode, encode, limits::AMENDMENT_BYTES_MAX,
+    Amendment, Ballot, Digest, GuardianId, decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{proxy::Proxy, read_body, tls};
 use reqwest::{Client, Method};
@@ -19,8 +19,24 @@ use crate::operator::{Operator, PATIENCE};
 const ORDERING_PATIENCE: Duration = Duration::from_secs(60);
 const POLL_GAP: Duration = Duration::from_millis(200);
 
-/// A guardian's page of ballots: those in its ledger, and those that it was handed.
-type Page = (Vec<Ballot>, Vec<Ballot>);
+/// A guardian's page of ballots.
+struct Page {
+    /// Those in its ledger.
+    ordered: Vec<Ballot>,
+    handed_in: Vec<Ballot>,
+    carried: Option<Digest>,
+}
+
+/// What is carried, and the body.
+type Answer = (Option<Digest>, Vec<u8>);
+
+/// What the guardians show.
+pub struct Seen {
+    /// The chain, and each operator's newest ballot that a ledger has.
+    pub ledger: Amendments,
+    /// The amendment that has had its approvals, whatever the ballots are now, and is no link yet.
+    pub carried: Option<Digest>,
+}
 
 pub struct Guardians<'a> {
     operator: &'a Operator,
@@ -34,19 +50,14 @@ impl<'a> Guardians<'a> {
         Ok(Self { operator, http: http.build()? })
     }
 
-    /// The chain, and each operator's newest ballot that a ledger shows.
-    pub async fn read(&self) -> Result<Amendments> {
-        let ordered = self.pages().await?.into_iter().flat_map(|(ordered, _)| ordered);
-        let ballots = self.newest(ordered);
-        follow_guardians(&self.operator.federation, &Proxy::default(), PATIENCE).await;
-        let chain = (*self.operator.federation.amendments()).clone();
-        Ok(Amendments { chain, carried: None, ballots })
+    pub async fn read(&self) -> Result<Seen> {
+        Ok(self.sum_up(self.pages().await?).await)
     }
 
     /// Replaces this operator's ballot, and waits until that has had its effect.
-    pub async fn cast(&self, choice: Option<Amendment>) -> Result<Amendments> {
+    pub async fn cast(&self, choice: Option<Amendment>) -> Result<Seen> {
         let Operator { federation, guardian, keys, .. } = self.operator;
-        let all = self.pages().await?.into_iter().flat_map(|(ordered, waiting)| [ordered, waiting]);
+        let all = self.pages().await?.into_iter().flat_map(|it| [it.ordered, it.handed_in]);
         let last = self.newest(all.flatten()).remove(guardian);
         // The guardians may have lost a ballot that a cheat has kept, so the clock counts too.
         let number = last.map_or(0, |ballot| ballot.number.saturating_add(1));
@@ -54,18 +65,19 @@ impl<'a> Guardians<'a> {
         let ballot = Ballot::sign(&keys.identity, federation.id(), *guardian, number, choice);
         let settled = async {
             self.ask_all(Method::POST, encode(&ballot)).await?;
-            // One honest ledger that has it is enough.
-            let is_in = |pages: Vec<Page>| {
-                let count = pages.iter().filter(|(ordered, _)| ordered.contains(&ballot)).count();
-                federation.committee().includes_honest(count)
-            };
-            while !is_in(self.pages().await?) {
-                sleep(POLL_GAP).await;
-            }
             loop {
-                let seen = self.read().await?;
-                if seen.pending(federation).iter().all(|(_, votes)| votes.len() < federation.t()) {
-                    return Ok(seen);
+                // Guardians that have fallen behind meanwhile will answer again.
+                let pages = self.pages().await.unwrap_or_default();
+                // One honest ledger that has it is enough.
+                let count = pages.iter().filter(|it| it.ordered.contains(&ballot)).count();
+                if federation.committee().includes_honest(count) {
+                    let seen = self.sum_up(pages).await;
+                    let pending = seen.ledger.pending(federation);
+                    if seen.carried.is_none()
+                        && pending.iter().all(|it| it.1.len() < federation.t())
+                    {
+                        return Ok(seen);
+                    }
                 }
                 sleep(POLL_GAP).await;
             }
@@ -74,6 +86,21 @@ impl<'a> Guardians<'a> {
             "the guardians have your word, but the mint has not acted on it yet. It may still: \
              see `harbormint status`, and later `harbormint amend list`",
         )?
+    }
+
+    /// The chain is read after the pages, so it has whatever they no longer show as carried.
+    async fn sum_up(&self, pages: Vec<Page>) -> Seen {
+        let federation = &self.operator.federation;
+        follow_guardians(federation, &Proxy::default(), PATIENCE).await;
+        let chain = (*federation.amendments()).clone();
+        let is_believed = |id: &Digest| {
+            let count = pages.iter().filter(|it| it.carried == Some(*id)).count();
+            federation.committee().includes_honest(count)
+                && chain.0.iter().all(|link| link.amendment.id() != *id)
+        };
+        let carried = pages.iter().filter_map(|it| it.carried).find(is_believed);
+        let ballots = self.newest(pages.into_iter().flat_map(|it| it.ordered));
+        Seen { ledger: Amendments { chain, carried: None, ballots }, carried }
     }
 
     fn newest(&self, ballots: impl Iterator<Item = Ballot>) -> BTreeMap<GuardianId, Ballot> {
@@ -88,24 +115,30 @@ impl<'a> Guardians<'a> {
 
     async fn pages(&self) -> Result<Vec<Page>> {
         let pages = self.ask_all(Method::GET, Vec::new()).await?;
-        Ok(pages.iter().filter_map(|page| decode(page).ok()).collect())
+        let read = |(carried, body): Answer| {
+            decode(&body).ok().map(|(ordered, handed_in)| Page { ordered, handed_in, carried })
+        };
+        Ok(pages.into_iter().filter_map(read).collect())
     }
 
     /// The answers of t guardians, or of as many as answer if one of them must be honest.
-    async fn ask_all(&self, method: Method, body: Vec<u8>) -> Result<Vec<Vec<u8>>> {
+    async fn ask_all(&self, method: Method, body: Vec<u8>) -> Result<Vec<Answer>> {
         let federation = &self.operator.federation;
         let ask = async |url: String| {
             let url = format!("{}/ballots", url.trim_end_matches('/'));
             let call = self.http.request(method.clone(), url).body(body.clone());
             let mut response = call.send().await.ok()?.error_for_status().ok()?;
-            read_body(&mut response, 2 * federation.n() * AMENDMENT_BYTES_MAX).await.ok()?
+            let carried = response.headers().get(CARRIED_HEADER);
+            let carried = carried.and_then(|it| it.to_str().ok()?.parse().ok());
+            let body = read_body(&mut response, 2 * federation.n() * AMENDMENT_BYTES_MAX).await;
+            Some((carried, body.ok()??))
         };
         let calls: FuturesUnordered<_> =
             federation.roster().into_iter().map(|it| ask(it.url)).collect();
         let answers: Vec<_> = calls.filter_map(ready).take(federation.t()).collect().await;
         ensure!(
             federation.committee().includes_honest(answers.len()),
-            "only {} of the {} guardians answer",
+            "only {} of the {} guardians answer, and have caught up",
             answers.len(),
             federation.n()
         );

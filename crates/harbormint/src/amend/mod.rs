@@ -6,10 +6,11 @@ mod wording;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amendment, Digest};
+use harbormint_protocol::{Amendment, Chain, Digest, Federation};
+use harbormint_reserve::{Board, HttpReserve};
 
 use crate::operator::{Files, Operator, say};
-use ballots::Guardians;
+use ballots::{Guardians, Seen};
 use proposal::Proposal;
 
 /// Read, propose and approve changes to the mint, such as a new address.
@@ -43,12 +44,12 @@ enum Step {
 impl Command {
     pub fn run(self) -> Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let operator = Operator::new(&self.files).await?;
+            let operator = Operator::new(&self.files, None).await?;
             let (federation, guardians) = (&operator.federation, Guardians::of(&operator)?);
-            let seen = guardians.read().await?;
+            let Seen { ledger: seen, carried } = guardians.read().await?;
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
-                    return wording::list(federation, &seen).iter().try_for_each(|it| say(it));
+                    return wording::list(federation, &seen, carried).iter().try_for_each(|it| say(it));
                 }
                 Step::Withdraw => None,
                 Step::Propose(proposal) => {
@@ -72,8 +73,26 @@ impl Command {
                     Some(amendment.clone())
                 }
             };
-            let seen = guardians.cast(choice.clone()).await?;
-            wording::outcome(federation, &seen, choice.as_ref()).iter().try_for_each(|it| say(it))
+            let earlier = seen.ballots.get(&operator.guardian).and_then(|it| it.amendment.clone());
+            let earlier = earlier.filter(|it| it.previous == seen.chain.head(federation.id()));
+            let seen = guardians.cast(choice.clone()).await?.ledger;
+            let mut lines = wording::outcome(federation, &seen, choice.as_ref(), earlier.as_ref());
+            if seen.chain.wind_down().is_some() && !tell_reserve(federation, &seen.chain).await {
+                let warning = "The reserve has not answered. It may take deposits until a guardian reaches it.";
+                lines.insert(0, warning.into());
+            }
+            lines.iter().try_for_each(|it| say(it))
         })
     }
+}
+
+/// It is the reserve that refuses deposits, so it must know of a wind-down before the operator does.
+async fn tell_reserve(federation: &Federation, chain: &Chain) -> bool {
+    let reserve = HttpReserve::new(federation, None);
+    for (number, link) in (1..).zip(&chain.0) {
+        if !reserve.amend(link.clone()).await.is_ok_and(|known| known >= number) {
+            return false;
+        }
+    }
+    true
 }

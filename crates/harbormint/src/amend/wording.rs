@@ -1,15 +1,25 @@
 //! Amendments in plain words.
 
 use harbormint_ledger::Amendments;
-use harbormint_protocol::{Amendment, Change, Federation, GuardianId, Site, WindDown};
+use harbormint_protocol::{Amendment, Change, Digest, Federation, GuardianId, Site, WindDown};
 
-pub fn list(federation: &Federation, seen: &Amendments) -> Vec<String> {
+pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>) -> Vec<String> {
     let mut lines = Vec::new();
     for (number, link) in (1..).zip(&seen.chain.0) {
         lines.push(format!("Amendment {number} is in force:"));
         lines.extend(changes(federation, &link.amendment));
     }
     let pending = seen.pending(federation);
+    if let Some(id) = carried {
+        lines.push(format!(
+            "Amendment {id} has had its approvals, and nothing can stop it. It is in force as soon \
+             as {} guardians run.",
+            federation.t()
+        ));
+        let known = pending.iter().filter(|(it, _)| it.id() == id);
+        lines.extend(known.flat_map(|(it, _)| changes(federation, it)));
+        return lines;
+    }
     for (amendment, in_favour) in &pending {
         lines.extend(waiting(federation, amendment, in_favour));
     }
@@ -17,16 +27,23 @@ pub fn list(federation: &Federation, seen: &Amendments) -> Vec<String> {
     lines
 }
 
-/// What has come of an operator's ballot for `choice`.
+/// What has come of an operator's ballot for `choice`, which replaced one for `earlier`.
 pub fn outcome(
     federation: &Federation,
     seen: &Amendments,
     choice: Option<&Amendment>,
+    earlier: Option<&Amendment>,
 ) -> Vec<String> {
+    let place =
+        |amendment: &Amendment| seen.chain.0.iter().position(|link| link.amendment == *amendment);
     let Some(choice) = choice else {
-        return vec!["You now approve nothing. What is in force stays so.".into()];
+        let Some((earlier, index)) = earlier.and_then(|it| Some((it, place(it)?))) else {
+            return vec!["You now approve nothing. What is in force stays so.".into()];
+        };
+        let title = format!("That came too late. Amendment {} is now in force:", index + 1);
+        return [title].into_iter().chain(changes(federation, earlier)).collect();
     };
-    if let Some(index) = seen.chain.0.iter().position(|link| link.amendment == *choice) {
+    if let Some(index) = place(choice) {
         let title = format!("Amendment {} is now in force:", index + 1);
         return [title].into_iter().chain(changes(federation, choice)).collect();
     }

@@ -55,8 +55,8 @@ enum Step {
 impl Command {
     pub fn run(self) -> Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let operator =
-                Signatory::of(Operator::new(&self.files).await?, self.reserve_url.as_deref());
+            let url = self.reserve_url.as_deref();
+            let operator = Signatory::of(Operator::new(&self.files, url).await?, url);
             match self.step {
                 None => restart::show(&operator).await,
                 Some(Step::Seal { era }) => restart::seal(&operator, era).await,

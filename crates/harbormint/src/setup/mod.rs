@@ -12,7 +12,7 @@ use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianCode, Invite};
 use zeroize::Zeroizing;
 
-use crate::files;
+use crate::{files, operator::follow_amendments};
 use roster::Site;
 
 /// Found a federation, together with the other guardians.
@@ -92,7 +92,11 @@ impl Command {
                 );
             }
             Self::Run(founder) => founder.run()?,
-            Self::Invite { gateways, file } => println!("{}", Invite::new(&file.read()?, gateways)),
+            Self::Invite { gateways, file } => {
+                let federation = file.read()?;
+                follow_amendments(&federation)?;
+                println!("{}", Invite::new(&federation, gateways));
+            }
             Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
         }
         Ok(())
@@ -133,12 +137,19 @@ impl FederationFile {
         let guardian = old.charter().guardians.iter().find(|guardian| guardian.name == name);
         let guardian = guardian.with_context(|| format!("no guardian is called {name}"))?;
         let moved = site.guardian(name, guardian.identity);
+        let is_informed = follow_amendments(&old)?;
         let new = old.after_move(moved).expect("it is on the roster");
         files::write_json(&self.federation, &new)?;
 
         println!("{name} is now at {site}. The federation is still\n\n  {}\n", new.id());
         println!("Its file has a new fingerprint:\n\n  {}\n", new.fingerprint());
         println!("Restart guardians and gateways with it, and publish a new invite code.");
+        if !is_informed {
+            eprintln!(
+                "\nNeither a quorum nor the reserve has answered. If an amendment has moved {name} \
+                 before, start the reserve and run this again, or that amendment may still count."
+            );
+        }
         Ok(())
     }
 }

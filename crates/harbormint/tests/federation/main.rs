@@ -5,6 +5,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod amended;
 mod audit;
 mod backups;
 mod bad_input;
@@ -29,6 +30,7 @@ mod races;
 mod rates;
 mod readiness;
 mod relay;
+mod reserve_copies;
 mod reserve_files;
 mod restart;
 mod setup;

@@ -102,6 +102,7 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     let mut file = serde_json::to_value(local.federation()).unwrap();
     let guardians = file["charter"]["guardians"].as_array_mut().unwrap().iter_mut();
     guardians.for_each(|it| it["url"] = local.url(Node::Gateway(9)).into());
+    file["charter"]["reserve"]["url"] = local.url(Node::Gateway(9)).into();
     let path = folder.path().join("deaf.json");
     fs::write(&path, file.to_string()).unwrap();
     restart_with(&mut local, Node::Gateway(0), &[("--federation", path.display().to_string())]);

@@ -40,9 +40,9 @@ impl Chain {
         self.0.get(usize::try_from(number.checked_sub(1)?).ok()?)
     }
 
-    /// Where `guardian` has last moved to.
-    pub fn site(&self, guardian: GuardianId) -> Option<&Site> {
-        self.changes().rev().find_map(|change| match change {
+    /// Each place that `guardian` has moved to, oldest first.
+    pub fn sites(&self, guardian: GuardianId) -> impl DoubleEndedIterator<Item = &Site> {
+        self.changes().filter_map(move |change| match change {
             Change::MoveGuardian(moved, site) if *moved == guardian => Some(site),
             _ => None,
         })

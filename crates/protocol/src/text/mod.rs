@@ -59,8 +59,8 @@ impl Invite {
     ///
     /// It names f+1 guardians too, so that one of them is honest and up.
     pub fn new(federation: &Federation, gateways: Vec<String>) -> Self {
-        let guardians = federation.charter().guardians.iter().take(federation.f() + 1);
-        let guardians = guardians.map(|guardian| guardian.url.clone()).collect();
+        let guardians = federation.roster().into_iter().take(federation.f() + 1);
+        let guardians = guardians.map(|guardian| guardian.url).collect();
         Self { fingerprint: federation.fingerprint(), gateways, guardians }
     }
 

@@ -1,6 +1,7 @@
 //! The federation file and a guardian's key file.
 
 use harbormint_protocol::*;
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use serde_json::{Value, json};
 
 use crate::mint::{MINT, Mint};
@@ -143,4 +144,36 @@ fn a_key_file_names_its_owner_only_if_it_is_whole() {
     assert_eq!(owner(&damaged, MINT.federation()), None);
     let other = Mint::new(7, 1);
     assert_eq!(owner(&bytes, other.federation()), None);
+}
+
+#[test]
+fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
+    let dealt = Dealt::new(4, &mut ChaCha20Rng::seed_from_u64(0), |_| {}).unwrap();
+    let (id, first) = (dealt.federation.id(), dealt.federation.fingerprint());
+    let (mut federation, me) = (dealt.federation.clone(), GuardianId(0));
+    // An amendment's place has a capital.
+    for place in "AbAbBAacAAbbC".chars() {
+        let at = place.to_ascii_lowercase().to_string();
+        if place.is_lowercase() {
+            let (peer_address, client_address, url) = (at.clone(), at.clone(), at.clone());
+            let moved =
+                Guardian { peer_address, client_address, url, ..federation.roster().remove(0) };
+            federation = federation.after_move(moved).unwrap();
+        } else {
+            let [peer_address, client_address, url] = [(); 3].map(|()| at.parse().unwrap());
+            let changes =
+                vec![Change::MoveGuardian(me, Site { peer_address, client_address, url })];
+            let amendment = Amendment { previous: federation.amendments().head(id), changes };
+            let endorse = |(guardian, keys): (_, &GuardianKeys)| {
+                Endorsement::sign(&keys.identity, id, guardian, amendment.id())
+            };
+            let endorsements =
+                federation.guardian_ids().zip(&dealt.guardians).map(endorse).collect();
+            federation.follow(&[Link { amendment, endorsements }]);
+        }
+        assert_eq!(federation.roster()[0].url, at);
+        assert!(federation.clone().pinned_by(first).is_some());
+    }
+    assert!(federation.rely_on(&Chain::default()) && !federation.rely_on(&Chain::default()));
+    assert_eq!(federation.roster()[0].url, "b");
 }

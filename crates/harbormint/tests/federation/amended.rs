@@ -1,0 +1,241 @@
+//! Every command and server finds a mint that has been amended.
+
+use std::{fs, net::SocketAddr, process::Command};
+
+use harbormint_protocol::*;
+use harbormint_reserve::{Accounts, Refusal, Transfer};
+use harbormint_testkit::local::{Local, Node};
+
+use crate::{
+    audit::SHORT_EPOCHS,
+    backups::{empty, lose_gateway},
+    gate::{load, reboot, save, start, stop},
+    harness::{PROGRAM, guardian, random_key, with_federation, with_rules},
+    pin::funded,
+    shell::{Shell, wait_until},
+};
+
+/// What the last of three operators is told.
+fn carry(local: &Local, options: &str) -> String {
+    let amend = |operator, step: &str| {
+        let keys = local.layout().keys(guardian(operator));
+        Shell::new().succeed(&format!("amend {step} --keys {}", keys.display()))
+    };
+    let said = amend(0, &format!("propose {options}"));
+    let approve = format!("approve {}", said.split_whitespace().last().unwrap());
+    amend(1, &approve);
+    amend(2, &approve)
+}
+
+/// Restarts guardian 3 on the ports of the guardian with number `site`.
+fn move_last(local: &mut Local, site: u8) -> [SocketAddr; 3] {
+    let site = local.ports().guardian(GuardianId(site));
+    local.kill(guardian(3)).unwrap();
+    for (option, address) in
+        ["--listen-peers", "--listen-clients", "--listen-http"].iter().zip(site)
+    {
+        set(local, guardian(3), option, &address.to_string());
+    }
+    local.start(guardian(3)).unwrap();
+    site
+}
+
+fn set(local: &mut Local, node: Node, option: &str, value: &str) {
+    let line = local.command_line(node);
+    match line.iter().position(|it| it == option) {
+        Some(at) => line[at + 1] = value.into(),
+        None => line.extend([option.into(), value.into()]),
+    }
+}
+
+fn amend_last(local: &mut Local) -> [SocketAddr; 3] {
+    let (name, site) = (last_name(local), local.ports().guardian(GuardianId(4))[0]);
+    carry(local, &format!("--move-guardian {name} --address {site}"));
+    let link = format!("/mints/{}/amendments/1", local.federation().id());
+    wait_until(|| get(&(local.url(Node::Reserve) + &link)).is_some());
+    move_last(local, 4)
+}
+
+fn last_name(local: &Local) -> String {
+    local.federation().charter().guardians[3].name.clone()
+}
+
+fn get(url: &str) -> Option<Vec<u8>> {
+    ureq::get(url).config().proxy(None).build().call().ok()?.body_mut().read_to_vec().ok()
+}
+
+#[test]
+fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
+    with_federation(4, async |local, member| {
+        let owner = funded(&member, 1).await;
+        // No guardian can bring it the link.
+        let nowhere = local.url(Node::Gateway(5));
+        local.settled_status().unwrap();
+        for node in local.guardians() {
+            local.kill(node).unwrap();
+            set(local, node, "--reserve-url", &nowhere);
+            local.start_all().unwrap();
+        }
+        local.kill(Node::Reserve).unwrap();
+        let said = carry(local, "--wind-down Farewell");
+        assert!(
+            said.contains("now in force") && said.contains("reserve has not answered"),
+            "{said}"
+        );
+
+        local.start_all().unwrap();
+        let (mint, reserve) =
+            (member.federation.account(), member.federation.charter().reserve.identity);
+        let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
+        let verdict = member.reserve.transfer(deposit.sign(&reserve, &owner)).await;
+        assert_eq!(verdict, Err(Refusal::WindingDown.into()));
+    });
+}
+
+#[test]
+fn a_worker_a_proof_and_a_gateway_without_the_guardians_pages_follow_a_move() {
+    with_federation(4, async |local, member| {
+        let (shell, notes) = (Shell::new(), member.deposit(&[0]).await);
+        let receipt = member.accepted(&member.replacing(&notes).spend(&notes)).await.receipt;
+        fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
+        let federation = local.layout().federation().display().to_string();
+        let _worker = shell.start(
+            &format!("worker --federation {federation} --guardian 3 --key key --threads 1"),
+            &[],
+        );
+        let site = amend_last(local);
+        wait_until(|| shell.log().contains(&site[1].to_string()));
+
+        wait_until(|| get(&format!("http://{}/ready", site[2])).is_some());
+        let said = shell.succeed(&format!("proof show receipt --federation {federation}"));
+        assert!(!said.contains("does not answer"), "{said}");
+
+        let mut file = serde_json::to_value(local.federation()).unwrap();
+        let guardians = file["charter"]["guardians"].as_array_mut().unwrap().iter_mut();
+        guardians.for_each(|it| it["url"] = local.url(Node::Gateway(5)).into());
+        fs::write(shell.path("blind.json"), file.to_string()).unwrap();
+        set(local, Node::Gateway(1), "--federation", shell.path("blind.json").to_str().unwrap());
+        local.start(Node::Gateway(1)).unwrap();
+        wait_until(|| get(&(local.url(Node::Gateway(1)) + "/amendments/1")).is_some());
+    });
+}
+
+#[test]
+fn a_move_in_the_file_beats_an_older_amendment() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
+        amend_last(local);
+        let (file, site) = (local.layout().federation(), local.ports().guardian(GuardianId(5))[0]);
+        let (file, name) = (file.to_str().unwrap(), last_name(local));
+        local.kill(guardian(0)).unwrap();
+        Shell::new()
+            .succeed(&format!("setup move --federation {file} --name {name} --address {site}"));
+        for node in [guardian(1), guardian(2), guardian(3), Node::Gateway(0)] {
+            set(local, node, "--federation", file);
+            local.restart(node).unwrap();
+        }
+        move_last(local, 5);
+        // Each has read the amendment in its ledger by the time that it is ready.
+        [1, 2].into_iter().for_each(|it| local.wait_until_ready(guardian(it)).unwrap());
+        wait_until(|| get(&(local.url(Node::Gateway(0)) + "/amendments/1")).is_some());
+        member.reissue(&notes).await;
+    });
+}
+
+#[test]
+fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
+        let site = amend_last(local);
+        wait_until(|| get(&format!("http://{}/ready", site[2])).is_some());
+        for node in (0..3).map(guardian) {
+            local.kill(node).and_then(|()| local.clear_memory(node)).unwrap();
+            fs::remove_dir_all(local.layout().data(node)).unwrap();
+        }
+        (0..3).for_each(|it| local.start(guardian(it)).unwrap());
+        wait_until(|| local.status(guardian(0)).is_ok());
+        for page in ["/amendments/1", "/ballots"] {
+            assert!(local.get(guardian(0), page).unwrap_err().to_string().contains("503"));
+        }
+        let recover = |operator, step: &str| {
+            let mut command = Command::new(PROGRAM);
+            command
+                .args(["recover", step, "0", "--keys"])
+                .arg(local.layout().keys(guardian(operator)));
+            String::from_utf8(command.output().unwrap().stdout).unwrap()
+        };
+        for (step, done) in [("seal", "Era 0 is sealed"), ("restart", "has begun")] {
+            wait_until(|| (0..3).any(|operator| recover(operator, step).contains(done)));
+        }
+        member.reissue(&notes).await;
+    });
+}
+
+#[test]
+fn a_new_invite_names_a_guardian_where_it_is_now() {
+    with_federation(4, async |local, _| {
+        let site = local.ports().guardian(GuardianId(4));
+        let name = &local.federation().charter().guardians[0].name;
+        carry(local, &format!("--move-guardian {name} --address {}", site[0]));
+        let line = format!("setup invite --federation {}", local.layout().federation().display());
+        let invite: Invite = Shell::new().succeed(&line).parse().unwrap();
+        assert_eq!(invite.guardians[0], format!("http://{}", site[2]));
+    });
+}
+
+#[test]
+fn a_guardian_forgets_an_amendment_that_a_restart_has_lost() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let mut notes = member.deposit(&[0]).await;
+        local.kill(Node::Reserve).unwrap();
+        local.settled_status().unwrap();
+        stop(local, 0..1);
+        save(local, 0..1, "old");
+        start(local, 0..1);
+        local.wait_until_ready(guardian(0)).unwrap();
+        let change = format!("--add-gateway {}", local.url(Node::Gateway(1)));
+        carry(local, &change);
+        let link = local.url(guardian(3)) + "/amendments/1";
+        wait_until(|| get(&link).is_some());
+        let epoch = local.settled_status().unwrap().epoch;
+        while local.status(guardian(3)).unwrap().certified_epoch <= epoch + 1 {
+            notes = member.reissue(&notes).await;
+        }
+
+        lose_gateway(local);
+        stop(local, 0..4);
+        reboot(local, 0..4);
+        load(local, 0..1, "old");
+        empty(local, 1..3);
+        local.start(Node::Reserve).unwrap();
+        start(local, 0..3);
+        crate::restart::restart(local, 0, 0..3, "--accept-loss --without 3");
+        start(local, 3..4);
+        local.wait_until_ready(guardian(3)).unwrap();
+        assert_eq!(get(&link), None);
+        assert!(carry(local, &change).contains("Amendment 1 is now in force"));
+    });
+}
+
+/// Stand-ins show a ledger in which the third ballot came before the first was withdrawn.
+#[test]
+fn an_amendment_that_is_carried_is_not_said_to_wait_for_approvals() {
+    with_federation(4, async |local, _| {
+        let (id, shell) = (Digest([7; 32]), Shell::new());
+        let page = async move || ([("harbormint-carried", id.to_string())], vec![0u8; 8]);
+        let pages = axum::Router::new().route("/ballots", axum::routing::get(page));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, pages).into_future());
+        for (stand_ins, saying) in [(1, "No amendment waits"), (4, "nothing can stop it")] {
+            let mut file = serde_json::to_value(local.federation()).unwrap();
+            let guardians = file["charter"]["guardians"].as_array_mut().unwrap();
+            guardians[..stand_ins].iter_mut().for_each(|it| it["url"] = url.clone().into());
+            fs::write(shell.path("file"), file.to_string()).unwrap();
+            let mut list = Command::new(PROGRAM);
+            list.args(["amend", "--federation"]).arg(shell.path("file"));
+            list.arg("--keys").arg(local.layout().keys(guardian(0)));
+            crate::audit::run(list, 0, saying).await;
+        }
+    });
+}
