@@ -19,8 +19,8 @@ use std::{ops::Range, time::Duration};
 use futures::Stream;
 use harbormint_checkpoint::Totals;
 use harbormint_ledger::Credit;
-use harbormint_protocol::{Federation, Finding, GuardianId, Pin, Position, RequestId};
-use harbormint_reserve::{HttpReserve, Reserve, Subject};
+use harbormint_protocol::{Federation, GuardianId, Position, RequestId};
+use harbormint_reserve::HttpReserve;
 use reqwest::Client;
 use tokio::time::{Instant, sleep};
 
@@ -109,9 +109,7 @@ pub async fn audit(
 ) -> Result<Findings, Error> {
     let http = guardians::client(federation, timeout)?;
     let findings = decide(&mut Network { federation, reserve, http }, federation, timeout).await?;
-    // Every journal extends the empty pin, so only a copy says that it does not.
-    let excerpt = reserve.excerpt(Pin::default(), Subject::Extension { hashes: 0 }).await?;
-    Ok(Findings { is_copy: excerpt.finding == Finding::Diverged, ..findings })
+    Ok(Findings { is_copy: reserve.is_copy().await?, ..findings })
 }
 
 /// Those whom an audit hears. Each answer is verified, and no older than the call.

@@ -27,7 +27,9 @@ use harbormint_reserve::{
         CONNECTIONS_MAX, GUARDIAN_PATIENCE, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND,
         INQUIRY_TRANSFERS_MAX, PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
     },
-    wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
+    wire::{
+        Balance, Challenge, Deposited, Folder, Hex, Problem, Signed, Statement, Transfers, Verdict,
+    },
 };
 use harbormint_transport::{
     Source, descriptors_max,
@@ -113,6 +115,7 @@ pub async fn serve_on(
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
         .route("/terms", get(async move || Json(terms)))
+        .route("/folder", get(show_folder))
         .route("/adjustments", post(adjust))
         .route("/transfers", post(transfer))
         .route("/accounts/{account}", get(balance))
@@ -349,6 +352,17 @@ async fn balance(
     let Path(account) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::LOOK_UP).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
+}
+
+async fn show_folder(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<Challenge>, QueryRejection>,
+) -> Reply<Signed<Folder>> {
+    let Query(Challenge { nonce }) = query.map_err(malformed)?;
+    let payment = caller.book.pay(price::LOOK_UP).await;
+    let is_copy = desk.call(payment, |book| book.tables.is_copy()).await?;
+    Ok(Json(desk.sign(Folder { nonce, is_copy })))
 }
 
 #[derive(Deserialize)]

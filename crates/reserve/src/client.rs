@@ -21,7 +21,7 @@ use crate::{
     journal::redemption,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
     pass::{PASS_HEADER, Pass},
-    wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
+    wire::{Balance, Deposited, Folder, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 
 /// A client for one federation's reserve. It needs a Tokio runtime. Clones share connections.
@@ -82,6 +82,13 @@ impl HttpReserve {
         self.open(signed, |said: &Holdings| {
             said.inquiry == inquiry.digest(mint) && said.amounts.len() == inquiry.transfers.len()
         })
+    }
+
+    /// Whether it now runs from a copy of its folder that nobody has vouched for.
+    pub async fn is_copy(&self) -> Result<bool, Error> {
+        let nonce = Nonce(rand::random());
+        let signed = self.get(format!("/folder?nonce={nonce}")).await?;
+        Ok(self.open(signed, |said: &Folder| said.nonce == nonce)?.is_copy)
     }
 
     async fn signed_balance(&self, account: Account) -> Result<Balance, Error> {

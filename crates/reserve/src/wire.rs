@@ -71,6 +71,19 @@ pub struct Problem {
     pub message: String,
 }
 
+/// What the reserve knows of its own files.
+#[derive(BorshSerialize, Serialize, Deserialize)]
+pub struct Folder {
+    /// The caller's.
+    pub nonce: harbormint_protocol::Nonce,
+    /// Whether they are a copy that nobody has vouched for.
+    pub is_copy: bool,
+}
+
+impl Statement for Folder {
+    const DOMAIN: &str = "harbormint/1/reserve/folder";
+}
+
 impl Statement for Verdict {
     const DOMAIN: &str = "harbormint/1/reserve/verdict";
 }

@@ -308,18 +308,11 @@ async fn through_recorder(local: &Local) -> Invite {
     for path in (0..=length).map(|after| format!("/journal?after={after}")).chain([balance]) {
         recorded.insert(path.clone(), fetch(real.clone() + &path).await);
     }
-    let excerpts = format!("/mints/{}/excerpts", local.federation().id());
-    let there = format!("{real}{excerpts}");
-    let pass_on = async move |axum::Json::<String>(question)| {
-        let call = harbormint_transport::tls::client_for([&*there]).build().unwrap().post(&there);
-        call.json(&question).send().await.unwrap().bytes().await.unwrap()
-    };
-    let router = Router::new().route(&excerpts, axum::routing::post(pass_on));
     let answer = async move |uri: Uri| match recorded.get(&uri.to_string()) {
         Some(old) => old.clone(),
         None => fetch(format!("{real}{uri}")).await,
     };
-    serve_file(local, charter, listener, router.fallback(answer))
+    serve_file(local, charter, listener, Router::new().fallback(answer))
 }
 
 pub fn serve_file(
