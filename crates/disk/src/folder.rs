@@ -25,17 +25,25 @@ const EIO: i32 = 5;
 ///
 /// The runtime will not open a file whose header it cannot parse, so only a path leads to its bytes.
 #[derive(Clone, Debug, Default)]
-pub struct Folder(Option<PathBuf>);
+pub struct Folder {
+    root: Option<PathBuf>,
+    pub(crate) simulated_id: u64,
+}
 
 impl Folder {
     /// The folder that the runtime was given as its storage directory.
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self(Some(path.into()))
+        Self { root: Some(path.into()), simulated_id: 0 }
+    }
+
+    /// A simulated disk. A file that comes from one with another `id` is a copy.
+    pub fn simulated(id: u64) -> Self {
+        Self { root: None, simulated_id: id }
     }
 
     /// Where it lies, unless it is simulated.
     pub fn path(&self) -> Option<&Path> {
-        self.0.as_deref()
+        self.root.as_deref()
     }
 
     /// Its quarantine.
@@ -68,7 +76,7 @@ impl Folder {
 
     /// Readies the files of a folder that has been accepted: makes them durable, and repairs headers.
     pub async fn prepare(&self, disk: &impl Storage) -> Result<(), Error> {
-        let Some(root) = &self.0 else { return Ok(()) };
+        let Some(root) = &self.root else { return Ok(()) };
         for &partition in Partition::ALL {
             for name in partition.names(disk).await? {
                 // After a mere kill, files may hold what was never fsynced. The runtime flushes only
@@ -120,7 +128,7 @@ impl Folder {
 
     /// Whether reading `file` fails again as it does on a bad sector, on a disk that works otherwise.
     pub(crate) fn has_bad_sector(&self, file: &str) -> bool {
-        let read = self.0.as_ref().map(|root| read_through(&root.join(file)));
+        let read = self.root.as_ref().map(|root| read_through(&root.join(file)));
         matches!(read, Some(Err(error)) if error.raw_os_error() == Some(EIO))
             && self.reads_beside(file)
     }
@@ -164,7 +172,7 @@ impl Folder {
     }
 
     fn begins_as_header(&self, file: &str) -> bool {
-        let Some(root) = &self.0 else { return true };
+        let Some(root) = &self.root else { return true };
         let mut magic = [0; 3];
         File::open(root.join(file)).and_then(|mut opened| opened.read_exact(&mut magic)).is_ok()
             && magic == *b"CWI"
@@ -176,7 +184,7 @@ impl Folder {
     /// not be opened yet. And it takes a header of a later layout for damage. But a header names
     /// its layout twice, by a letter and by a number, and no flipped bit changes both.
     fn has_header(&self, file: String) -> Result<bool, Error> {
-        let Some(root) = &self.0 else { return Ok(true) };
+        let Some(root) = &self.root else { return Ok(true) };
         let header =
             read_header(&root.join(&file)).map_err(|cause| Error::unreadable(&file, cause))?;
         match header[..] {
@@ -192,7 +200,8 @@ impl Folder {
         file: &str,
         work: impl FnOnce(&Path) -> io::Result<T>,
     ) -> Result<T, Error> {
-        let root = self.0.as_ref().ok_or_else(|| Error::failed(file, "its header is damaged"))?;
+        let root =
+            self.root.as_ref().ok_or_else(|| Error::failed(file, "its header is damaged"))?;
         work(&root.join(file)).map_err(|cause| Error::failed(file, cause))
     }
 }

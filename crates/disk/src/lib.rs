@@ -10,6 +10,7 @@
 //! | damaged | bytes fail a checksum, or this file alone stays unreadable | it goes to the [`Quarantine`], and is replaced |
 //! | unfinished | it was never fsynced, so nothing relied on it | it is dropped |
 
+mod anchoring;
 mod error;
 mod folder;
 mod partition;
@@ -17,6 +18,7 @@ mod quarantine;
 mod register;
 pub mod whole;
 
+pub use anchoring::{Anchoring, Origin};
 pub use error::Error;
 pub use folder::Folder;
 pub use partition::Partition;

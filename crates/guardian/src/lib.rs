@@ -75,7 +75,7 @@ pub use lifecycle::{
 pub use memory::Memory;
 pub use misconduct::Misconduct;
 pub use pin::Pause;
-pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
+pub use process::{Config, confirm_copy, dashboard, initialize, initialize_from, secrets, serve};
 pub use readiness::{Census, Obstacle, Outage, Readiness};
 pub use run::{Runtime, Setup, run, run_on};
 pub use serve::workers::WorkerList;

@@ -74,8 +74,12 @@ pub const DEPOSIT_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How soon a guardian that starts asks the reserve again, if no answer came.
 pub const RESERVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The least time between two of a guardian's rows. Each costs the reserve a share of an fsync.
-pub const ROW_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a block waits for its row, before the guardian answers without the reserve.
+pub const ROW_PATIENCE: Duration = Duration::from_millis(500);
+/// How soon a row is put again that was not stored, or not in time.
+pub const ROW_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The least time between two anchors that no answer waits for. Each costs five fsyncs.
+pub const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
 /// How often an unchanged row is put again, in case the reserve has gone back to a backup. A
 /// guardian that waits reads the rows as often.
 pub const ROW_REPEAT_INTERVAL: Duration = Duration::from_secs(2);

@@ -44,7 +44,7 @@ use crate::{
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
-    lifecycle::{lineage::Lineage, rows},
+    lifecycle::{lineage::Lineage, rows, securing::Securing},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         SHARED_QUEUE_REQUESTS_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
@@ -279,9 +279,24 @@ pub async fn run_on<E: Runtime>(
     );
     let (go_live, live) = watch::channel(false);
     let (hear_rows, rows) = watch::channel(None);
-    let witnesses = Witnesses { run_file: setup.run_file.clone(), answered_height, rows };
-    let rows =
-        rows::run(guardian.clone(), reserve.clone(), ordering.status(), setup.run_file, hear_rows);
+    let era = guardian.eras.current();
+    let securing = Securing::open(
+        context.child("securing"),
+        &setup.folder,
+        (era, setup.run_file.read(era)?.map_or(0, |block| block.height)),
+        ordering.status(),
+        guardian.metrics.clone(),
+    );
+    let securing = Arc::new(securing.await?);
+    let witnesses =
+        Witnesses { securing: securing.clone(), run_file: setup.run_file, answered_height, rows };
+    let rows = rows::run(
+        guardian.clone(),
+        reserve.clone(),
+        ordering.status(),
+        securing.clone(),
+        hear_rows,
+    );
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
@@ -292,6 +307,7 @@ pub async fn run_on<E: Runtime>(
             follow::run(catch_up, events, ordering.clone(), witnesses, go_live),
         ),
         spawn(&context, "rows", rows),
+        spawn(&context, "anchor", securing.keep_anchoring()),
         spawn(&context, "eras", eras),
         spawn(&context, "notary", notary),
         spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),

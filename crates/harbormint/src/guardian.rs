@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbormint_guardian::{Config, serve};
+use harbormint_guardian::{Config, confirm_copy, serve};
 use toml::{Table, Value};
 
 use crate::files;
@@ -17,6 +17,11 @@ pub struct Command {
     #[arg(long = "config", id = FILE_OPTION, env = "HARBORMINT_CONFIG", value_name = "FILE")]
     _file: Option<PathBuf>,
 
+    /// Say that the data folder is a copy of the one that this guardian last ran on, and exit.
+    /// Never say so of a backup: its spent notes could be spent again.
+    #[arg(long)]
+    confirm_copy: bool,
+
     #[command(flatten)]
     config: Config,
 }
@@ -25,6 +30,11 @@ const FILE_OPTION: &str = "config";
 
 impl Command {
     pub fn run(self) -> Result<()> {
+        if self.confirm_copy {
+            confirm_copy(&self.config.data)?;
+            println!("The copy is confirmed. Now start the guardian, without this option.");
+            return Ok(());
+        }
         let Err(failure) = serve(self.config);
         Err(failure.into())
     }

@@ -4,12 +4,16 @@
 
 use std::fmt;
 
+use harbormint_disk::Origin;
 use harbormint_ordering::FinalBlock;
 use harbormint_protocol::{Era, Eras};
 use harbormint_reserve::Rows;
 use serde::{Deserialize, Serialize};
 
-use super::lineage::{BlockId, Fit, Lineage};
+use super::{
+    lineage::{BlockId, Fit, Lineage},
+    securing::Anchored,
+};
 use crate::Error;
 
 /// Who vouches that a data folder is current, or shows that it is not.
@@ -44,6 +48,8 @@ pub enum Wait {
         /// Who knows of it.
         witness: Witness,
     },
+    /// The data folder is a copy, and the rows may lack blocks that the original has answered from.
+    Copy,
     /// The ledger is empty, and the reserve says that the mint has been open.
     Ledger,
     /// The reserve says that the ledger's era has been sealed, or is of another.
@@ -59,6 +65,7 @@ pub(crate) struct Testimony<'a> {
     pub eras: &'a Eras,
     pub has_applied_fresh_block: bool,
     pub run_file: Option<(Era, BlockId)>,
+    pub origin: Origin<Anchored>,
     /// Only the valid ones, once the reserve has answered.
     pub rows: Option<&'a Rows>,
 }
@@ -100,7 +107,16 @@ impl Testimony<'_> {
                 Fit::Ahead | Fit::Contained => {}
             }
         }
-        Ok(verdict)
+        // Rows may always be stale, since a guardian that cannot reach the reserve goes on.
+        let is_original = match self.origin {
+            Origin::Unanchored => true,
+            // Part of the folder may have been put back, without the anchor.
+            Origin::Original((era, height)) => {
+                era != self.eras.current() || height <= lineage.height()
+            }
+            Origin::Copy => false,
+        };
+        Ok(if verdict == Ok(Witness::Reserve) && !is_original { Err(Wait::Copy) } else { verdict })
     }
 
     /// Whether the reserve has shown its frozen rows, and the ledger contains them all.
@@ -161,6 +177,11 @@ impl fmt::Display for Wait {
             Self::OtherHistory { height, witness } => {
                 write!(f, "{witness} knows of another block {height} than its ledger has")
             }
+            Self::Copy => write!(
+                f,
+                "its data folder is a copy, which may lack the last receipts. It opens once the \
+                 other guardians order a block without it, or its operator confirms the copy"
+            ),
             Self::Ledger => write!(f, "its ledger is empty, and the mint has been open before"),
             Self::Restart => {
                 return write!(

@@ -3,7 +3,8 @@
 //! A data folder can be old without any sign of it, and guardians that went back together would
 //! vouch for each other. So every start waits at a gate (`gate.rs`) for a witness that no backup
 //! carries back: the reserve's rows (`rows.rs`), a file in the machine's memory (`run_file.rs`), or
-//! a block that the others have finalized since. `lineage.rs` says which blocks the ledger contains.
+//! a block that the others have finalized since. `lineage.rs` says which blocks the ledger contains,
+//! and `securing.rs` keeps the witnesses ahead of the answers.
 //!
 //! The task in `follow.rs` gathers the facts into one [`Lifecycle`], which all others only read.
 
@@ -11,6 +12,7 @@ pub(crate) mod gate;
 pub(crate) mod lineage;
 pub(crate) mod rows;
 pub(crate) mod run_file;
+pub(crate) mod securing;
 
 use harbormint_ordering::Role;
 use harbormint_protocol::Position;

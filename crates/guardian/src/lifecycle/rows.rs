@@ -2,39 +2,47 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use futures::{FutureExt, future::try_join};
+use commonware_macros::select;
+use futures::future::try_join;
 use harbormint_ordering::{FinalBlock, Status};
 use harbormint_reserve::{Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
+use super::securing::Securing;
 use crate::{
-    Error, RunFile, Runtime,
+    Error, Runtime,
     guardian::Guardian,
-    limits::{FOLLOW_INTERVAL, RESERVE_RETRY_INTERVAL, ROW_INTERVAL, ROW_REPEAT_INTERVAL},
-    metrics::{Stage, show},
+    limits::{RESERVE_RETRY_INTERVAL, ROW_PATIENCE, ROW_REPEAT_INTERVAL, ROW_RETRY_INTERVAL},
+    metrics::Stage,
 };
 
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserve: impl RowKeeper,
     ordering: watch::Receiver<Status>,
-    run_file: RunFile,
+    securing: Arc<Securing<E>>,
     heard: watch::Sender<Option<Arc<Rows>>>,
 ) -> Result<Infallible, Error> {
     // A call for the rows that hangs must not hold back the first row.
-    let read = read(&guardian, &reserve, &heard).map(Ok);
-    Ok(try_join(read, write(&guardian, &reserve, ordering, run_file)).await?.1)
+    let read = read(&guardian, &reserve, &securing, &heard);
+    Ok(try_join(read, write(&guardian, &reserve, ordering, &securing)).await?.1)
 }
 
 async fn read<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl RowKeeper,
+    securing: &Securing<E>,
     heard: &watch::Sender<Option<Arc<Rows>>>,
-) {
+) -> Result<(), Error> {
     let mut last_failure = None;
     while guardian.monitor.lifecycle().gate.is_err() {
         match guardian.ask_reserve(reserve.rows()).await {
             Ok(mut rows) => {
+                // The era takes no more answers, and the operators choose what the next begins
+                // with. So no folder is more current than the one that they have started.
+                if rows.is_frozen && rows.era == guardian.eras.current() {
+                    securing.anchor_at(0).await?;
+                }
                 let federation = guardian.federation.clone();
                 let valid = guardian.pool.run(Stage::Chore, move |_| {
                     rows.rows.retain(|it| it.block.era == rows.era && it.block.verify(&federation));
@@ -51,42 +59,55 @@ async fn read<E: Runtime>(
             }
         }
     }
+    Ok(())
 }
 
-/// Keeps a certificate at the reserve that covers the block in the run file.
+/// Keeps a certificate at the reserve that covers the block which the guardian is to answer from.
 ///
 /// It is the oldest that does. Backups that opened by mistake, and were halted before they changed
 /// the ledger, then leave no row that the true folders would conflict with.
 async fn write<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl RowKeeper,
-    ordering: watch::Receiver<Status>,
-    run_file: RunFile,
+    mut ordering: watch::Receiver<Status>,
+    securing: &Securing<E>,
 ) -> Result<Infallible, Error> {
-    let Guardian { context, federation, keys, me, monitor, metrics, .. } = guardian;
-    let (mut stored_height, mut repeat_at) = (0, context.current());
-    let era = guardian.eras.current();
-    let mut cover: Option<Arc<FinalBlock>> = None;
+    let Guardian { context, federation, keys, me, monitor, .. } = guardian;
+    let mut cover = proof_from(&mut ordering, 0).await?;
+    let mut repeat_at = context.current();
     loop {
-        let (now, answered) = (context.current(), run_file.read(era)?);
-        let answered_height = answered.map_or(0, |block| block.height);
-        show(&metrics.unsecured_blocks, answered_height.saturating_sub(stored_height));
-        if cover.as_ref().is_none_or(|it| it.height() < answered_height) {
-            cover = ordering.borrow().proof.clone();
-        }
-        let is_due = |it: &&FinalBlock| it.height() > stored_height || now >= repeat_at;
-        let Some(block) = cover.as_deref().filter(is_due) else {
-            guardian.lag.pause(context, FOLLOW_INTERVAL).await;
-            continue;
+        let due = async {
+            let wanted = securing.until(|it| it.wanted > it.stored).await.wanted;
+            match wanted.filter(|wanted| *wanted > cover.height()) {
+                Some(wanted) => proof_from(&mut ordering, wanted).await,
+                None => Ok(cover.clone()),
+            }
         };
-        // The log runs ahead of the ledger.
-        while !monitor.lifecycle().may_answer() || monitor.read(|it| it.height) < block.height() {
-            context.sleep(FOLLOW_INTERVAL).await;
+        select! {
+            due = due => cover = due?,
+            () = context.sleep_until(repeat_at) => if !monitor.lifecycle().may_answer() {
+                repeat_at = context.current() + ROW_REPEAT_INTERVAL;
+                continue;
+            },
         }
-        let row = Row::sign(&keys.identity, federation.id(), *me, block.clone());
+        let began = context.current();
+        let row = Row::sign(&keys.identity, federation.id(), *me, FinalBlock::clone(&cover));
         if guardian.ask_reserve(reserve.put_row(row)).await.is_ok() {
-            (stored_height, repeat_at) = (block.height(), now + ROW_REPEAT_INTERVAL);
+            // A block may have to wait for the call before its own.
+            securing.note_row(cover.height(), context.current() < began + ROW_PATIENCE / 2);
+            let is_late = securing.progress().is_late;
+            repeat_at = began + if is_late { ROW_RETRY_INTERVAL } else { ROW_REPEAT_INTERVAL };
+        } else {
+            context.sleep_until(began + ROW_RETRY_INTERVAL).await;
         }
-        context.sleep_until(now + ROW_INTERVAL).await;
     }
+}
+
+/// The highest certificate in the log, once that is at least at `height`.
+async fn proof_from(
+    ordering: &mut watch::Receiver<Status>,
+    height: u64,
+) -> Result<Arc<FinalBlock>, Error> {
+    let has_it = |it: &Status| it.proof.as_ref().is_some_and(|it| it.height() >= height);
+    ordering.wait_for(has_it).await.ok().and_then(|it| it.proof.clone()).ok_or(Error::Stopped)
 }

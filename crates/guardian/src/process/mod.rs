@@ -3,6 +3,7 @@
 mod amendments;
 mod auditors;
 mod config;
+mod confirm;
 pub mod dashboard;
 mod http;
 pub mod secrets;
@@ -30,6 +31,7 @@ use tokio::{
 };
 
 pub use config::Config;
+pub use confirm::confirm_copy;
 use dashboard::Headroom;
 use space::Space;
 

@@ -548,7 +548,7 @@ fn back_up(local: &mut Local, name: &str) {
     local.settled_status().unwrap();
     stop(local);
     for folder in local.guardians().flat_map(|node| folders(local, node)) {
-        copy(folder.clone(), folder.with_extension(name));
+        image(folder.clone(), folder.with_extension(name));
     }
 }
 
@@ -565,7 +565,7 @@ fn put_back(local: &mut Local, numbers: Range<u8>, name: &str) {
     change_reserve(local, "DELETE FROM guardian_rows");
     for folder in numbers.flat_map(|number| folders(local, guardian(number))) {
         fs::remove_dir_all(&folder).unwrap();
-        copy(folder.with_extension(name), folder);
+        image(folder.with_extension(name), folder);
     }
 }
 
@@ -608,6 +608,15 @@ fn receipt_files(local: &Local) -> Vec<PathBuf> {
 
 pub fn copy(from: PathBuf, to: PathBuf) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Stands in for a disk image of a guardian: a hard link keeps the anchor's inode and time of birth.
+pub fn image(from: PathBuf, to: PathBuf) {
+    copy(from.clone(), to.clone());
+    for anchor in fs::read_dir(from.join("anchor")).into_iter().flatten().flatten() {
+        let place = to.join("anchor").join(anchor.file_name());
+        fs::remove_file(&place).and_then(|()| fs::hard_link(anchor.path(), place)).unwrap();
+    }
 }
 
 fn stop(local: &mut Local) {

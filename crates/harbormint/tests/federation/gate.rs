@@ -1,5 +1,6 @@
 //! Guardians go back to backups, lose their disks or reboot, and meet the gate at their next start.
 //!
+//! The backups are disk images, which no anchor gives away. `copies.rs` has those made of files.
 //! A W-number names the wrong variant of the rules, in the model of a start, that a story refutes.
 
 use std::{fs, ops::Range, path::Path, time::Duration};
@@ -12,7 +13,7 @@ use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    backups::{GATEWAY, change_reserve, copy, empty, log, lose_gateway},
+    backups::{GATEWAY, change_reserve, empty, image, log, lose_gateway},
     harness::{
         Folder, Member, PATIENCE, PROGRAM, guardian, persist, with_federation, with_new_member,
     },
@@ -406,13 +407,13 @@ pub fn reboot(local: &Local, numbers: Range<u8>) {
 pub fn save(local: &Local, numbers: Range<u8>, name: &str) {
     for data in numbers.map(|number| local.layout().data(guardian(number))) {
         _ = fs::remove_dir_all(data.with_extension(name));
-        copy(data.clone(), data.with_extension(name));
+        image(data.clone(), data.with_extension(name));
     }
 }
 
 pub fn load(local: &Local, numbers: Range<u8>, name: &str) {
     empty(local, numbers.clone());
     for data in numbers.map(|number| local.layout().data(guardian(number))) {
-        copy(data.with_extension(name), data);
+        image(data.with_extension(name), data);
     }
 }

@@ -9,6 +9,7 @@ mod audit;
 mod backups;
 mod bad_input;
 mod bursts;
+mod copies;
 mod crashes;
 mod crowds;
 mod dashboard;

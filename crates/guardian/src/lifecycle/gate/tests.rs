@@ -42,6 +42,7 @@ fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
         eras: &ERAS,
         has_applied_fresh_block: false,
         run_file: run_file.map(|at| (Era::FIRST, id(at))),
+        origin: Origin::Original((Era::FIRST, 0)),
         rows,
     }
 }
@@ -79,6 +80,24 @@ fn the_run_file_needs_no_reserve_and_overrules_one_that_trails_it() {
 fn rows_that_have_been_heard_overrule_a_stale_run_file() {
     let verdict = judge(10, heard(Some((3, OURS)), Some(&rows(&[(11, OURS)]))));
     assert_eq!(verdict, Err(Wait::Block { height: 11, witness: Reserve }));
+}
+
+#[test]
+fn the_rows_open_no_copy_and_every_other_witness_does() {
+    let rows = rows(&[(9, OURS)]);
+    for (origin, verdict) in [
+        (Origin::Unanchored, Ok(Reserve)),
+        (Origin::Original((Era::FIRST, 10)), Ok(Reserve)),
+        (Origin::Original((Era([1; 32]), 11)), Ok(Reserve)),
+        (Origin::Original((Era::FIRST, 11)), Err(Wait::Copy)),
+        (Origin::Copy, Err(Wait::Copy)),
+    ] {
+        let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
+        assert_eq!(judge(10, with(None)), verdict, "{origin:?}");
+        assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
+        let fresh = Testimony { has_applied_fresh_block: true, ..with(None) };
+        assert_eq!(judge(10, fresh), Ok(FreshBlock));
+    }
 }
 
 #[test]

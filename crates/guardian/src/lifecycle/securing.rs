@@ -1,0 +1,134 @@
+//! Sees to it that a witness knows of each block before this guardian answers from it.
+//!
+//! The witness is its row at the reserve, which outlasts anything that happens to the data folder.
+//! But reissues must not rest on the reserve. While that is late, the witness is a new anchor: every
+//! backup from before the block is then known for a copy, and the rows open no copy (`gate.rs`).
+
+use std::{convert::Infallible, sync::Arc};
+
+use commonware_macros::select;
+use harbormint_disk::{Anchoring, Folder, Origin};
+use harbormint_ordering::Status;
+use harbormint_protocol::Era;
+use tokio::sync::{Mutex, watch};
+
+use crate::{
+    Error, Runtime,
+    limits::{ANCHOR_INTERVAL, ROW_PATIENCE},
+    metrics::{Metrics, show},
+};
+
+/// A height that the log had durably reached when the folder was anchored, and its era.
+pub(crate) type Anchored = (Era, u64);
+
+pub(crate) struct Securing<E> {
+    context: E,
+    era: Era,
+    ordering: watch::Receiver<Status>,
+    metrics: Arc<Metrics>,
+    /// What the anchor said at the start.
+    pub origin: Origin<Anchored>,
+    /// With the height that it was last renewed at in this run.
+    anchor: Mutex<(Anchoring<Anchored>, Option<u64>)>,
+    progress: watch::Sender<Progress>,
+}
+
+/// The heights that are `None` have not been set in this run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// The last block that this guardian has answered from, or waits to.
+    pub wanted: Option<u64>,
+    /// The row that the reserve has stored.
+    pub stored: Option<u64>,
+    /// The last block that it may have answered from.
+    answered: u64,
+    /// The reserve has kept a block waiting in vain, and has not been prompt since.
+    pub is_late: bool,
+}
+
+impl<E: Runtime> Securing<E> {
+    /// `answered` is the height in the run file.
+    pub async fn open(
+        context: E,
+        folder: &Folder,
+        (era, answered): (Era, u64),
+        ordering: watch::Receiver<Status>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, Error> {
+        let anchor = Anchoring::<Anchored>::open(&context, folder).await?;
+        let (origin, anchor) = (anchor.origin()?, Mutex::new((anchor, None)));
+        let answered = match origin {
+            Origin::Original((its_era, height)) if its_era == era => height.max(answered),
+            _ => answered,
+        };
+        let progress = watch::Sender::default();
+        let securing = Self { context, era, ordering, metrics, origin, anchor, progress };
+        securing.update(|it| it.answered = answered);
+        Ok(securing)
+    }
+
+    /// Returns once this guardian may answer from the block at `height`.
+    pub async fn secure(&self, height: u64) -> Result<(), Error> {
+        let is_first = self.progress.borrow().wanted.is_none();
+        self.update(|it| it.wanted = Some(height));
+        let is_stored = |it: &Progress| it.stored >= Some(height);
+        select! {
+            _ = self.until(|it| is_stored(it) || it.is_late) => {},
+            () = self.context.sleep(ROW_PATIENCE) => {
+                tracing::warn!("the reserve is late with this guardian's row: answering without");
+                self.update(|it| it.is_late = true);
+            },
+        }
+        if is_first || !is_stored(&self.progress()) {
+            self.anchor_at(height).await?;
+        }
+        self.update(|it| it.answered = height);
+        Ok(())
+    }
+
+    /// Renews the anchor while the ledger changes, for a reserve that goes back to a backup too.
+    pub async fn keep_anchoring(self: Arc<Self>) -> Result<Infallible, Error> {
+        let mut anchored = None;
+        loop {
+            anchored = self.until(|it| it.wanted > anchored).await.wanted;
+            self.anchor_at(anchored.unwrap_or_default()).await?;
+            self.context.sleep(ANCHOR_INTERVAL).await;
+        }
+    }
+
+    /// Makes this folder the original, unless that has been done since it reached `height`.
+    pub(super) async fn anchor_at(&self, height: u64) -> Result<(), Error> {
+        let (anchor, anchored) = &mut *self.anchor.lock().await;
+        if *anchored < Some(height) {
+            // One renewal does for all the blocks that wait.
+            let height = height.max(self.ordering.borrow().delivered_height);
+            anchor.renew(&self.context, (self.era, height)).await?;
+            *anchored = Some(height);
+        }
+        Ok(())
+    }
+
+    /// Notes that the reserve has stored a row, and whether blocks can afford to wait for the next.
+    pub(super) fn note_row(&self, height: u64, is_prompt: bool) {
+        if is_prompt && self.progress().is_late {
+            tracing::info!("the reserve stores this guardian's rows in time again");
+        }
+        self.update(|it| (it.stored, it.is_late) = (Some(height), it.is_late && !is_prompt));
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    pub(super) async fn until(&self, is_so: impl FnMut(&Progress) -> bool) -> Progress {
+        *self.progress.subscribe().wait_for(is_so).await.expect("we hold the sender")
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Progress)) {
+        self.progress.send_modify(|it| {
+            change(it);
+            let unsecured = it.answered.saturating_sub(it.stored.unwrap_or_default());
+            show(&self.metrics.unsecured_blocks, unsecured);
+        });
+    }
+}

@@ -1,0 +1,217 @@
+//! Guardians go back to backups at the worst moments: right after a receipt, while the reserve is
+//! down, or together with it. No client remembers the receipt, and every machine has rebooted.
+
+use std::{fs, ops::Range, process::Command};
+
+use harbormint_guardian::Wait;
+use harbormint_protocol::OwnedNote;
+use harbormint_reserve::RowKeeper;
+use harbormint_testkit::local::{Local, Node};
+
+use crate::{
+    backups::{change_reserve, copy, empty, log, lose_gateway},
+    gate::{assert_closed, load, reboot, save, start, stop, wait_at_gate},
+    harness::{Member, PROGRAM, guardian, with_federation},
+    restart::restart,
+    shell::wait_until,
+};
+
+const ALL: Range<u8> = 0..4;
+
+#[test]
+fn no_receipt_is_given_before_its_row_unless_the_reserve_is_late() {
+    with_federation(4, async |local, member| {
+        let mut notes = member.deposit(&[3]).await;
+        for _ in 0..5 {
+            let before = local.settled_status().unwrap().height;
+            notes = member.reissue(&notes).await;
+            let rows = member.reserve.rows().await.unwrap().rows;
+            let stored = rows.iter().filter(|row| row.block.height() > before).count();
+            let late = local.guardians().filter(|it| log(local, *it).contains("reserve is late"));
+            assert!(stored + late.count() >= 3, "{stored} rows cover the receipt");
+        }
+    });
+}
+
+#[test]
+fn the_gauge_shows_a_receipt_that_a_paused_reserve_has_not_heard_of() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        wait_until(|| count_unsecured(local) == 0);
+        local.pause(Node::Reserve).unwrap();
+        local.wait_until_paused(Node::Reserve).unwrap();
+        let notes = member.reissue(&notes).await;
+        assert!(count_unsecured(local) >= 3);
+        member.reissue(&notes).await;
+        local.resume(Node::Reserve).unwrap();
+        wait_until(|| count_unsecured(local) == 0);
+    });
+}
+
+#[test]
+fn backups_from_before_an_outage_of_the_reserve_stay_closed_and_the_true_folders_open() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.kill(Node::Reserve).unwrap();
+        stop(local, ALL);
+        copy_all(local, "", "old");
+        start(local, ALL);
+        member.reissue(&spent).await;
+        power_off(local);
+        move_all(local, "", "true");
+        copy_all(local, "old", "");
+        assert_copies_wait(local, &member, &spent).await;
+
+        // To have waited makes no copy an original.
+        power_off(local);
+        assert_copies_wait(local, &member, &spent).await;
+        power_off(local);
+        empty(local, ALL);
+        move_all(local, "true", "");
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&spent).await, [true]);
+    });
+}
+
+/// The backup is of the same run and the same outage, and no file of the folder is deleted.
+#[test]
+fn a_backup_that_is_written_over_the_folder_in_place_stays_closed() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        local.kill(Node::Reserve).unwrap();
+        let spent = member.reissue(&notes).await;
+        local.settled_status().unwrap();
+        for node in local.guardians() {
+            local.pause(node).unwrap();
+            local.wait_until_paused(node).unwrap();
+        }
+        copy_all(local, "", "old");
+        local.guardians().for_each(|node| local.resume(node).unwrap());
+        member.reissue(&spent).await;
+        power_off(local);
+        for data in local.guardians().map(|node| local.layout().data(node)) {
+            copy(data.with_extension("old").join("."), data);
+        }
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+        let is_held = |it| local.status(guardian(it)).is_ok_and(|it| is_held_back(it.phase));
+        wait_until(|| ALL.filter(|it| is_held(*it)).count() >= 3);
+    });
+}
+
+fn is_held_back(phase: harbormint_guardian::Phase) -> bool {
+    use harbormint_guardian::Phase::{Recovering, Waiting};
+    matches!(phase, Waiting(Wait::Copy) | Recovering)
+}
+
+#[test]
+fn backups_stay_closed_though_the_reserve_has_lost_its_rows() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        copy_all(local, "", "old");
+        local.start_all().unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        local.kill(Node::Reserve).unwrap();
+        change_reserve(local, "DELETE FROM guardian_rows");
+        empty(local, ALL);
+        copy_all(local, "old", "");
+        assert_copies_wait(local, &member, &spent).await;
+    });
+}
+
+#[test]
+fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        move_to_new_disks(local);
+        for data in (0..3).map(|number| local.layout().data(guardian(number))) {
+            let mut confirm = Command::new(PROGRAM);
+            confirm.args(["guardian", "--confirm-copy", "--keys=unused", "--data"]).arg(data);
+            assert!(confirm.output().unwrap().status.success());
+        }
+        local.start_all().unwrap();
+        let notes = member.reissue(&notes).await;
+
+        // The fourth is an original now, too.
+        power_off(local);
+        start(local, 1..4);
+        member.reissue(&notes).await;
+    });
+}
+
+#[test]
+fn a_signed_restart_opens_a_mint_of_copies() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        move_to_new_disks(local);
+        start(local, ALL);
+        wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
+        restart(local, 0, ALL, "");
+        member.reissue(&notes).await;
+    });
+}
+
+/// Such images are, bit for bit, the disks after a power cut that came just before the receipt.
+#[test]
+fn disk_images_from_before_an_outage_of_the_reserve_stay_closed() {
+    harbormint_known_bug::fails(203, "the images have opened", || {
+        with_federation(4, async |local, member| {
+            let spent = member.deposit(&[3]).await;
+            local.settled_status().unwrap();
+            local.kill(Node::Reserve).unwrap();
+            stop(local, ALL);
+            save(local, ALL, "old");
+            start(local, ALL);
+            member.reissue(&spent).await;
+            power_off(local);
+            load(local, ALL, "old");
+            local.start_all().unwrap();
+            assert_eq!(member.are_spent(&spent).await, [true], "the images have opened");
+        });
+    });
+}
+
+async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNote]) {
+    if local.pid(Node::Reserve).is_none() {
+        local.start(Node::Reserve).unwrap();
+    }
+    start(local, ALL);
+    wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
+    assert_closed(local, member, ALL, spent).await;
+}
+
+fn move_to_new_disks(local: &mut Local) {
+    local.settled_status().unwrap();
+    power_off(local);
+    move_all(local, "", "old");
+    copy_all(local, "old", "");
+}
+
+fn power_off(local: &mut Local) {
+    stop(local, ALL);
+    reboot(local, ALL);
+    lose_gateway(local);
+    local.start(crate::backups::GATEWAY).unwrap();
+}
+
+/// A name of "" is the data folder itself.
+fn copy_all(local: &Local, from: &str, to: &str) {
+    for data in local.guardians().map(|node| local.layout().data(node)) {
+        copy(data.with_extension(from), data.with_extension(to));
+    }
+}
+
+fn move_all(local: &Local, from: &str, to: &str) {
+    for data in local.guardians().map(|node| local.layout().data(node)) {
+        fs::rename(data.with_extension(from), data.with_extension(to)).unwrap();
+    }
+}
+
+/// How many guardians say that they have answered from a block which their row lacks.
+fn count_unsecured(local: &Local) -> usize {
+    let is_secured = |metrics: String| metrics.contains("\nharbormint_unsecured_blocks 0\n");
+    local.guardians().filter(|node| !is_secured(local.get(*node, "/metrics").unwrap())).count()
+}
