@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    mem::discriminant,
+    mem::{discriminant, replace},
     sync::{Arc, Weak, atomic::AtomicBool},
     time::SystemTime,
 };
@@ -42,6 +42,8 @@ pub struct Monitor {
     /// While this is set, new requests are turned away.
     pub(crate) is_short_of_disk: Arc<AtomicBool>,
     pub(crate) ballots: Ballots,
+    /// While this is set, nothing is kept for peers that are behind.
+    pub(crate) is_disk_tight: watch::Sender<bool>,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
@@ -200,6 +202,7 @@ impl Monitor {
             links: Links::default(),
             is_short_of_disk: Arc::default(),
             ballots: Ballots::default(),
+            is_disk_tight: watch::Sender::default(),
             instruments: Arc::default(),
         }
     }
@@ -217,6 +220,11 @@ impl Monitor {
     /// The proofs that it holds: the first of each kind against each guardian.
     pub fn convictions(&self) -> Vec<Conviction> {
         self.convictions.lock().clone()
+    }
+
+    /// Tells the guardian whether its disk has no room for what only peers need.
+    pub fn set_disk_tight(&self, is_tight: bool) {
+        self.is_disk_tight.send_if_modified(|was| replace(was, is_tight) != is_tight);
     }
 
     pub(crate) fn read<T>(&self, read: impl FnOnce(&Status) -> T) -> T {

@@ -36,7 +36,8 @@ use crate::{
     era::epochs,
     guardian::Guardian,
     limits::{
-        ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SIGNED_CHECKPOINTS_MAX, SNAPSHOTS_QUEUED_MAX,
+        ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SAMPLE_INTERVAL, SIGNED_CHECKPOINTS_MAX,
+        SNAPSHOTS_QUEUED_MAX,
     },
 };
 
@@ -139,8 +140,19 @@ async fn shelve<E: Runtime>(
     shelf: Arc<AsyncMutex<Shelf<E>>>,
     mut endorsed: watch::Receiver<Option<Certified>>,
 ) -> Result<Infallible, Error> {
+    let mut is_disk_tight = guardian.monitor.is_disk_tight.subscribe();
     loop {
-        endorsed.changed().await.map_err(|_| Error::Stopped)?;
+        let tight = async {
+            is_disk_tight.wait_for(|it| *it).await.expect("the monitor holds the sender");
+            guardian.context.sleep(SAMPLE_INTERVAL).await;
+        };
+        select! {
+            changed = endorsed.changed() => changed.map_err(|_| Error::Stopped)?,
+            () = tight => {
+                shelf.lock().await.make_room(&guardian).await?;
+                continue;
+            },
+        }
         // A catch-up holds the shelf, so that the files which it fetches are not swept away.
         let mut shelf = shelf.lock().await;
         let newest = endorsed.borrow_and_update().clone().expect("only checkpoints are sent");

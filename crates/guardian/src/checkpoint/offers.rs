@@ -2,7 +2,8 @@
 //!
 //! A peer that is behind needs a checkpoint, its tail and the blocks after it, and epochs may end
 //! far faster than it can fetch those. So nothing is dropped that lies ahead of a peer which is
-//! running. A cheat can claim to be behind for ever, so all is let go whenever it comes to too much.
+//! running. A cheat can claim to be behind for ever, so all is let go whenever it comes to too much,
+//! or the disk is tight.
 
 use std::{collections::VecDeque, time::SystemTime};
 
@@ -76,6 +77,7 @@ impl Offers {
         &mut self,
         shelf: &VecDeque<Certified>,
         Extent { blocks, bytes: log_bytes }: Extent,
+        is_disk_tight: bool,
         now: SystemTime,
     ) -> Hold {
         self.shelved = offer_all(shelf);
@@ -84,7 +86,8 @@ impl Offers {
         let mut height = running.map(|(height, _)| *height).fold(newest, u64::min);
 
         let tail_bytes: u64 = self.tails_below(newest).iter().map(|tail| tail.len).sum();
-        if blocks > HELD_BLOCKS_MAX || log_bytes + tail_bytes > HELD_DISK_BYTES_MAX {
+        if is_disk_tight || blocks > HELD_BLOCKS_MAX || log_bytes + tail_bytes > HELD_DISK_BYTES_MAX
+        {
             tracing::debug!(blocks, log_bytes, tail_bytes, "too much is held for peers");
             height = newest;
         }
@@ -156,13 +159,19 @@ mod tests {
             made.iter().filter(|it| offers.part(it.heading().digest, 0) == Some(encode(it))).count()
         };
         let tails = made[3..9].iter().filter_map(|it| it.manifest.tail).collect();
-        assert_eq!(offers.renew(&shelf, SHORT, NOW), Hold { height: 3, tails });
+        assert_eq!(offers.renew(&shelf, SHORT, false, NOW), Hold { height: 3, tails });
         assert_eq!(offered(&offers), 7);
         assert_eq!(
-            offers.renew(&shelf, SHORT, NOW + HOLD_PATIENCE),
+            offers.renew(&shelf, SHORT, false, NOW + HOLD_PATIENCE),
             Hold { height: 10, tails: Vec::new() }
         );
         assert_eq!((offered(&offers), offers.made_bytes), (1, 0));
+    }
+
+    #[test]
+    fn a_tight_disk_holds_nothing() {
+        let (mut offers, shelf, _) = offers(1);
+        assert_eq!(offers.renew(&shelf, SHORT, true, NOW), Hold { height: 10, tails: Vec::new() });
     }
 
     #[test]
@@ -171,7 +180,10 @@ mod tests {
         let large = Extent { bytes: HELD_DISK_BYTES_MAX, ..SHORT };
         for (log, tail_bytes) in [(many, 1), (large, 1), (SHORT, HELD_DISK_BYTES_MAX / 4)] {
             let (mut offers, shelf, _) = offers(tail_bytes);
-            assert_eq!(offers.renew(&shelf, log, NOW), Hold { height: 10, tails: Vec::new() });
+            assert_eq!(
+                offers.renew(&shelf, log, false, NOW),
+                Hold { height: 10, tails: Vec::new() }
+            );
         }
     }
 }

@@ -119,8 +119,6 @@ impl<E: Runtime> Shelf<E> {
     }
 
     /// Adds a checkpoint *whose files are on disk*, and drops what is no longer needed.
-    ///
-    /// The one before stays with its files and blocks, and so does what [`Offers`] holds for peers.
     pub async fn keep(
         &mut self,
         guardian: &Guardian<E>,
@@ -139,6 +137,21 @@ impl<E: Runtime> Shelf<E> {
             self.kept.push_back(certified);
         }
         self.show(guardian);
+        self.prune(guardian).await
+    }
+
+    /// Drops what was held for peers, without waiting for a checkpoint: under the margin none comes.
+    pub async fn make_room(&mut self, guardian: &Guardian<E>) -> Result<(), Error> {
+        // Until then, a file that no checkpoint here names may be half fetched, or the last copy.
+        if self.kept.len() >= CHECKPOINTS_KEPT && guardian.monitor.lifecycle().may_answer() {
+            self.prune(guardian).await?;
+        }
+        Ok(())
+    }
+
+    /// The checkpoint before the newest stays with its files and blocks, and so does what
+    /// [`Offers`] holds for peers.
+    async fn prune(&mut self, guardian: &Guardian<E>) -> Result<(), Error> {
         // The operators may yet restart at an earlier block.
         if guardian.eras.is_sealed() {
             return Ok(());
@@ -148,7 +161,8 @@ impl<E: Runtime> Shelf<E> {
             self.kept.pop_front();
         }
         let log = self.ordering.status().borrow().kept;
-        let hold = self.offers.lock().renew(&self.kept, log, guardian.context.current());
+        let is_tight = *guardian.monitor.is_disk_tight.borrow();
+        let hold = self.offers.lock().renew(&self.kept, log, is_tight, guardian.context.current());
         if self.kept.len() == CHECKPOINTS_KEPT {
             self.ordering.prune(self.kept[0].checkpoint.anchor.height().min(hold.height));
         }

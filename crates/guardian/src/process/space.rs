@@ -1,8 +1,9 @@
 //! Keeps a guardian from filling its disk, which would end the process.
 //!
-//! Below a margin of free space it turns new requests away. All ledgers grow alike, so among equal
-//! disks that ends the growth, and reads and collects go on. But a guardian must also store what its
-//! peers admit. If that takes most of the margin, it leaves the federation's work until there is room.
+//! Near a margin of free space it keeps nothing for peers that are behind, and below it turns new
+//! requests away. All ledgers grow alike, so among equal disks that ends the growth, and reads and
+//! collects go on. But a guardian must also store what its peers admit. If that takes most of the
+//! margin, it leaves the federation's work until there is room.
 
 use std::{convert::Infallible, sync::atomic::Ordering::Relaxed};
 
@@ -25,6 +26,8 @@ pub(super) enum Space {
     Scarce,
     /// Under the margin.
     Short,
+    /// Under twice the margin.
+    Tight,
     Ample,
 }
 
@@ -36,7 +39,12 @@ impl Space {
         };
         let margin =
             margin_mb.map_or(DISK_MARGIN_BYTES.min(all / 10), |mb| mb.saturating_mul(1_000_000));
-        let levels = [(margin / 4, Self::Spent), (margin / 2, Self::Scarce), (margin, Self::Short)];
+        let levels = [
+            (margin / 4, Self::Spent),
+            (margin / 2, Self::Scarce),
+            (margin, Self::Short),
+            (margin.saturating_mul(2), Self::Tight),
+        ];
         levels.into_iter().find(|(below, _)| free < *below).map_or(Self::Ample, |(_, level)| level)
     }
 }
@@ -48,14 +56,18 @@ pub(super) async fn guard(
     space: impl Fn() -> Space,
     guardian: impl Future<Output = Result<Infallible, Error>>,
 ) -> Result<Infallible, Error> {
-    while space() <= Space::Scarce {
-        monitor.enter(Lifecycle { progress: Phase::DiskFull, ..Lifecycle::AT_START });
-        clock.sleep(SAMPLE_INTERVAL).await;
+    // One that was killed with any more would have run on, and only running deletes its leftovers.
+    if space() == Space::Spent {
+        while space() <= Space::Scarce {
+            monitor.enter(Lifecycle { progress: Phase::DiskFull, ..Lifecycle::AT_START });
+            clock.sleep(SAMPLE_INTERVAL).await;
+        }
     }
     monitor.enter(Lifecycle::AT_START);
     let watch = async {
         while space() > Space::Spent {
-            let is_short = space() < Space::Ample;
+            monitor.set_disk_tight(space() <= Space::Tight);
+            let is_short = space() <= Space::Short;
             match (monitor.is_short_of_disk.swap(is_short, Relaxed), is_short) {
                 (false, true) => tracing::error!("the disk is nearly full: turning requests away"),
                 (true, false) => tracing::info!("the disk has room again"),
@@ -79,6 +91,15 @@ mod tests {
 
     use super::*;
     use crate::fixtures::DEALT;
+
+    #[test]
+    fn a_guardian_that_was_killed_starts_with_as_little_room_as_it_ran_with() {
+        deterministic::Runner::timed(10 * SAMPLE_INTERVAL).start(|context| async move {
+            let monitor = Monitor::new(&DEALT.federation);
+            let guarded = guard(context, monitor, || Space::Scarce, async { Err(Error::Handover) });
+            assert!(matches!(guarded.await, Err(Error::Handover)));
+        });
+    }
 
     #[test]
     fn a_guardian_waits_for_room_and_then_is_busy_before_it_stops_writing() {

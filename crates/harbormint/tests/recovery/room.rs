@@ -1,18 +1,30 @@
 //! What a guardian needs of its disk, and what it does without it.
 
 use std::{
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
 use harbormint_guardian::Phase;
 use harbormint_protocol::EpochRules;
+use harbormint_store::PARTITION;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::{
     folder,
     stage::{PATIENCE, SHORT_EPOCHS, Stage, node, play},
 };
+
+fn free_mb(stage: &Stage) -> u64 {
+    let disk = rustix::fs::statvfs(stage.data(0)).unwrap();
+    disk.f_bavail * disk.f_frsize / 1_000_000
+}
+
+fn relaunch(stage: &mut Stage, guardian: u8, setting: &'static str, value: u64) {
+    stage.kill(&[guardian]);
+    stage.local.launch(node(guardian)).environment.push((setting, value.to_string().into()));
+    stage.launch(guardian);
+}
 
 /// A limit on the length of files stands in for a full disk, because it needs no privilege.
 #[test]
@@ -42,13 +54,9 @@ fn a_full_disk_stops_a_guardian_with_a_message_until_there_is_room() {
 #[test]
 fn a_nearly_full_disk_makes_a_guardian_busy_and_then_idle_but_not_dead() {
     play(4, EpochRules::default(), |stage| {
-        let disk = rustix::fs::statvfs(stage.data(3)).unwrap();
-        let free_mb = disk.f_bavail * disk.f_frsize / 1_000_000;
-        let relaunch = |stage: &mut Stage, guardian, margin_mb: u64| {
-            stage.kill(&[guardian]);
-            let setting = ("HARBORMINT_DISK_MARGIN_MB", margin_mb.to_string().into());
-            stage.local.launch(node(guardian)).environment.push(setting);
-            stage.launch(guardian);
+        let free_mb = free_mb(stage);
+        let relaunch = |stage: &mut Stage, guardian, margin_mb| {
+            relaunch(stage, guardian, "HARBORMINT_DISK_MARGIN_MB", margin_mb);
         };
         relaunch(stage, 3, u64::MAX);
         stage.wait_for("it to say why it waits", |stage| {
@@ -65,6 +73,39 @@ fn a_nearly_full_disk_makes_a_guardian_busy_and_then_idle_but_not_dead() {
         (0..4).for_each(|guardian| relaunch(stage, guardian, 0));
         (0..4).for_each(|guardian| stage.wait_until_live(guardian));
         stage.members.spend();
+    });
+}
+
+/// Guardian 3 stays behind, since the others donate it next to nothing.
+#[test]
+fn nothing_is_held_for_a_peer_that_is_behind_once_the_disk_nears_its_margin() {
+    play(4, SHORT_EPOCHS, |stage| {
+        let set = |stage: &mut Stage, setting, value| {
+            (0..3).for_each(|guardian| relaunch(stage, guardian, setting, value));
+            (0..3).for_each(|guardian| stage.wait_until_live(guardian));
+        };
+        let is_pruned = |stage: &Stage| {
+            let sealed_max = 3 * stage.members.receipts() as u64 / SHORT_EPOCHS.segment_entries_min;
+            folder::files(&stage.data(0).join(PARTITION)).len() as u64 <= 1 + sealed_max + 3
+        };
+        stage.pass_epochs(0, 2);
+        stage.kill(&[3]);
+        fs::remove_dir_all(stage.data(3)).unwrap();
+        set(stage, "HARBORMINT_DONATE_BYTES_PER_S", 1);
+        stage.pass_epochs(0, 3);
+        stage.launch(3);
+        stage.wait_for("old tails to be held", |stage| {
+            stage.members.spend();
+            (!is_pruned(stage) && folder::files(&stage.data(0).join(PARTITION)).len() > 20)
+                .then_some(())
+        });
+
+        set(stage, "HARBORMINT_DISK_MARGIN_MB", free_mb(stage) * 7 / 10);
+        stage.wait_for("what was held to go", |stage| is_pruned(stage).then_some(()));
+        stage.pass_epochs(0, 12);
+        stage.wait_for("no more to be held", |stage| is_pruned(stage).then_some(()));
+        assert_ne!(stage.status(3).unwrap().phase, Phase::Live);
+        set(stage, "HARBORMINT_DONATE_BYTES_PER_S", 40_000_000);
     });
 }
 

@@ -44,6 +44,8 @@ impl<E: Runtime> Index<E> {
         let (index, (mut new, first)) = (&self.0, self.0.with_segments(more));
         if first == 0 && !more.is_empty() {
             adopt(index, &mut new).await?;
+            // The disk may have room for one build only.
+            index.folder.sweep(index.files.context()).await?;
         }
         let end = new.segments.len() as u32;
         let covered = |shard: usize| new.shards[shard].last().map(|run| run.source.segments.end);
@@ -148,6 +150,7 @@ impl<E: Runtime> Shared<E> {
 /// Takes the runs that an earlier start has left, as far as they are of the view's segments.
 ///
 /// A run may reach further than the manifest, and a merge that was cut short leaves runs that overlap.
+/// The other files are let go.
 async fn adopt<E: Runtime>(index: &Shared<E>, view: &mut View<E>) -> Result<(), Error> {
     let files = index.folder.found.lock().clone();
     let open = |file| index.files.offload(|_| async { Ok(Run::open(file).await) });
@@ -173,5 +176,10 @@ async fn adopt<E: Runtime>(index: &Shared<E>, view: &mut View<E>) -> Result<(), 
             view.shards[shard].push(run);
         }
     }
+    let file = |run: &Run<E>| match &*run.source.table {
+        Table::Disk(pages) => Some(pages.file.clone()),
+        Table::Memory(_) => None,
+    };
+    *index.folder.found.lock() = view.shards.iter().flatten().filter_map(file).collect();
     Ok(())
 }

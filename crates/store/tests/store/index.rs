@@ -239,3 +239,31 @@ fn building_and_merging_survive_a_power_cut_at_any_moment() {
         });
     }
 }
+
+#[test]
+fn what_a_killed_build_has_left_is_deleted_before_the_next_one_writes() {
+    Runner::default().start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let segments = (0..8).map(|n| build(&files, n * SEGMENT..(n + 1) * SEGMENT));
+        let manifest = Manifest { segments: futures::future::join_all(segments).await, tail: None };
+        drop(files);
+        let leftover = vec![7; 32];
+        let (blob, _) = Partition::INDEX.open(&context, &leftover).await.unwrap();
+        blob.write_at(0, vec![1; 8192], WriteOptions::SYNC).await.unwrap();
+        drop(blob);
+
+        let watch = async {
+            loop {
+                let names = names(&context, Partition::INDEX).await;
+                assert!(names.len() == 1 || !names.contains(&leftover), "two builds fill the disk");
+                context.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let (_, store) = select! {
+            started = start(&context, &manifest, BYTES) => started,
+            never = watch => never,
+        };
+        assert_holds_all(&store, 8 * SEGMENT).await;
+        assert!(names(&context, Partition::INDEX).await.len() >= 16);
+    });
+}

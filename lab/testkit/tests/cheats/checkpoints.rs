@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_testkit::attackers::Attack::{BadCheckpoints, Frame, WithholdCheckpoints};
 
-use crate::world::{World, simulate, simulate_short_epochs};
+use crate::world::{World, simulate, simulate_short_epochs, simulate_unsealed};
 
 const CHEAT: u8 = 2;
 const ABSENT: u8 = 3;
@@ -46,6 +46,36 @@ fn checkpoints_are_certified_again_once_the_absent_guardian_is_back() {
     simulate(4, async |world| {
         leave_for(world, 12).await;
         come_back(world).await;
+    });
+}
+
+#[test]
+fn a_tight_disk_gives_back_what_was_held_for_a_peer_though_no_epoch_ends() {
+    simulate_unsealed(4, async |world| {
+        world.cheat(CHEAT, BadCheckpoints, 1.0);
+        while world.status(0).epoch < 20 {
+            world.pay(1).await;
+        }
+        world.sleep(Duration::from_secs(5)).await;
+        let tails = |world: &World| {
+            let image = world.machines[0].disk.image();
+            image
+                .files()
+                .keys()
+                .filter(|(folder, _)| *folder == harbormint_store::PARTITION)
+                .count()
+        };
+        let epoch = world.status(0).certified_epoch;
+        assert!(tails(world) > 10, "nothing was held");
+        world.tighten_disk(0);
+        world.sleep(Duration::from_secs(5)).await;
+        assert!(tails(world) <= 2, "{} tails are left", tails(world));
+        assert_eq!(world.status(0).certified_epoch, epoch);
+
+        world.stop(0);
+        world.start(0);
+        world.wait_until_live().await;
+        world.pay(1).await;
     });
 }
 

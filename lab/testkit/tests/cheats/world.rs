@@ -255,6 +255,10 @@ impl World {
         self.setups[usize::from(guardian)].monitor.status()
     }
 
+    pub fn tighten_disk(&self, guardian: u8) {
+        self.setups[usize::from(guardian)].monitor.set_disk_tight(true);
+    }
+
     pub fn proof_bytes(&self, guardian: u8) -> u64 {
         let convictions = self.setups[usize::from(guardian)].monitor.convictions();
         convictions.iter().map(|it| encode(&it.misconduct).len() as u64).sum()
