@@ -12,6 +12,7 @@
 
 mod anchoring;
 mod error;
+pub mod flipped_bit;
 mod folder;
 mod partition;
 mod quarantine;

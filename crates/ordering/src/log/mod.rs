@@ -3,7 +3,6 @@
 //! The log is cut into *sections*, each a file named by its first offset. A section is fsynced
 //! before the next begins, so only the last can be torn, and what survives a crash is a prefix.
 
-mod flipped_bit;
 mod record;
 mod salvage;
 mod sections;

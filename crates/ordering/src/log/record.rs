@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use harbormint_disk::flipped_bit;
 
-use super::flipped_bit;
 use crate::{
     Cut, FinalBlock, PAYLOAD_BYTES_MAX, SignedBatch, SignedHeader, anchor::Place, wire::encode,
 };

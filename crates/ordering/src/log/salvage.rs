@@ -6,13 +6,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, Storage};
-use harbormint_disk::{Partition, Quarantine};
+use harbormint_disk::{Partition, Quarantine, flipped_bit};
 use tracing::{error, info};
 
-use super::{
-    flipped_bit,
-    record::{Commit, Frame, Location, Record},
-};
+use super::record::{Commit, Frame, Location, Record};
 use crate::{Cut, Digest, Error, FinalBlock, SignedBatch, SignedHeader, Tip};
 
 const PARTITION: Partition = Partition::LOG;

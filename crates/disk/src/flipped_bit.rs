@@ -12,7 +12,7 @@ use blake3::{
 };
 
 /// Flips the one bit that makes the hash of `bytes` right. If there is none, they stay as they are.
-pub(super) fn undo(bytes: &mut [u8], is_right: impl Fn(Hash) -> bool) -> bool {
+pub fn undo(bytes: &mut [u8], is_right: impl Fn(Hash) -> bool) -> bool {
     if bytes.len() <= CHUNK_LEN {
         return try_each(bytes, bytes.len(), |bytes| is_right(blake3::hash(bytes)));
     }
@@ -20,7 +20,7 @@ pub(super) fn undo(bytes: &mut [u8], is_right: impl Fn(Hash) -> bool) -> bool {
 }
 
 /// Flips each bit of the first `len` bytes in turn, and leaves flipped the first that `is_right`.
-pub(super) fn try_each(bytes: &mut [u8], len: usize, is_right: impl Fn(&[u8]) -> bool) -> bool {
+pub fn try_each(bytes: &mut [u8], len: usize, is_right: impl Fn(&[u8]) -> bool) -> bool {
     (0..8 * len).any(|bit| {
         bytes[bit / 8] ^= 1 << (bit % 8);
         is_right(bytes) || {
