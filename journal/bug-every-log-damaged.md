@@ -38,4 +38,4 @@ Two tests asserted that the mint stays closed after one flip in every log. `with
 - If all have lost the same record and no backup has it, receipts are gone, and the mint stays closed. That is the rule that nothing up to the reserve's rows is given up.
 - A copy whose 4 KiB header is beyond repair cannot be opened, so that guardian offers nothing of that one section.
 - Reading around a sector that gives errors has no test.
-- The same flipped bit in the same chunk of every guardian's segment still takes a backup.
+- The same flipped bit in the same chunk of every guardian's segment took a backup, until [bug 400](bug-400-one-chunk-rotten-everywhere.md).

@@ -25,7 +25,7 @@ pub(crate) async fn run<E: Runtime>(
         let before = progress();
         context.sleep(QUARANTINE_INTERVAL).await;
         let has_gone_on = before.zip(progress()).is_some_and(|(before, now)| now > before);
-        // A sound copy is proof enough, and a long repair must not fill the quarantine.
+        // A sound copy is proof enough.
         entries.retain(|entry| {
             (has_gone_on || entry.partition == Partition::SEGMENTS)
                 && is_replaced(entry.partition, &entry.name, |hash| files.holds(hash))

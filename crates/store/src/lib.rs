@@ -11,6 +11,7 @@
 //! a crash repeats the inserts that came later. Files that are missing or damaged come from peers,
 //! by [`transfer`].
 
+mod chunk;
 mod descriptor;
 mod files;
 mod index;

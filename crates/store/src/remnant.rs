@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use commonware_runtime::ReadOptions;
 
+use crate::chunk::Chunk;
 use crate::descriptor::Descriptor;
 use crate::limits::CHUNK_BYTES;
-use crate::{Hash, Runtime, segment};
+use crate::{Hash, Runtime};
 
 pub(crate) struct Remnant<E: Runtime> {
     pub descriptor: Arc<Descriptor<E>>,
@@ -20,10 +20,10 @@ pub(crate) struct Remnant<E: Runtime> {
 }
 
 impl<E: Runtime> Remnant<E> {
-    /// Chunk `number`, if it is sound.
-    pub async fn chunk(&self, number: usize) -> Option<Bytes> {
+    /// Chunk `number`, unless it is blank or cannot be read.
+    pub async fn chunk(&self, number: usize) -> Option<Chunk> {
         let (hash, offset) = (self.chunk_hashes.get(number)?, (number * CHUNK_BYTES) as u64);
         let chunk = self.descriptor.read(offset, CHUNK_BYTES, self.len, ReadOptions::default());
-        chunk.await.ok().filter(|chunk| segment::chunk_hash(chunk) == *hash)
+        Chunk::judge(chunk.await.ok()?, hash)
     }
 }

@@ -111,26 +111,6 @@ pub(crate) async fn read(
     Ok(buffers.coalesce().freeze().into())
 }
 
-/// Chunk `number` of `len` bytes of pages, from the first of these files in which it is sound.
-pub(crate) async fn find_chunk(
-    sources: &[(&impl Blob, u64)],
-    number: usize,
-    len: u64,
-    hash: &Hash,
-) -> Option<Bytes> {
-    let offset = (number * CHUNK_BYTES) as u64;
-    let end = len.min(offset + CHUNK_BYTES as u64);
-    for &(blob, stored_len) in sources {
-        if stored_len >= end
-            && let Ok(chunk) = read(blob, offset, CHUNK_BYTES, len, ReadOptions::default()).await
-            && chunk_hash(&chunk) == *hash
-        {
-            return Some(chunk);
-        }
-    }
-    None
-}
-
 /// Writes chunk `number`, and now and then syncs. The caller syncs after the last.
 pub(crate) async fn write_chunk(
     blob: &impl Blob,

@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use harbormint_protocol::EpochRules;
@@ -131,19 +132,18 @@ fn a_block_that_every_log_has_lost_is_named_and_one_backup_reopens_the_mint() {
 }
 
 #[test]
-fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
+fn a_byte_that_every_ledger_has_lost_is_named_and_the_files_are_kept() {
     play(7, SHORT_EPOCHS, |stage| {
         stage.pass_epochs(0, 2);
         stage.members.spend();
         let everyone = stop_all(stage);
-        let folders = Vec::from_iter(everyone.iter().map(|guardian| stage.data(*guardian)));
-        folders.iter().for_each(|data| folder::copy(data, &data.with_extension("sound")));
+        let folders = back_up(stage);
         let kind = "segments";
         for &region in &CONTENTS[..2] {
             let mut expected = Vec::new();
             for (&guardian, data) in everyone.iter().zip(&folders) {
                 let file = largest(data, kind);
-                flip(&file, region);
+                folder::rot(&file, region(len(&file)), 1);
                 expected.push((stage.log(guardian).len(), fs::read(&file).unwrap(), file));
                 stage.launch(guardian);
             }
@@ -160,14 +160,60 @@ fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
                 assert!(copies.iter().any(|copy| fs::read(copy).unwrap() == rotten));
                 assert!(stage.ready(guardian).is_none_or(|(code, _)| code == 503));
             }
-            stage.kill(&everyone);
-            for data in &folders {
-                fs::remove_dir_all(data).unwrap();
-                folder::copy(&data.with_extension("sound"), data);
-            }
+            put_back(stage, &folders);
         }
         stage.start(&everyone);
     });
+}
+
+#[test]
+fn the_mint_serves_after_the_same_flip_in_every_copy_of_a_segment() {
+    play(4, SHORT_EPOCHS, |stage| {
+        for guardian in stop_all(stage) {
+            flip(&stage.segment(guardian, stage.past), CONTENTS[0]);
+            // So that it reads the segment before it is live.
+            drop(fs::remove_dir_all(stage.data(guardian).join("outlines")));
+        }
+        assert_serves(stage, &stage.everyone());
+    });
+}
+
+#[test]
+fn the_mint_serves_when_the_last_copy_of_a_block_lies_behind_a_ruined_header() {
+    play(4, EpochRules::default(), |stage| {
+        stage.members.spend();
+        let everyone = stop_all(stage);
+        let folders = back_up(stage);
+        for (&guardian, data) in everyone.iter().zip(&folders) {
+            let offset = if guardian == 0 { 0 } else { HEADER_BYTES };
+            for section in with_contents(data, LOG) {
+                folder::rot(&section, offset, SECTOR_BYTES as usize);
+            }
+            stage.launch(guardian);
+        }
+        let end = Instant::now() + Duration::from_secs(15);
+        let is_open = stage.wait_for("an answer", |stage| {
+            let is_open = stage.ready(1)?.0 == 200;
+            (is_open || Instant::now() > end).then_some(is_open)
+        });
+        harbormint_known_bug::fails(403, "closed", || assert!(is_open, "the mint stays closed"));
+        put_back(stage, &folders);
+        stage.start(&everyone);
+    });
+}
+
+fn back_up(stage: &Stage) -> Vec<PathBuf> {
+    let folders = Vec::from_iter(stage.everyone().into_iter().map(|it| stage.data(it)));
+    folders.iter().for_each(|data| folder::copy(data, &data.with_extension("sound")));
+    folders
+}
+
+fn put_back(stage: &mut Stage, folders: &[PathBuf]) {
+    stage.kill(&stage.everyone());
+    for data in folders {
+        fs::remove_dir_all(data).unwrap();
+        folder::copy(&data.with_extension("sound"), data);
+    }
 }
 
 /// No guardian takes its disk for lost, and every answer is as before.

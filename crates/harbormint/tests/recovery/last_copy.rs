@@ -23,6 +23,24 @@ fn a_segment_with_another_bad_chunk_at_each_guardian_is_put_together_at_the_star
     });
 }
 
+/// Three rotten copies are the fewest that will do, and the fourth guardian has none.
+#[test]
+fn a_chunk_with_other_bad_bytes_at_each_guardian_is_put_together() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        for (guardian, offset, len) in [(0, 9, 1), (1, 18, 1), (2, 4096, 4096)] {
+            folder::rot(&stage.segment(guardian, stage.past), HEADER_BYTES + offset, len);
+        }
+        fs::remove_file(stage.segment(3, stage.past)).unwrap();
+        // So that all read the segment before they are live.
+        (0..4).for_each(|guardian| drop(fs::remove_dir_all(stage.data(guardian).join("outlines"))));
+        stage.start(&stage.everyone());
+        stage.members.spend();
+        stage.members.check_all();
+    });
+}
+
 /// The power failed at all of them just after they had moved the file aside.
 #[test]
 fn a_segment_that_is_left_only_in_the_quarantines_is_put_together_at_the_start() {

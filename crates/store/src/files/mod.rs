@@ -18,6 +18,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
+use crate::chunk::Chunk;
 use crate::descriptor::{Descriptor, OpenFiles};
 use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
 use crate::outline::{self, Outline};
@@ -63,6 +64,13 @@ pub(crate) struct File<E: Runtime> {
     was_whole: AtomicBool,
     /// Held by the one fetch that is getting the file.
     pub fetching: Arc<AsyncMutex<()>>,
+}
+
+/// A chunk that a file has no sound copy of.
+pub(crate) struct Lacking {
+    pub number: usize,
+    /// Whether a rotten copy lies in its place.
+    pub is_rotten: bool,
 }
 
 enum Disk<E: Runtime> {
@@ -334,14 +342,14 @@ impl<E: Runtime> Files<E> {
         Ok(None)
     }
 
-    /// Replaces a partial or damaged file by a new one with only its good chunks. Returns the new
-    /// blob and the numbers of the chunks that it lacks, or `None` if the file is sound by now.
+    /// Replaces a partial or damaged file by a new one with what is left of its chunks. Returns the
+    /// new blob and the chunks that it lacks, or `None` if the file is sound by now.
     pub(crate) async fn salvage(
         &self,
         file: &File<E>,
         len: u64,
         chunk_hashes: &[Hash],
-    ) -> Result<Option<(Arc<E::Blob>, Vec<usize>)>, Error> {
+    ) -> Result<Option<(Arc<E::Blob>, Vec<Lacking>)>, Error> {
         let mut disk = file.disk.lock().await;
         if self.is_sound(file) {
             return Ok(None);
@@ -356,9 +364,13 @@ impl<E: Runtime> Files<E> {
         let sources: Vec<_> = old.chain(copies.iter().map(|(blob, len)| (blob, *len))).collect();
         let mut lacking = Vec::new();
         for (number, hash) in chunk_hashes.iter().enumerate() {
-            match segment::find_chunk(&sources, number, len, hash).await {
-                Some(chunk) => segment::write_chunk(&new, number, chunk).await?,
-                None => lacking.push(number),
+            match Chunk::find(&sources, number, len, hash).await {
+                Some(Chunk::Sound(bytes)) => segment::write_chunk(&new, number, bytes).await?,
+                Some(Chunk::Rotten(bytes)) => {
+                    segment::write_chunk(&new, number, bytes).await?;
+                    lacking.push(Lacking { number, is_rotten: true });
+                }
+                None => lacking.push(Lacking { number, is_rotten: false }),
             }
         }
         let chunk_hashes = chunk_hashes.to_vec();
@@ -537,6 +549,11 @@ impl<E: Runtime> Files<E> {
 
     async fn set_aside(&self, file: &File<E>, disk: &mut Disk<E>) -> Result<(), Error> {
         let Folder { context, partition, quarantine, .. } = &*self.0;
+        // A long repair must not fill the quarantine with files that it has already replaced.
+        let mut replaced = quarantine.entries(context).await?;
+        let is_held = |name: &[u8]| name.try_into().is_ok_and(|hash| self.holds(hash));
+        replaced.retain(|it| it.partition == *partition && is_held(&it.name));
+        quarantine.make_room(context, replaced).await?;
         if let Some((_, blob, len)) = self.open_blob(file, disk).await? {
             match quarantine.keep_copy(context, *partition, &file.hash, (&*blob, len)).await {
                 Err(FileError::Unreadable { .. }) => {

@@ -9,6 +9,7 @@ use futures::channel::mpsc;
 use futures::{StreamExt, stream};
 
 use super::wire::{self, Message, Part};
+use crate::chunk::Chunk;
 use crate::limits::{DONOR_BURST, PAGE_BYTES};
 use crate::{Files, Runtime};
 
@@ -25,10 +26,13 @@ pub(super) async fn run<E: Runtime, S: Sender>(
     let mut paid_until = clock.current();
     while let Some((peer, part)) = asks.next().await {
         paid_until = paid_until.max(clock.current() - DONOR_BURST);
-        let bytes = read(&files, part).await;
+        let (len, answer) = match read(&files, part).await {
+            Some(Chunk::Sound(bytes)) => (bytes.len(), Message::Give(part, bytes.into())),
+            Some(Chunk::Rotten(bytes)) => (bytes.len(), Message::Rotten(part, bytes.into())),
+            None => (0, Message::Lack(part)),
+        };
         // Short answers take work too.
-        let charge = bytes.as_ref().map_or(0, Vec::len).max(PAGE_BYTES);
-        let answer = bytes.map_or(Message::Lack(part), |bytes| Message::Give(part, bytes));
+        let charge = len.max(PAGE_BYTES);
         wire::send(clock, &mut sender, &peer, &answer).await;
 
         paid_until += Duration::from_secs_f64(charge as f64 / bytes_per_s.get() as f64);
@@ -36,17 +40,21 @@ pub(super) async fn run<E: Runtime, S: Sender>(
     }
 }
 
-/// Only what was just verified is sent, so wrong bytes always mean a faulty donor.
-async fn read<E: Runtime>(files: &Files<E>, part: Part) -> Option<Vec<u8>> {
+/// Only what was just verified is called sound, so wrong bytes always mean a faulty donor.
+async fn read<E: Runtime>(files: &Files<E>, part: Part) -> Option<Chunk> {
     let file = files.offer(&part.file).await?;
-    let Some(number) = part.chunk else { return Some(file.chunk_hashes()?.concat()) };
+    let Some(number) = part.chunk else {
+        return Some(Chunk::Sound(file.chunk_hashes()?.concat().into()));
+    };
     let (segment, remnant) = (file.segment(), file.remnant());
     // It must not keep the file from being removed.
     drop(file);
-    let Some(segment) = segment else {
-        return remnant?.chunk(number as usize).await.map(Vec::from);
-    };
-    segment.chunk_hashes.get(number as usize)?;
-    let chunk = segment.chunk(number as usize, ReadOptions::default()).await;
-    chunk.map(Vec::from).map_err(|error| files.report(segment.reference, error)).ok()
+    if let Some(segment) = segment {
+        segment.chunk_hashes.get(number as usize)?;
+        match segment.chunk(number as usize, ReadOptions::default()).await {
+            Ok(bytes) => return Some(Chunk::Sound(bytes)),
+            Err(error) => drop(files.report(segment.reference, error)),
+        }
+    }
+    remnant?.chunk(number as usize).await
 }

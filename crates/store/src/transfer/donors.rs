@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use commonware_cryptography::PublicKey;
 use commonware_macros::select;
 use commonware_p2p::Sender;
@@ -21,9 +22,10 @@ use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::wire::{self, Message, Part};
+use crate::chunk::{Chunk, majority};
 use crate::limits::{
     ASK_AGAIN_AFTER, ASK_ANOTHER_AFTER, LINK_WINDOW_MIN, PATIENCE_MAX, PATIENCE_MIN, PROMPT_ANSWER,
     WINDOW_MAX,
@@ -55,7 +57,7 @@ struct Donor<P> {
     window: Window,
     /// How long an ask gets at least. It follows the time that right answers have taken.
     patience: Mutex<Duration>,
-    awaited: Mutex<BTreeMap<Part, oneshot::Sender<Option<Vec<u8>>>>>,
+    awaited: Mutex<BTreeMap<Part, oneshot::Sender<Option<Chunk>>>>,
 }
 
 /// Leave to ask a donor: a place in its window, and one in the link's.
@@ -70,11 +72,19 @@ struct Wanted<'a, P> {
     part: Part,
 }
 
+/// Our own copy of the chunk that is wanted.
+pub(super) struct RottenCopy {
+    pub bytes: Bytes,
+    /// Told once half of the donors have given rotten copies, which cheats alone are too few for.
+    pub is_widespread: Notify,
+}
+
 enum Answer {
-    Given(Vec<u8>),
-    Lacking,
+    Given(Bytes),
+    /// With its rotten copy, if it has one.
+    Lacking(Option<Bytes>),
     /// The answer to an ask of that time may still come.
-    Overdue(SystemTime, oneshot::Receiver<Option<Vec<u8>>>),
+    Overdue(SystemTime, oneshot::Receiver<Option<Chunk>>),
     Nothing,
 }
 
@@ -91,15 +101,31 @@ impl<E: Clock, S: Sender> Donors<E, S> {
     }
 
     /// Hands over what peer `number` answered. What nobody waits for is dropped.
-    pub fn deliver(&self, number: usize, part: Part, answer: Option<Vec<u8>>) {
+    pub fn deliver(&self, number: usize, part: Part, answer: Option<Chunk>) {
         if let Some(waiter) = self.donors[number].awaited.lock().remove(&part) {
             let _ = waiter.send(answer);
         }
     }
 
-    /// Asks until some donor gives bytes that are right, however long that takes. Only one call
-    /// at a time may want the same part.
-    pub async fn get(&self, part: Part, is_right: impl Fn(&[u8]) -> bool + Sync) -> Vec<u8> {
+    /// Asks until some donor gives bytes that are right, or two give rotten copies that mend our
+    /// `own`, however long that takes. Only one call at a time may want the same part.
+    pub async fn get(
+        &self,
+        part: Part,
+        own: Option<&RottenCopy>,
+        is_right: impl Fn(&[u8]) -> bool + Sync,
+    ) -> Bytes {
+        let mut rotten = BTreeMap::<S::PublicKey, Bytes>::new();
+        let mut mend = |donor: &Donor<S::PublicKey>, copy: Bytes| {
+            let own = own?;
+            let mut tries = rotten.values().map(|other| majority([&own.bytes, other, &copy]));
+            let mended = tries.find(|bytes| is_right(bytes));
+            rotten.insert(donor.key.clone(), copy);
+            if mended.is_none() && 2 * rotten.len() >= self.donors.len() {
+                own.is_widespread.notify_one();
+            }
+            mended
+        };
         let _wanted = Wanted { donors: &self.donors, part };
         // A donor that was asked goes to the back, or two liars could pass a part to and fro.
         let mut unasked: Vec<_> = self.donors.iter().collect();
@@ -113,7 +139,10 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 (donor, answer) = next_or_never(&mut asks) => {
                     match answer {
                         Answer::Given(bytes) => return bytes,
-                        Answer::Lacking => next_ask = self.clock.current(),
+                        Answer::Lacking(copy) => match copy.and_then(|copy| mend(donor, copy)) {
+                            Some(bytes) => return bytes,
+                            None => next_ask = self.clock.current(),
+                        },
                         Answer::Overdue(asked_at, answer) => {
                             overdue.push(async move { (donor, asked_at, answer.await) });
                             patience = PATIENCE_MAX.min(patience * 2);
@@ -126,9 +155,12 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                     });
                 },
                 (donor, asked_at, answer) = next_or_never(&mut overdue) => {
-                    if let Ok(Some(bytes)) = answer
-                        && is_right(&bytes)
-                    {
+                    let right = match answer {
+                        Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => Some(bytes),
+                        Ok(Some(Chunk::Rotten(copy))) => mend(donor, copy),
+                        _ => None,
+                    };
+                    if let Some(bytes) = right {
                         Donor::answered(donor, asked_at, self.clock.current());
                         return bytes;
                     }
@@ -184,23 +216,24 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             () = self.clock.sleep(patience) => return Answer::Overdue(asked_at, answer),
         };
         match answer {
-            Ok(Some(bytes)) if is_right(&bytes) => {
+            Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => {
                 donor.answered(asked_at, self.clock.current());
                 if self.clock.current() <= asked_at + PROMPT_ANSWER {
                     slot.resize(1);
                 }
                 Answer::Given(bytes)
             }
-            Ok(Some(_)) => {
+            Ok(Some(Chunk::Sound(_))) => {
                 let file = hex::encode(part.file);
                 tracing::warn!(donor = %donor.key, file, chunk = part.chunk, "a donor gave wrong bytes");
                 // Treated as silence. With its slot back at once, a fast liar would get most asks.
                 self.clock.sleep_until(asked_at + patience).await;
                 Answer::Nothing
             }
+            Ok(Some(Chunk::Rotten(copy))) => Answer::Lacking(Some(copy)),
             Ok(None) => {
                 slot.resize(0);
-                Answer::Lacking
+                Answer::Lacking(None)
             }
             Err(_) => Answer::Nothing,
         }

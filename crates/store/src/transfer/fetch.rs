@@ -4,23 +4,27 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use commonware_macros::select;
 use commonware_p2p::Sender;
+use commonware_runtime::ReadOptions;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::{OwnedMutexGuard, watch};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use tokio::sync::{Notify, OwnedMutexGuard, Semaphore, watch};
 
-use super::donors::Donors;
+use super::donors::{Donors, RottenCopy};
 use super::wire::Part;
-use crate::files::File;
+use crate::files::{File, Lacking};
 use crate::limits::{ASK_AGAIN_AFTER, CHUNK_BYTES, FETCH_CHUNKS_MAX, FETCH_FILES_MAX};
-use crate::{Error, Files, Runtime, SegmentRef, segment};
+use crate::{Error, Files, Hash, Runtime, SegmentRef, chunk, segment};
 
 /// Gets files from all peers at once. Clones share the same windows.
 pub struct Fetcher<E: Runtime, S: Sender> {
     files: Files<E>,
     donors: Arc<Donors<E, S>>,
+    /// Searches for a flipped bit take one core in all.
+    searches: Arc<Semaphore>,
 }
 
 /// A fetch, which runs while it is awaited. Drop it to stop: the chunks on disk are kept.
@@ -64,7 +68,7 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
     }
 
     pub(super) fn new(files: Files<E>, donors: Arc<Donors<E, S>>) -> Self {
-        Self { files, donors }
+        Self { files, donors, searches: Arc::new(Semaphore::new(1)) }
     }
 
     async fn fetch_file(
@@ -122,7 +126,7 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         };
         let hashes = &match known {
             Some(hashes) => hashes,
-            None => self.donors.get(part(None), is_right).await.as_chunks().0.to_vec(),
+            None => self.donors.get(part(None), None, is_right).await.as_chunks().0.to_vec(),
         };
 
         let (file, expected) = (file.clone(), hashes.clone());
@@ -132,25 +136,51 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
             files.salvage(&file, wanted.len, &expected).await
         };
         let Some((blob, lacking)) = self.files.offload(salvage).await? else { return Ok(()) };
-        let chunk_len = |number: &usize| {
+        let chunk_len = |Lacking { number, .. }: &Lacking| {
             wanted.len.saturating_sub((number * CHUNK_BYTES) as u64).min(CHUNK_BYTES as u64)
         };
         count(wanted.len - lacking.iter().map(chunk_len).sum::<u64>());
 
         let blob = &blob;
-        let fetch_chunk = |number: usize| async move {
-            let is_right = |bytes: &[u8]| segment::chunk_hash(bytes) == hashes[number];
-            let chunk = self.donors.get(part(Some(number as u32)), is_right).await;
+        let fetch_chunk = |Lacking { number, is_rotten }| async move {
+            let offset = (number * CHUNK_BYTES) as u64;
+            let own = segment::read(blob, offset, CHUNK_BYTES, wanted.len, ReadOptions::default());
+            let own = if is_rotten { own.await.ok() } else { None };
+            let chunk = self.chunk(part(Some(number as u32)), hashes[number], own).await?;
             let len = chunk.len() as u64;
-            segment::write_chunk(blob, number, chunk.into()).await.map(|()| count(len))
+            segment::write_chunk(blob, number, chunk).await.map(|()| count(len))
         };
         stream::iter(lacking).map(Ok).try_for_each_concurrent(FETCH_CHUNKS_MAX, fetch_chunk).await
+    }
+
+    /// A chunk from the donors, or from what is left of it there and in our `own` rotten copy.
+    async fn chunk(&self, part: Part, hash: Hash, own: Option<Bytes>) -> Result<Bytes, Error> {
+        let own = own.map(|bytes| RottenCopy { bytes, is_widespread: Notify::new() });
+        let search = async {
+            if let Some(own) = &own {
+                own.is_widespread.notified().await;
+                let _turn = self.searches.acquire().await;
+                if let Some(sound) = chunk::undo_flip(&self.files, &own.bytes, hash).await? {
+                    return Ok(sound);
+                }
+            }
+            future::pending().await
+        };
+        let is_right = |bytes: &[u8]| segment::chunk_hash(bytes) == hash;
+        select! {
+            given = self.donors.get(part, own.as_ref(), is_right) => Ok(given),
+            found = search => found,
+        }
     }
 }
 
 impl<E: Runtime, S: Sender> Clone for Fetcher<E, S> {
     fn clone(&self) -> Self {
-        Self { files: self.files.clone(), donors: self.donors.clone() }
+        Self {
+            files: self.files.clone(),
+            donors: self.donors.clone(),
+            searches: self.searches.clone(),
+        }
     }
 }
 

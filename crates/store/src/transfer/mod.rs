@@ -17,6 +17,7 @@ use commonware_utils::NZU64;
 use futures::channel::mpsc;
 use futures::future;
 
+use crate::chunk::Chunk;
 use crate::limits::QUEUED_ASKS_MAX;
 use crate::{Files, Runtime};
 use donors::Donors;
@@ -56,7 +57,12 @@ pub fn start<E: Runtime, S: Sender>(
             };
             match borsh::from_slice(bytes.as_ref()) {
                 Ok(Message::Ask(part)) => drop(queues[number].try_send((peer, part))),
-                Ok(Message::Give(part, bytes)) => donors.deliver(number, part, Some(bytes)),
+                Ok(Message::Give(part, bytes)) => {
+                    donors.deliver(number, part, Some(Chunk::Sound(bytes.into())))
+                }
+                Ok(Message::Rotten(part, bytes)) => {
+                    donors.deliver(number, part, Some(Chunk::Rotten(bytes.into())))
+                }
                 Ok(Message::Lack(part)) => donors.deliver(number, part, None),
                 Err(error) => tracing::debug!(%peer, %error, "a peer sent a malformed message"),
             }

@@ -23,8 +23,10 @@ pub enum Message {
     Ask(Part),
     /// Here it is.
     Give(Part, Vec<u8>),
-    /// I have no sound copy.
+    /// I have no copy.
     Lack(Part),
+    /// I have only this, which does not match its hash.
+    Rotten(Part, Vec<u8>),
 }
 
 /// What can be asked for.

@@ -10,6 +10,7 @@ use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, deterministic}
 use commonware_utils::{NZU64, probability};
 use futures::FutureExt;
 use futures::future::{Either, select};
+use harbormint_disk::{Quarantine, Size};
 use harbormint_runtime as runtime;
 use harbormint_store::limits::OPEN_FILES_MAX;
 use harbormint_store::{Error, Files, Manifest, PARTITION, SegmentRef};
@@ -234,6 +235,25 @@ fn only_a_file_that_was_once_whole_is_moved_aside_for_its_repair() {
     }
 }
 
+#[test]
+fn more_files_can_be_repaired_than_the_quarantine_holds() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let small = Quarantine::default().with_bound(Size { files: 4, bytes: u64::MAX });
+        let files = Files::open_with(context.child("files"), small).await.unwrap();
+        let pair = Pair::start_with(&context, files).await;
+        for number in 0..8 {
+            let file = build(&pair.donated, number..number + 1).await;
+            build(&pair.files, number..number + 1).await;
+            flip_bit(&path(disk, PARTITION, &file), HEADER_BYTES + 9);
+            let manifest = Manifest { segments: Vec::new(), tail: Some(file) };
+            assert!(!pair.files.has_tail(&manifest).await.unwrap());
+            pair.fetcher.fetch(&[file]).await.unwrap();
+        }
+    });
+}
+
 /// A cheat gives the hashes of a file, and then none of its chunks.
 #[test]
 fn fetches_that_are_cut_short_do_not_fill_the_quarantine() {
@@ -346,7 +366,7 @@ fn a_repair_that_was_cut_short_takes_the_good_chunks_from_the_quarantine() {
     });
     flip_bit(&path(disk, PARTITION, &file), HEADER_BYTES + 9);
     runner(disk).start(|context| async move {
-        let quarantine = harbormint_disk::Quarantine::default();
+        let quarantine = Quarantine::default();
         quarantine.take(&context, harbormint_disk::Partition::SEGMENTS, &file.hash).await.unwrap();
         let pair = Pair::start(&context).await;
         pair.fetcher.fetch(&[file]).await.unwrap();

@@ -35,7 +35,10 @@ struct Outlet(mpsc::UnboundedReceiver<IoBuf>);
 
 impl Pair {
     pub async fn start(context: &Context) -> Self {
-        let files = Files::open(context.child("files")).await.unwrap();
+        Self::start_with(context, Files::open(context.child("files")).await.unwrap()).await
+    }
+
+    pub async fn start_with(context: &Context, files: Files<Context>) -> Self {
         let donated = Files::open_in(context.child("donated"), "donated").await.unwrap();
         let chunks_given = Arc::new(Mutex::new(0));
         let start = |files: &Files<_>, inlet, outlet| {
