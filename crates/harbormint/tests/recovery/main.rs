@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod absence;
+mod bad_sector;
 mod bit_flips;
 mod damage;
 mod folder;

@@ -103,13 +103,22 @@ fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
     }
 }
 
-/// A real connection ends when no whole message comes in 10 s. The simulated one does not.
 #[test]
 fn a_chunk_comes_before_its_connection_ends_on_a_link_of_1_mbit_per_s() {
+    assert_a_chunk_comes_in_time(125_000);
+}
+
+#[test]
+fn a_chunk_comes_before_its_connection_ends_on_a_link_of_half_that() {
+    harbormint_known_bug::fails(404, "no whole chunk", || assert_a_chunk_comes_in_time(62_500));
+}
+
+/// A real connection ends when no whole message comes in 10 s. The simulated one does not.
+fn assert_a_chunk_comes_in_time(bytes_per_s: usize) {
     runner().start(|context| async move {
         let federation =
             Federation::start(&context, &[Conduct::Honest; 6], probability!(1.0)).await;
-        federation.narrow_link(125_000).await;
+        federation.narrow_link(bytes_per_s).await;
         let fetch = federation.fetcher.fetch(&[build(&federation.donated, 0..90_000).await]);
         let progress = fetch.progress();
         let _ = context.timeout(Duration::from_secs(10), fetch).await;

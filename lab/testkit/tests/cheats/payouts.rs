@@ -1,5 +1,7 @@
 //! Neither a guardian nor a client can use up the room for unpaid payouts.
 
+mod crowd;
+
 use std::{
     cmp::Reverse,
     sync::{

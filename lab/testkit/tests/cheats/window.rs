@@ -1,5 +1,7 @@
 //! Cheats vote, fill their lanes and sign no true checkpoint, while an honest guardian is away.
 
+mod pause;
+
 use std::time::Duration;
 
 use harbormint_guardian::{Obstacle, Outage};

@@ -1,0 +1,12 @@
+# Bug 407: while the reserve is down, a stranger can take all room for payouts
+
+**Open.** It is what [bug 47](bug-47-payouts.md) left. Nothing is lost: others' redemptions wait in their wallets until the reserve is back, and nobody could be paid before that.
+
+## The cause
+
+The ledger holds 11,428 unpaid payouts, and shares that room by address. Each new address may take half of what is left, so about ten take it all.
+Members are anonymous, so nothing tells those addresses from ten members. No fix was tried.
+
+## The test
+
+cheats: `a_stranger_with_many_addresses_leaves_room_for_a_members_redemption` is expected to fail.
