@@ -9,4 +9,6 @@ Members are anonymous, so nothing tells those addresses from ten members. No fix
 
 ## The test
 
-cheats: `a_stranger_with_many_addresses_leaves_room_for_a_members_redemption` is expected to fail.
+guardian: `a_stranger_with_ten_addresses_leaves_room_while_nothing_is_paid` is expected to fail.
+
+We first wrote it for a simulated mint of four, where 16 addresses shut a member out in 15 runs of 20 on one seed. So that run does not repeat by its seed. We did not trace why, and suspect the order in which a `HashMap` of watches expires.

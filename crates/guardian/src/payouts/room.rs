@@ -96,6 +96,15 @@ mod tests {
     }
 
     #[test]
+    fn a_stranger_with_ten_addresses_leaves_room_while_nothing_is_paid() {
+        let room = PayoutRoom::new(UNPAID_MAX / 7);
+        let _places = Vec::from_iter((1..=10).map(|number| flood(&room, number)));
+        harbormint_known_bug::fails(407, "no room", || {
+            assert!(room.is_open_to(client(0)), "no room is left")
+        });
+    }
+
+    #[test]
     fn flooders_that_outrun_the_reserve_leave_room_for_a_newcomer() {
         let (room, mut unpaid) = (PayoutRoom::new(4_000), 0);
         for _ in 0..100 {

@@ -1,7 +1,5 @@
 //! Neither a guardian nor a client can use up the room for unpaid payouts.
 
-mod crowd;
-
 use std::{
     cmp::Reverse,
     sync::{
