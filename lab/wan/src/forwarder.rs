@@ -38,7 +38,7 @@ pub struct Forwarder {
     /// One to each host.
     paths: Vec<Path>,
     pub counts: Counts,
-    pub blocks_udp: bool,
+    pub udp_loss: f64,
 }
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ pub fn run(forwarder: &Mutex<Forwarder>, is_over: &AtomicBool) {
 impl Forwarder {
     pub fn new(hosts: Arc<[Host]>, sender: usize) -> Self {
         let paths = hosts.iter().map(|_| Path::default()).collect();
-        Self { hosts, sender, paths, counts: Counts::default(), blocks_udp: false }
+        Self { hosts, sender, paths, counts: Counts::default(), udp_loss: 0.0 }
     }
 
     pub fn set(&mut self, to: usize, conditions: Conditions) {
@@ -97,7 +97,7 @@ impl Forwarder {
     }
 
     fn depart(&mut self, bytes: &[u8], now: Instant) {
-        if self.blocks_udp && is_udp(bytes) {
+        if is_udp(bytes) && rand::random_bool(self.udp_loss) {
             return;
         }
         let Some(path) = destination(bytes).and_then(|host| self.paths.get_mut(host)) else {

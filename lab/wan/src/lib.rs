@@ -105,7 +105,12 @@ impl Wan {
 
     /// Has all UDP packets dropped from now on, as by a firewall, or no longer.
     pub fn block_udp(&self, is_blocked: bool) {
-        self.forwarders.iter().for_each(|it| it.lock().blocks_udp = is_blocked);
+        self.lose_udp(is_blocked.into());
+    }
+
+    /// Has this share of all UDP packets dropped from now on, as by a firewall that throttles them.
+    pub fn lose_udp(&self, share: f64) {
+        self.forwarders.iter().for_each(|it| it.lock().udp_loss = share);
     }
 
     /// One of the hosts.

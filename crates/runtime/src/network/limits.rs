@@ -41,7 +41,13 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A host whose QUIC connections keep falling silent is left on TCP for a time that doubles, up to this.
+/// UDP is throttled if QUIC loses this share of its packets beyond twice what TCP lost on that path,
+pub const THROTTLED_LOSS_MIN: f64 = 0.15;
+
+/// and at least so many in one [`SILENCE_TIMEOUT`]. Fewer may be chance.
+pub const THROTTLED_PACKETS_MIN: u64 = 10;
+
+/// A host whose QUIC connections keep failing is left on TCP for a time that doubles, up to this.
 pub const BACKOFF_MAX: Duration = Duration::from_secs(600);
 
 /// A QUIC connection that has lasted this long shows that UDP works.

@@ -116,11 +116,13 @@ impl Link {
                 let connection = shared.connect(ticket, trust).await;
                 *shared.quic.lock() = Some(connection.quinn().clone());
                 let began = Instant::now();
-                let fell_silent = connection.carry(to_sink, to_stream).await;
+                let share = |tcp: TcpInfo| f64::from(tcp.resent) / f64::from(tcp.sent.max(1));
+                let tcp_loss = shared.tcp_info().map_or(0.0, share);
+                let has_failed = connection.carry(to_sink, to_stream, tcp_loss).await;
                 if let Side::Dialler(backoff) = &shared.side
-                    && fell_silent
+                    && has_failed
                 {
-                    backoff.note_silence(shared.remote, began.elapsed());
+                    backoff.note_failure(shared.remote, began.elapsed());
                 }
             };
             tokio::select! {

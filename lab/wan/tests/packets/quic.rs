@@ -66,6 +66,28 @@ fn where_udp_goes_dead_the_link_ends_and_the_next_one_serves_over_tcp() {
 }
 
 #[test]
+fn where_udp_is_throttled_the_link_ends_and_the_next_one_serves_over_tcp() {
+    if ran_in_a_user_namespace() {
+        return;
+    }
+    let wan = far_apart(0.0);
+    let lose =
+        |loss| wan.set(CALLER, SERVER, Conditions { delay: 5 * MS, loss, ..Default::default() });
+    with_echo(&wan, Some(Trust::Known), async |context| {
+        lose(0.01);
+        let (mut call, start) = (Call::on_quic(&context).await, Instant::now());
+        lose(0.0);
+        wan.lose_udp(0.3);
+        while call.exchange().await.is_ok() {
+            assert!(start.elapsed() < PATIENCE, "it stays on QUIC");
+        }
+        let mut call = Call::open(&context).await;
+        call.exchange().await.unwrap();
+        assert_eq!(call.transport(), Transport::Tcp);
+    });
+}
+
+#[test]
 fn a_caller_that_has_not_earned_quic_stays_on_tcp() {
     if ran_in_a_user_namespace() {
         return;

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod door;
+mod throttling;
 mod tls;
 mod window;
 
@@ -19,7 +20,7 @@ use bytes::Buf;
 use commonware_runtime::IoBufs;
 use quinn::{
     AckFrequencyConfig, ConnectionError, ConnectionId, Endpoint, EndpointConfig, RecvStream,
-    SendStream, ServerConfig, TokioRuntime, TransportConfig,
+    SendStream, ServerConfig, TokioRuntime, TransportConfig, VarInt,
 };
 use socket2::SockRef;
 use tokio::{io::AsyncReadExt, sync::oneshot, time::timeout};
@@ -38,6 +39,9 @@ use super::{
 
 /// For the first packets, where TCP has not told.
 pub const ROUND_TRIP_GUESS: Duration = Duration::from_millis(100);
+
+/// The code with which an end closes a connection that is throttled.
+const THROTTLED: VarInt = VarInt::from_u32(1);
 
 /// Dropping it closes the connection.
 pub struct Connection {
@@ -138,11 +142,14 @@ impl Connection {
         &self.quinn
     }
 
-    /// Hands its streams to the halves, and waits for its end. Returns whether it fell silent.
+    /// Hands its streams to the halves, and waits for its end. Returns whether UDP has failed it.
+    ///
+    /// `tcp_loss` is the share of this end's packets that were lost before the move.
     pub async fn carry(
         self,
         to_sink: oneshot::Sender<Outgoing>,
         to_stream: oneshot::Sender<Incoming>,
+        tcp_loss: f64,
     ) -> bool {
         let (quinn, window) = (self.quinn.clone(), self.window.clone());
         _ = to_sink.send(Outgoing { quinn, stream: None, window, buffer_bytes: 0 });
@@ -150,11 +157,22 @@ impl Connection {
             let mut stream = self.quinn.accept_uni().await.ok()?;
             Some(Incoming { tcp_bytes: stream.read_u64_le().await.ok()?, stream })
         };
-        let Some(incoming) = incoming.await else {
-            return self.quinn.close_reason() == Some(ConnectionError::TimedOut);
+        let end = async {
+            let Some(incoming) = incoming.await else { return self.quinn.close_reason() };
+            _ = to_stream.send(incoming);
+            Some(self.quinn.closed().await)
         };
-        _ = to_stream.send(incoming);
-        self.quinn.closed().await == ConnectionError::TimedOut
+        tokio::select! {
+            reason = end => match reason {
+                Some(ConnectionError::ApplicationClosed(close)) => close.error_code == THROTTLED,
+                reason => reason == Some(ConnectionError::TimedOut),
+            },
+            () = throttling::notice(&self.quinn, tcp_loss) => {
+                tracing::info!(to = %self.quinn.remote_address(), "UDP loses too much: back to TCP");
+                self.quinn.close(THROTTLED, &[]);
+                true
+            }
+        }
     }
 }
 
