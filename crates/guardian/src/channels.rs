@@ -1,6 +1,6 @@
 //! The channels to the other guardians, and what a peer may send on each.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
@@ -20,6 +20,9 @@ use tracing::info;
 use crate::{
     Error, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
 };
+
+/// A peer that is silent for this many heartbeats no longer counts as upgraded.
+const SILENT_HEARTBEATS_MAX: u32 = 5;
 
 /// The donor paces its own answers, and a chunk is hashed only if it was asked for.
 const TRANSFER_TARIFF: Tariff = Tariff {
@@ -139,31 +142,39 @@ impl<S, R: Receiver<PublicKey = PeerKey>> Channels<S, R> {
 }
 
 impl<S: Sender<PublicKey = PeerKey>> Channels<S, Inbox> {
-    /// Waits until `needed` guardians run this version, this one included. No other can connect.
+    /// Waits until `needed` guardians run this version at once, this one included. No other can connect.
     ///
     /// It uses ordering's channel for small messages, where running peers report all the time.
     pub(crate) async fn hear_quorum(&mut self, clock: &impl Clock, needed: usize) {
         let [.., (sender, inbox)] = &mut self.ordering;
+        let heartbeat = Timing::default().heartbeat;
         let call = async {
             loop {
                 sender.send(Recipients::All, encode(&Control::Probe(0)), false);
-                clock.sleep(Timing::default().heartbeat).await;
+                clock.sleep(heartbeat).await;
             }
         };
         let listen = async {
-            let mut peers = BTreeSet::new();
-            for upgraded in 1..needed {
-                info!(
-                    upgraded,
-                    needed,
-                    "waiting for a quorum of this version before it upgrades its data folder"
-                );
-                while peers.len() < upgraded {
-                    let Ok((peer, _)) = inbox.recv().await else {
-                        return std::future::pending().await;
-                    };
-                    peers.insert(peer);
+            let (mut last_heard, mut shown) = (BTreeMap::new(), 0);
+            while last_heard.len() + 1 < needed {
+                let upgraded = last_heard.len() + 1;
+                if std::mem::replace(&mut shown, upgraded) != upgraded {
+                    info!(
+                        upgraded,
+                        needed,
+                        "waiting for a quorum of this version before it upgrades its data folder"
+                    );
                 }
+                select! {
+                    received = inbox.recv() => match received {
+                        Ok((peer, _)) => _ = last_heard.insert(peer, clock.current()),
+                        Err(_) => return std::future::pending().await,
+                    },
+                    () = clock.sleep(heartbeat) => {},
+                }
+                // One that has fallen silent may have gone back to the old program.
+                last_heard
+                    .retain(|_, at| clock.current() < *at + heartbeat * SILENT_HEARTBEATS_MAX);
             }
         };
         select! {

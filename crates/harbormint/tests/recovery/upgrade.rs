@@ -68,7 +68,19 @@ fn a_folder_of_the_first_release_stays_as_it_is_until_a_quorum_has_upgraded() {
         });
         assert!([0, 1].map(|guardian| contents(&stage.data(guardian))) == before);
 
-        stage.start(&[2]);
+        // Three have now run it, but never at once.
+        stage.kill(&[1]);
+        let hears = |stage: &mut Stage, guardian, count| {
+            stage.wait_for("a count of upgraded guardians", |stage| {
+                stage.log(guardian).rsplit_once("upgraded=")?.1.starts_with(count).then_some(())
+            });
+        };
+        hears(stage, 0, '1');
+        stage.launch(2);
+        [0, 2].into_iter().for_each(|guardian| hears(stage, guardian, '2'));
+        assert!(contents(&stage.data(0)) == before[0]);
+
+        stage.start(&[1]);
         stage.members.spend();
         stage.start(&[3]);
         assert!(markers.iter().all(|marker| fs::read(marker).unwrap() == header(2)));
