@@ -3,7 +3,9 @@
 mod common;
 
 use common::{Cast, PAYEE, redemption};
-use harbormint_protocol::{Account, Amount, Era, Finding, Motion, Nonce, Pin};
+use harbormint_protocol::{
+    Account, Amount, Digest, Era, Finding, LedgerHead, Motion, Nonce, Pin, Position, Restart,
+};
 use harbormint_reserve::{
     Accounts, Adjustment, Board,
     Direction::{self, Credit, Debit},
@@ -211,4 +213,36 @@ fn an_image_brings_back_no_withdrawn_approval() {
         let approvals = reserve.minutes().await.unwrap().approvals;
         assert!(approvals.iter().all(|it| it.motion.is_none()), "it is back");
     });
+}
+
+#[test]
+fn a_redemption_that_was_written_off_is_not_paid() {
+    fails(350, "it was paid", async {
+        let cast = Cast::new(1);
+        let (reserve, previous, block) = (with_image(&cast), Era::FIRST, Digest([1; 32]));
+        reserve.transfer(cast.faucet(40, 0)).await.unwrap();
+        reserve.transfer(cast.deposit(40, 0)).await.unwrap();
+        let ledger = LedgerHead { position: Position(1), head: block };
+        let restart = Restart { previous, height: 1, block, ledger, writes_off: true };
+        for motion in [Motion::Seal(previous), Motion::Restart(restart)] {
+            let minutes = reserve.minutes().await.unwrap();
+            for keys in &cast.dealt.guardians {
+                let next =
+                    minutes.next_approval(&cast.dealt.federation, keys, Some(motion.clone()));
+                reserve.approve(next.unwrap()).await.unwrap();
+            }
+        }
+        assert_eq!(reserve.minutes().await.unwrap().eras.current(), restart.era());
+        let lost = cast.receipt(0..5, redemption(2, 40));
+        assert!(!reserve.present(lost).await.unwrap(), "it was paid");
+    });
+}
+
+#[tokio::test]
+async fn a_reserve_of_an_earlier_release_is_no_copy() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new()).into_future());
+    let reserve = HttpReserve::new(&Cast::new(1).dealt.federation, Some(&url));
+    assert_eq!(reserve.is_copy().await, Ok(false));
 }

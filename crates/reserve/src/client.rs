@@ -11,7 +11,7 @@ use harbormint_protocol::{
     RequestId, TransferId,
 };
 use harbormint_transport::{proxy::Proxy, read_body, tls};
-use reqwest::{Client, Method, RequestBuilder};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -87,7 +87,12 @@ impl HttpReserve {
     /// Whether it now runs from a copy of its folder that nobody has vouched for.
     pub async fn is_copy(&self) -> Result<bool, Error> {
         let nonce = Nonce(rand::random());
-        let signed = self.get(format!("/folder?nonce={nonce}")).await?;
+        let response = respond(self.call(Method::GET, &format!("/folder?nonce={nonce}"))).await?;
+        // A reserve of an earlier release notices no copy, and has no such page.
+        if response.status() == StatusCode::NOT_FOUND {
+            return Ok(false);
+        }
+        let signed = read(response).await?;
         Ok(self.open(signed, |said: &Folder| said.nonce == nonce)?.is_copy)
     }
 
@@ -223,8 +228,14 @@ pub async fn adjust(url: &str, identity: &SigningKey, adjustment: Adjustment) ->
 }
 
 async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
-    let call = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS));
-    let mut response = call.send().await.map_err(unreachable)?;
+    read(respond(call).await?).await
+}
+
+async fn respond(call: RequestBuilder) -> Result<Response, Error> {
+    call.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).send().await.map_err(unreachable)
+}
+
+async fn read<T: DeserializeOwned>(mut response: Response) -> Result<T, Error> {
     let body = read_body(&mut response, BODY_BYTES_MAX).await.map_err(unreachable)?;
     let body = body.ok_or_else(forged)?;
     if response.status().is_success() {
