@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use commonware_macros::select;
 use harbormint_ledger::Amendments;
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
+use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, Eras, GuardianId};
 use harbormint_reserve::Board;
 use tokio::sync::watch;
 
@@ -16,13 +16,15 @@ use crate::{
     spread::Admitted,
 };
 
-/// What passes between a guardian's amendments and its pages.
+/// What passes between a guardian and the pages at which operators decide.
 #[derive(Clone, Default)]
 pub(crate) struct Ballots {
     /// As the ledger has them.
     pub ledger: watch::Sender<Arc<Amendments>>,
     /// Each operator's newest that was handed in here, verified.
     pub handed_in: watch::Sender<BTreeMap<GuardianId, Ballot>>,
+    /// The longest list of eras that was handed in here, verified.
+    pub eras: watch::Sender<Eras>,
 }
 
 impl Ballots {

@@ -51,7 +51,7 @@ impl<E, C, D, N> Overlay<E, C, D, N> {
         Overlay { inner: self.inner, parts: Parts { clock, disk: Arc::new(disk), network } }
     }
 
-    /// Replaces the network. Names are resolved as before.
+    /// Replaces the network, which also resolves names.
     pub fn with_network<T: Network>(self, network: T) -> Overlay<E, C, D, T> {
         let Parts { clock, disk, .. } = self.parts;
         Overlay { inner: self.inner, parts: Parts { clock, disk, network: Arc::new(network) } }
@@ -133,9 +133,9 @@ impl<E: Part, C: Part, D: Part, N: Network> Network for Overlay<E, C, D, N> {
     }
 }
 
-impl<E: Resolver, C: Part, D: Part, N: Part> Resolver for Overlay<E, C, D, N> {
+impl<E: Part, C: Part, D: Part, N: Resolver> Resolver for Overlay<E, C, D, N> {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.inner.resolve(host).await
+        self.parts.network.resolve(host).await
     }
 }
 

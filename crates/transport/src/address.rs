@@ -1,9 +1,10 @@
 //! Addresses as operators write them.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use commonware_p2p::Ingress;
 use commonware_utils::Hostname;
+use socket2::SockRef;
 
 use crate::{Error, proxy::Proxy};
 
@@ -84,15 +85,14 @@ fn host_of(url: &str) -> Option<String> {
 
 /// Where to listen in order to be reached at `public`, which is `host:port` or a URL with a port.
 ///
-/// That is IPv6 if the host has such an address, and Linux then takes IPv4 calls too. It may block.
+/// That is both IPv4 and IPv6 where one socket can take both, since an amendment or a new record
+/// for its name may move the host from one to the other.
 pub fn every_interface(public: &str) -> Option<SocketAddr> {
     let (host, port) = public.trim_end_matches('/').rsplit_once(':')?;
     let port = port.parse().ok()?;
-    let name = host.rsplit('/').next()?;
-    let mut resolved = (name, port).to_socket_addrs().into_iter().flatten();
-    // A machine without IPv6 may still have a name with such an address, through a proxy.
-    let is_v6 = host.ends_with(']')
-        || resolved.any(|it| it.is_ipv6()) && UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+    let takes_both = |socket: UdpSocket| SockRef::from(&socket).only_v6().is_ok_and(|only| !only);
+    let is_v6 =
+        host.ends_with(']') || UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok_and(takes_both);
     Some(if is_v6 {
         (Ipv6Addr::UNSPECIFIED, port).into()
     } else {
@@ -119,11 +119,11 @@ mod tests {
     }
 
     #[test]
-    fn an_ipv6_address_is_listened_for_on_ipv6() {
+    fn an_address_of_either_kind_is_listened_for_on_both() {
         let listen = |public| every_interface(public).map(|address| address.to_string());
         assert_eq!(listen("[2001:db8::1]:7400").unwrap(), "[::]:7400");
         assert_eq!(listen("http://[2001:db8::1]:7402/").unwrap(), "[::]:7402");
-        assert_eq!(listen("http://192.0.2.1:7402").unwrap(), "0.0.0.0:7402");
+        assert_eq!(listen("http://192.0.2.1:7402").unwrap(), "[::]:7402");
         assert_eq!([listen("https://alpha"), listen("http://[::1]")], [None, None]);
     }
 

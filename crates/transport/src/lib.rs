@@ -19,6 +19,7 @@ pub mod keys;
 mod limits;
 mod peer;
 pub mod proxy;
+mod race;
 pub mod session;
 pub mod tls;
 pub mod version;

@@ -6,17 +6,15 @@
 //! A session sends no pings. The real network closes one that has been silent for a minute.
 
 use bytes::Bytes;
-use commonware_macros::select;
-use commonware_p2p::Ingress;
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
 use commonware_stream::{Upgrader, cups, sake, utils::codec::Error as FrameError};
-use futures::{StreamExt, stream::FuturesUnordered};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_runtime::{Link, Trust};
 use rand_core::CryptoRng;
 
 use crate::handshake::{Cipher, before, handshake};
-use crate::limits::{ADDRESS_HEAD_START, ADDRESSES_RACED_MAX, DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::race::race;
 use crate::version::{self, Greeted, Verdict};
 use crate::{Error, address, keys};
 
@@ -46,7 +44,7 @@ pub async fn dial_as<E: Clock + CryptoRng + Network + Resolver>(
     let address = address::parse(address)?;
     let guardian = keys::to_peer(&guardian)?;
     before(context.sleep(DIAL_TIMEOUT), async {
-        let connection = connect(&context, &address).await?;
+        let connection = race(&context, address.resolve(&context).await?).await?;
         let link = Link::of(&connection.0);
         let session =
             open(context, namespace, identity, guardian, connection, message_bytes_max).await?;
@@ -158,27 +156,6 @@ impl<I: Stream> Receiver<I> {
     /// This must not be raced in a `select!` loop: a cancelled call loses its place in the stream.
     pub async fn recv(&mut self) -> Result<Bytes, Error> {
         Ok(self.0.recv().await?.coalesce().into())
-    }
-}
-
-/// Races a name's addresses, each a little after the one before, as in RFC 8305.
-async fn connect<E: Clock + Network + Resolver>(
-    context: &E,
-    address: &Ingress,
-) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-    let mut sockets = address.resolve(context).await?.take(ADDRESSES_RACED_MAX);
-    let mut calls = FuturesUnordered::new();
-    let mut failure = commonware_runtime::Error::ConnectionFailed;
-    loop {
-        calls.extend(sockets.next().map(|socket| context.dial(socket)));
-        select! {
-            ended = calls.next() => match ended {
-                Some(Ok(connection)) => return Ok(connection),
-                Some(Err(error)) => failure = error,
-                None => return Err(failure.into()),
-            },
-            () = context.sleep(ADDRESS_HEAD_START) => {},
-        }
     }
 }
 

@@ -26,10 +26,13 @@ pub(crate) struct Gossip<E: Runtime> {
 }
 
 impl<E: Runtime> Gossip<E> {
-    /// What to tell, and the peers that may need it: those that are connected, and not ready.
+    /// What to tell, and the peers that may need it: those that are connected, and not ready. After
+    /// a seal, a peer that is still ready needs it most.
     pub fn tell(&self) -> Option<(EraNews, Vec<usize>)> {
         let Guardian { context, eras, .. } = &*self.guardian;
-        let may_need = |it: Heard| !it.ready && context.current() < it.at + NEWS_INTERVAL;
+        let may_need = |it: Heard| {
+            (eras.is_sealed() || !it.ready) && context.current() < it.at + NEWS_INTERVAL
+        };
         let heard = self.ordering.heard().borrow().clone();
         let peers = Vec::from_iter((0..heard.len()).filter(|it| heard[*it].is_some_and(may_need)));
         let highest = self.ordering.status().borrow().proof.clone();

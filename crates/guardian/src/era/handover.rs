@@ -76,7 +76,7 @@ impl EraFile {
         Ok(Self { register, run_file: run_file.clone(), eras, answered_height })
     }
 
-    /// Ends with [`Error::Handover`] once the reserve or a peer has shown a later step.
+    /// Ends with [`Error::Handover`] once the reserve, a peer or an operator has shown a later step.
     pub async fn follow<E: Runtime>(
         mut self,
         guardian: Arc<Guardian<E>>,
@@ -84,7 +84,13 @@ impl EraFile {
         ordering: watch::Receiver<ordering::Status>,
         mut shown: mpsc::Receiver<Eras>,
     ) -> Result<Infallible, Error> {
+        let mut handed_in = guardian.monitor.ballots.eras.subscribe();
+        let handed_in = async {
+            let later = handed_in.wait_for(|it| it.extends(&guardian.eras, &guardian.federation));
+            later.await.map(|it| it.clone()).map_err(|_| Error::Stopped)
+        };
         let eras = select! {
+            eras = handed_in => eras?,
             eras = from_reserve(&guardian, reserve) => eras,
             eras = shown.recv() => eras.ok_or(Error::Stopped)?,
         };

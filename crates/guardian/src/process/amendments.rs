@@ -23,6 +23,7 @@ const ASKING_GAP: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
+    let eras = super::eras::page(federation.clone(), monitor.ballots.eras.clone());
     let shown = monitor.clone();
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
@@ -48,6 +49,7 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
     Router::new()
         .route("/amendments/{number}", get(link))
         .route("/ballots", get(list).post(cast).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
+        .merge(eras)
 }
 
 /// A ledger that is empty or behind cannot say what there is not.

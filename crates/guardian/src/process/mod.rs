@@ -5,6 +5,7 @@ mod auditors;
 mod config;
 mod confirm;
 pub mod dashboard;
+mod eras;
 mod http;
 pub mod secrets;
 mod space;

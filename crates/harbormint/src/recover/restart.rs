@@ -3,15 +3,21 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use harbormint_guardian::era::{Choices, Inventory, Survey};
-use harbormint_protocol::{Eras, Motion, Restart};
+use harbormint_protocol::{Eras, Federation, Motion, Restart, encode};
 use harbormint_reserve::{Minutes, RowKeeper};
+use harbormint_transport::tls;
+use tokio::time::{Instant, sleep};
 
 use super::board::{NO_RESERVE, Signatory};
 use crate::operator::say;
 
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the guardians may take to save a seal, and start again.
+const SEALING_PATIENCE: Duration = Duration::from_secs(60);
+const POLL_GAP: Duration = Duration::from_millis(200);
 
 /// Fails if the next step would be refused.
 pub async fn show(operator: &Signatory) -> Result<()> {
@@ -34,7 +40,39 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
         let motion = survey(operator, &minutes).await?.seal()?;
         minutes = operator.approve(Some(motion)).await?;
     }
-    if is_done(&minutes.eras) { say(&format!("Era {era} is sealed.")) } else { Ok(()) }
+    if !is_done(&minutes.eras) {
+        return Ok(());
+    }
+    if number(&minutes.eras) == era {
+        close(&operator.federation, &minutes.eras).await?;
+    }
+    say(&format!("Era {era} is sealed."))
+}
+
+/// Hands the seal to the guardians, who may be out of the reserve's reach, and waits until t have
+/// saved it. The others are then too few for a receipt, even with the cheats among those t.
+async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
+    let roster = federation.roster();
+    let urls = || roster.iter().map(|it| it.url.trim_end_matches('/'));
+    let http = tls::client_for(urls()).timeout(TIMEOUT).build()?;
+    let has_left =
+        |it: &&Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
+    let deadline = Instant::now() + SEALING_PATIENCE;
+    loop {
+        join_all(urls().map(|url| http.post(format!("{url}/eras")).body(encode(eras)).send()))
+            .await;
+        sleep(POLL_GAP).await;
+        let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;
+        let (count, quorum) = (answers.iter().flatten().filter(has_left).count(), federation.t());
+        if count >= quorum {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the seal is signed and cannot be undone, but only {count} guardians say that they have \
+             it. Until {quorum} do, the era may still give receipts. Start them, and run this again"
+        );
+    }
 }
 
 pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Every command and server finds a mint that has been amended.
 
-use std::{fs, net::SocketAddr, process::Command};
+use std::{fs, net::SocketAddr, ops::Range, process::Command};
 
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Refusal, Transfer};
@@ -27,17 +27,27 @@ fn carry(local: &Local, options: &str) -> String {
     amend(2, &approve)
 }
 
-/// Restarts guardian 3 on the ports of the guardian with number `site`.
-fn move_last(local: &mut Local, site: u8) -> [SocketAddr; 3] {
+/// Restarts a guardian on the ports of the guardian with number `site`.
+fn move_guardian(local: &mut Local, number: u8, site: u8) -> [SocketAddr; 3] {
     let site = local.ports().guardian(GuardianId(site));
-    local.kill(guardian(3)).unwrap();
+    local.kill(guardian(number)).unwrap();
     for (option, address) in
         ["--listen-peers", "--listen-clients", "--listen-http"].iter().zip(site)
     {
-        set(local, guardian(3), option, &address.to_string());
+        set(local, guardian(number), option, &address.to_string());
     }
-    local.start(guardian(3)).unwrap();
+    local.start(guardian(number)).unwrap();
     site
+}
+
+pub fn cut_off_from_the_reserve(local: &mut Local, numbers: Range<u8>) {
+    let nowhere = local.url(Node::Gateway(5));
+    local.settled_status().unwrap();
+    for node in numbers.map(guardian) {
+        local.kill(node).unwrap();
+        set(local, node, "--reserve-url", &nowhere);
+        local.start_all().unwrap();
+    }
 }
 
 fn set(local: &mut Local, node: Node, option: &str, value: &str) {
@@ -53,7 +63,7 @@ fn amend_last(local: &mut Local) -> [SocketAddr; 3] {
     carry(local, &format!("--move-guardian {name} --address {site}"));
     let link = format!("/mints/{}/amendments/1", local.federation().id());
     wait_until(|| get(&(local.url(Node::Reserve) + &link)).is_some());
-    move_last(local, 4)
+    move_guardian(local, 3, 4)
 }
 
 fn last_name(local: &Local) -> String {
@@ -69,13 +79,7 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
     with_federation(4, async |local, member| {
         let owner = funded(&member, 1).await;
         // No guardian can bring it the link.
-        let nowhere = local.url(Node::Gateway(5));
-        local.settled_status().unwrap();
-        for node in local.guardians() {
-            local.kill(node).unwrap();
-            set(local, node, "--reserve-url", &nowhere);
-            local.start_all().unwrap();
-        }
+        cut_off_from_the_reserve(local, 0..4);
         local.kill(Node::Reserve).unwrap();
         let said = carry(local, "--wind-down Farewell");
         assert!(
@@ -134,7 +138,7 @@ fn a_move_in_the_file_beats_an_older_amendment() {
             set(local, node, "--federation", file);
             local.restart(node).unwrap();
         }
-        move_last(local, 5);
+        move_guardian(local, 3, 5);
         // Each has read the amendment in its ledger by the time that it is ready.
         [1, 2].into_iter().for_each(|it| local.wait_until_ready(guardian(it)).unwrap());
         wait_until(|| get(&(local.url(Node::Gateway(0)) + "/amendments/1")).is_some());
@@ -180,6 +184,43 @@ fn a_new_invite_names_a_guardian_where_it_is_now() {
         let line = format!("setup invite --federation {}", local.layout().federation().display());
         let invite: Invite = Shell::new().succeed(&line).parse().unwrap();
         assert_eq!(invite.guardians[0], format!("http://{}", site[2]));
+    });
+}
+
+#[test]
+fn an_old_invite_outlives_the_addresses_of_all_guardians_but_the_last() {
+    with_federation(4, async |local, _| {
+        let shell = Shell::new();
+        let file = local.layout().federation();
+        let invite = shell.succeed(&format!("setup invite --federation {}", file.display()));
+        for number in 0..3 {
+            let name = &local.federation().charter().guardians[usize::from(number)].name;
+            let site = local.ports().guardian(GuardianId(4 + number));
+            carry(local, &format!("--move-guardian {name} --address {}", site[0]));
+            move_guardian(local, number, 4 + number);
+            wait_until(|| get(&format!("http://{}/ready", site[2])).is_some());
+        }
+        shell.wallet("ada", &format!("join {}", invite.trim())).unwrap();
+        shell.succeed(&format!("audit {}", invite.trim()));
+    });
+}
+
+#[test]
+fn a_guardian_that_is_moved_to_an_ipv6_address_listens_there() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
+        local.kill(guardian(3)).unwrap();
+        let line = local.command_line(guardian(3));
+        while let Some(at) = line.iter().position(|it| it.to_string_lossy().starts_with("--listen"))
+        {
+            line.drain(at..at + 2);
+        }
+        local.start_all().unwrap();
+        let [peers, _, http] = local.ports().guardian(GuardianId(3)).map(|it| it.port());
+        carry(local, &format!("--move-guardian {} --address [::1]:{peers}", last_name(local)));
+        wait_until(|| get(&format!("http://[::1]:{http}/amendments/1")).is_some());
+        local.kill(guardian(0)).unwrap();
+        member.reissue(&notes).await;
     });
 }
 

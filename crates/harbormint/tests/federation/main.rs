@@ -34,6 +34,7 @@ mod relay;
 mod reserve_copies;
 mod reserve_files;
 mod restart;
+mod sealing;
 mod setup;
 mod shell;
 mod shortfall;

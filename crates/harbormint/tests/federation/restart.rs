@@ -492,7 +492,7 @@ fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String> {
 }
 
 /// Repeats a step until it prints `words`.
-fn insist(local: &Local, operator: u8, step: &str, words: &str) -> Result<String, String> {
+pub fn insist(local: &Local, operator: u8, step: &str, words: &str) -> Result<String, String> {
     let began = Instant::now();
     loop {
         let outcome = recover(local, operator, step);

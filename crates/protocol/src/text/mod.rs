@@ -57,10 +57,9 @@ pub struct GuardianCode {
 impl Invite {
     /// Invites to `federation` through these gateways.
     ///
-    /// It names f+1 guardians too, so that one of them is honest and up.
+    /// It names every guardian too, so that it works for as long as any has not moved.
     pub fn new(federation: &Federation, gateways: Vec<String>) -> Self {
-        let guardians = federation.roster().into_iter().take(federation.f() + 1);
-        let guardians = guardians.map(|guardian| guardian.url).collect();
+        let guardians = federation.roster().into_iter().map(|guardian| guardian.url).collect();
         Self { fingerprint: federation.fingerprint(), gateways, guardians }
     }
 

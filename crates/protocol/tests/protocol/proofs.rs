@@ -305,6 +305,13 @@ fn what_was_true_in_one_era_convicts_nobody_in_another() {
 }
 
 #[test]
+fn a_lie_that_names_an_era_which_never_began_convicts() {
+    harbormint_known_bug::fails(239, "left: None", || {
+        proofs_across(LIAR, 1, [0; 7]).into_iter().for_each(assert_convicts);
+    });
+}
+
+#[test]
 fn a_lie_convicts_within_any_era_and_a_bad_share_whatever_its_era() {
     for era in [0, 1, u32::MAX] {
         proofs_across(LIAR, era, [era; 7]).into_iter().for_each(assert_convicts);

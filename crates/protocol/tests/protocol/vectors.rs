@@ -114,7 +114,9 @@ fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
     out.bytes("output.signature", change.note.signature);
     out.bytes("paid", Paid::sign(&mint.0.reserve, federation.id(), vec![id]));
 
-    out.text("text.invite", Invite::new(federation, vec!["http://gateway".into()]));
+    let mut invite = Invite::new(federation, vec!["http://gateway".into()]);
+    invite.guardians.truncate(federation.f() + 1);
+    out.text("text.invite", invite);
     out.text("text.token", Token { federation: federation.id(), notes: vec![input] });
     out.text("text.address", Address(account));
     Arc::new(out.bytes("request", request))

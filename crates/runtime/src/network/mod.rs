@@ -20,14 +20,18 @@ mod link;
 mod quic;
 mod tcp_info;
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use commonware_runtime::{
     Error, Metrics,
     telemetry::metrics::{Counter, MetricsExt as _},
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, lookup_host},
     runtime::Handle,
     time::timeout,
 };
@@ -110,6 +114,14 @@ impl commonware_runtime::Network for Network {
         self.counters.dialled.inc();
         let side = Side::Dialler(self.backoff.clone());
         Ok(halves::split(tcp, address, side, self.runtime.clone(), self.counters.clone())?)
+    }
+}
+
+impl commonware_runtime::Resolver for Network {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        let found = lookup_host((host, 0)).await;
+        let found = found.map_err(|error| Error::ResolveFailed(error.to_string()))?;
+        Ok(found.map(|address| address.ip()).collect())
     }
 }
 

@@ -5,11 +5,13 @@
 //! So commonware never sees a stranger. Every call is accepted, and waits in a [`Quota`] for its
 //! knock. A peer's knock comes right behind its call, long before newer calls can push it out.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use commonware_macros::select;
-use commonware_runtime::{Clock, Error, Listener, Network, Sink, SinkOf, Stream, StreamOf};
+use commonware_runtime::{
+    Clock, Error, Listener, Network, Resolver, Sink, SinkOf, Stream, StreamOf,
+};
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -18,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::knock::{KNOCK_BYTES, Knocks};
 use crate::limits::{HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
+use crate::race::race;
 use crate::version::{self, Complaints};
 use crate::{Holder, Quota, descriptors_max};
 
@@ -27,6 +30,8 @@ pub struct Gate<E: Network> {
     /// Until it is bound.
     knocked: Mutex<Option<mpsc::Receiver<Connection<E>>>>,
     is_first: bool,
+    /// The addresses of the name that is about to be dialled.
+    resolved: Mutex<Option<Vec<IpAddr>>>,
 }
 
 struct Shared<E: Network> {
@@ -64,6 +69,7 @@ impl<E: Network> Gate<E> {
             shared: shared.clone(),
             knocked: Mutex::new(Some(knocked)),
             is_first: class == 0,
+            resolved: Mutex::default(),
         })
     }
 }
@@ -87,8 +93,23 @@ impl<E: Network + Clock> Network for Gate<E> {
         })
     }
 
+    /// commonware resolves a name, and at once dials one of its addresses at random. The others
+    /// are raced with that one.
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-        self.shared.context.dial(socket).await
+        let mut sockets = vec![socket];
+        let named = self.resolved.lock().take_if(|all| all.contains(&socket.ip()));
+        for ip in named.into_iter().flatten().filter(|ip| *ip != socket.ip()) {
+            sockets.push((ip, socket.port()).into());
+        }
+        race(&self.shared.context, sockets).await
+    }
+}
+
+impl<E: Network + Resolver> Resolver for Gate<E> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        let addresses = self.shared.context.resolve(host).await?;
+        *self.resolved.lock() = Some(addresses.clone());
+        Ok(addresses)
     }
 }
 

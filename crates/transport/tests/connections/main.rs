@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod black_hole;
 mod link;
 mod peers;
 mod policer;

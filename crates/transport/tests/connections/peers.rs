@@ -9,8 +9,10 @@ use commonware_runtime::{
     Clock, Handle, Listener, Network, Quota, Sink, Spawner, Stream, Supervisor,
 };
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_runtime::Overlay;
 use harbormint_transport::{Error, keys, peers};
 
+use crate::black_hole::BlackHole;
 use crate::link::Link;
 use crate::{local, simulate};
 
@@ -333,5 +335,28 @@ fn a_peer_is_read_no_faster_than_160_mib_a_second() {
         }
         let took = context.current().duration_since(start).unwrap();
         assert!((470..600).contains(&took.as_millis()), "{took:?}");
+    });
+}
+
+#[test]
+fn a_dead_address_of_a_name_delays_no_peer_for_a_second() {
+    simulate(|context| async move {
+        let (n, dead) = (13, [10, 0, 0, 1].into());
+        context.resolver_register("proxy.example", Some(vec![dead, local(0).ip()]));
+        let others = (1..n).map(|it| start(&context, config(it.into(), n, 100 + u16::from(it))));
+        let mut others: Vec<_> = others.collect();
+        let caller = Overlay::new(context.child("caller"));
+        let caller = caller.with_network(BlackHole(context.child("network"), dead));
+        let (mut network, _oracle) = peers::network(caller, config(0, n, 100)).unwrap();
+        let (mut sender, _receiver) = network.register(0, Quota::per_second(NonZeroU32::MIN));
+        network.start();
+        context.sleep(Duration::from_secs(1)).await;
+        sender.send(Recipients::All, vec![1], false);
+        for other in &mut others {
+            select! {
+                received = other.receiver.recv() => assert_eq!(received.unwrap().1.as_ref(), [1]),
+                () = context.sleep(Duration::from_secs(1)) => panic!("a peer is not connected"),
+            }
+        }
     });
 }

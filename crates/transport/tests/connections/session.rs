@@ -1,14 +1,13 @@
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Listener, Network, Runner, Spawner, Supervisor};
-use commonware_runtime::{Error as IoError, SinkOf, StreamOf};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_runtime as runtime;
 use harbormint_transport::{Error, session};
 use rand_core::CryptoRng;
 
+use crate::black_hole::BlackHole;
 use crate::link::Link;
 use crate::{local, simulate};
 
@@ -122,25 +121,6 @@ fn neither_side_waits_for_ever_on_a_silent_one() {
         assert!(matches!(result, Err(Error::Timeout)));
         assert!(matches!(ask(&context, "127.0.0.1:1", vec![]).await, Err(Error::Timeout)));
     });
-}
-
-/// A network on which calls to one host get no answer at all.
-struct BlackHole(Context, std::net::IpAddr);
-
-impl Network for BlackHole {
-    type Listener = <Context as Network>::Listener;
-
-    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, IoError> {
-        self.0.bind(address).await
-    }
-
-    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), IoError> {
-        if address.ip() == self.1 {
-            std::future::pending().await
-        } else {
-            self.0.dial(address).await
-        }
-    }
 }
 
 #[test]

@@ -1,0 +1,30 @@
+//! The page at which `harbormint recover` hands in a seal, for a guardian that the reserve cannot tell.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use axum::{
+    Extension, Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing::post,
+};
+use harbormint_protocol::{Eras, Federation, decode, price};
+use harbormint_transport::fair::Allowance;
+use tokio::sync::watch;
+
+use crate::lost_history::peers::TARIFF;
+
+/// A body has at most one signature for so many bytes.
+const SIGNATURE_BYTES: usize = 64;
+
+pub(super) fn page(federation: Arc<Federation>, handed_in: watch::Sender<Eras>) -> Router {
+    let take = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
+                           body: Bytes| {
+        let _payment = allowance.pay(price::PAGE * (body.len() / SIGNATURE_BYTES) as u32).await;
+        let eras = decode::<Eras>(&body).ok().filter(|it| it.verify(&federation));
+        let eras = eras.ok_or(StatusCode::BAD_REQUEST)?;
+        if eras.extends(&handed_in.borrow(), &federation) {
+            handed_in.send_replace(eras);
+        }
+        Ok::<_, StatusCode>(())
+    };
+    // Guardians could not tell each other of a longer list.
+    Router::new().route("/eras", post(take).layer(DefaultBodyLimit::max(TARIFF.message_bytes_max)))
+}
