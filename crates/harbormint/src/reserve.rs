@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Address, Amount, Nonce, hash};
-use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust};
+use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust, replay};
 use harbormint_reserve_server::{Config, confirm, identity, read_key, serve};
 
 use crate::files;
@@ -63,7 +63,8 @@ struct Entry {
     /// What the member's `wallet account` prints.
     account: Address,
 
-    /// How much.
+    /// How much, in the smallest unit: 4000 for 40.00 EUR.
+    #[arg(value_parser = parse_amount)]
     amount: u64,
 
     /// The reserve's folder. Only its key is read.
@@ -77,6 +78,14 @@ struct Entry {
     /// Your name for this entry, such as a receipt's number. It makes the command safe to repeat.
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<String>,
+
+    /// This repeats an entry that the reserve has lost. One that runs from a backup takes no other debit.
+    #[arg(long)]
+    from_records: bool,
+}
+
+fn parse_amount(text: &str) -> Result<u64> {
+    text.trim().parse().context("give a whole number of the smallest unit: 4000 for 40.00 EUR")
 }
 
 /// An empty one, as from a script's unset variable, would make different entries count as one.
@@ -112,7 +121,7 @@ impl Command {
 
 impl Entry {
     fn post(self, direction: Direction) -> Result<()> {
-        let Self { account, amount, data, url, reference } = self;
+        let Self { account, amount, data, url, reference, from_records } = self;
         let folder = data.display();
         let key = read_key(&data).with_context(|| format!("{folder} has no reserve's key"))?;
         let name = reference.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
@@ -120,9 +129,18 @@ impl Entry {
         let adjustment =
             Adjustment { account: account.0, direction, amount: Amount(amount), reference };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        match (runtime.block_on(adjust(&url, &key, adjustment)), direction) {
+        let outcome = match from_records {
+            true => runtime.block_on(replay(&url, &key, adjustment)),
+            false => runtime.block_on(adjust(&url, &key, adjustment)),
+        };
+        let amount = format!("{amount} of the smallest unit");
+        match (outcome, direction) {
             (Ok(()), Direction::Credit) => println!("{account} is credited with {amount}."),
             (Ok(()), Direction::Debit) => println!("{account} is debited by {amount}."),
+            (Err(Error::Rejected(Rejection::Copy)), _) => bail!(
+                "nothing was changed: the reserve runs from a backup, so the account may hold less \
+                 than it shows. Hand nothing out. If you did so before, add --from-records"
+            ),
             (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
             (Err(Error::Rejected(Rejection::BadSignature)), _) => {
                 bail!("the reserve at {url} does not have the key in {folder}")

@@ -9,10 +9,10 @@ use crate::{
 };
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 6;
+pub(crate) const VERSION: u32 = 7;
 
 /// The earlier versions that were released.
-const RELEASED: [u32; 2] = [0, 5];
+const RELEASED: [u32; 3] = [0, 5, 6];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
 const PARTS: &[&str] =
@@ -100,12 +100,14 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
     }
     PARTS.iter().try_for_each(|part| connection.execute_batch(part))?;
     connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
-    if found != Some(VERSION) {
+    if found < Some(6) {
         match found {
             Some(0) => copy_from_0(tables)?,
             _ => chain::fill(connection)?,
         }
         rows::note_used_mints(connection)?;
+    }
+    if found != Some(VERSION) {
         connection.pragma_update(None, "user_version", VERSION)?;
     }
     transaction.commit()

@@ -116,7 +116,8 @@ pub async fn serve_on(
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
         .route("/terms", get(async move || Json(terms)))
         .route("/folder", get(show_folder))
-        .route("/adjustments", post(adjust))
+        .route("/adjustments", post(adjust::<false>))
+        .route("/adjustments/replayed", post(adjust::<true>))
         .route("/transfers", post(transfer))
         .route("/accounts/{account}", get(balance))
         .route("/accounts/{account}/transfers", get(transfers))
@@ -334,14 +335,14 @@ async fn transfer(
     Ok(Json(desk.sign(desk.call(payment, work).await??)))
 }
 
-async fn adjust(
+async fn adjust<const IS_REPLAY: bool>(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
     body: Result<Json<Signed<Adjustment>>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(adjustment) = body.map_err(malformed)?;
     let payment = caller.book.pay(price::TRANSFER).await;
-    Ok(Json(desk.sign(desk.call(payment, move |book| book.adjust(adjustment)).await??)))
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.adjust(adjustment, IS_REPLAY)).await??)))
 }
 
 async fn balance(

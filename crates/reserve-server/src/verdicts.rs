@@ -64,7 +64,9 @@ impl Book {
     }
 
     /// The same for an adjustment, which only the keeper can sign.
-    pub fn adjust(&mut self, signed: Signed<Adjustment>) -> Answer<Verdict> {
+    ///
+    /// `is_replay` is the keeper's word that the original of this folder has made it.
+    pub fn adjust(&mut self, signed: Signed<Adjustment>, is_replay: bool) -> Answer<Verdict> {
         let Some(adjustment) = signed.open(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
@@ -73,6 +75,10 @@ impl Book {
             return Ok(Ok(recorded));
         }
         let Adjustment { account, direction, amount, .. } = adjustment;
+        // The member may have spent the money at the original, and would now be handed it again.
+        if direction == Direction::Debit && !is_replay && self.tables.is_copy()? {
+            return Ok(Err(Rejection::Copy));
+        }
         let refusal = match direction {
             _ if amount == Amount::ZERO => Some(Refusal::NoAmount),
             Direction::Credit => (!self.fits(amount, SUPPLY_MAX)?).then_some(Refusal::SupplyLimit),

@@ -246,3 +246,10 @@ async fn a_reserve_of_an_earlier_release_is_no_copy() {
     let reserve = HttpReserve::new(&Cast::new(1).dealt.federation, Some(&url));
     assert_eq!(reserve.is_copy().await, Ok(false));
 }
+
+#[tokio::test]
+async fn a_folder_is_of_a_version_that_no_release_without_anchors_opens() {
+    let kept = Kept::start(0).await;
+    kept.enter(Credit, kept.cast.account(), 1).await.unwrap();
+    assert_eq!(kept.rows("pragma_user_version WHERE user_version > 6"), 1);
+}

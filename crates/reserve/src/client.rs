@@ -220,8 +220,22 @@ impl Accounts for HttpReserve {
 ///
 /// `Ok` and [`Error::Refused`] are final. After any other error, send the same adjustment again.
 pub async fn adjust(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
+    enter(url, "/adjustments", identity, adjustment).await
+}
+
+/// [`adjust`] for an entry that the reserve has made before, and lost with its folder.
+pub async fn replay(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
+    enter(url, "/adjustments/replayed", identity, adjustment).await
+}
+
+async fn enter(
+    url: &str,
+    path: &str,
+    identity: &SigningKey,
+    adjustment: Adjustment,
+) -> Result<(), Error> {
     let (http, key) = (tls::client_for([url]).build().map_err(unreachable)?, identity.public());
-    let call = http.post(format!("{}/adjustments", url.trim_end_matches('/')));
+    let call = http.post(format!("{}{path}", url.trim_end_matches('/')));
     let signed: Signed<Verdict> = send(call.json(&Signed::new(identity, adjustment))).await?;
     let verdict = signed.open(&key).filter(|it| it.transfer == adjustment.id(&key));
     verdict.ok_or_else(forged)?.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))

@@ -25,7 +25,7 @@ use harbormint_protocol::{
 };
 
 pub use board::{Board, FreshMinutes, Minutes};
-pub use client::{HttpReserve, adjust};
+pub use client::{HttpReserve, adjust, replay};
 pub use error::{Error, Refusal, Rejection};
 pub use excerpts::{Question, Subject};
 pub use holdings::{Holdings, Inquiry, Turnover};

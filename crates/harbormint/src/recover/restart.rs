@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use harbormint_guardian::era::{Choices, Inventory, Survey};
+use harbormint_guardian::era::{Choices, Inventory, Objection, Survey};
 use harbormint_protocol::{Eras, Federation, Motion, Restart, encode};
 use harbormint_reserve::{Minutes, RowKeeper};
 use harbormint_transport::tls;
@@ -17,6 +17,8 @@ use crate::operator::say;
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the guardians may take to save a seal, and start again.
 const SEALING_PATIENCE: Duration = Duration::from_secs(60);
+/// How long their ledgers may trail the rows, since a row is stored before its block is applied.
+const LAG_PATIENCE: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(200);
 
 /// Fails if the next step would be refused.
@@ -85,6 +87,11 @@ pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Res
     let mut minutes = minutes_since(operator, era).await?;
     if number(&minutes.eras) == era {
         let motion = survey(operator, &minutes).await?.restart(operator.guardian, choices)?;
+        ensure!(
+            choices.accept_loss || !operator.reserve.is_copy().await.context(NO_RESERVE)?,
+            "the reserve runs from a copy, so spent notes may be spent again. Have its keeper start \
+             the newest folder, or confirm that this is it. If that is lost, add `--accept-loss`"
+        );
         say(&format!("You approve {}.", describe(&motion)))?;
         minutes = operator.approve(Some(motion)).await?;
     }
@@ -103,14 +110,22 @@ async fn minutes_since(operator: &Signatory, era: usize) -> Result<Minutes> {
 async fn survey(operator: &Signatory, minutes: &Minutes) -> Result<Survey> {
     let (federation, eras) = (&operator.federation, &minutes.eras);
     let rows = operator.reserve.rows().await.context(NO_RESERVE)?;
-    let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;
-    let answers = || federation.guardian_ids().zip(&answers);
-    let inventories = answers().filter_map(|(id, it)| Some((id, it.clone().ok()?))).collect();
-    let survey = Survey::new(federation, eras.clone(), &rows, inventories);
+    let deadline = Instant::now() + LAG_PATIENCE;
+    let (answers, survey) = loop {
+        let is_last = Instant::now() >= deadline;
+        let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;
+        let answers = Vec::from_iter(federation.guardian_ids().zip(answers));
+        let inventories = answers.iter().filter_map(|(id, it)| Some((*id, it.clone().ok()?)));
+        let survey = Survey::new(federation, eras.clone(), &rows, inventories.collect());
+        if is_last || !matches!(survey.seal(), Err(Objection::HistoryGone { .. })) {
+            break (answers, survey);
+        }
+        sleep(POLL_GAP).await;
+    };
 
     let state = if eras.is_sealed() { "sealed" } else { "not sealed" };
     say(&format!("The mint is in era {}, which is {state}.", number(eras)))?;
-    for ((id, answer), guardian) in answers().zip(&federation.charter().guardians) {
+    for ((id, answer), guardian) in answers.iter().zip(&federation.charter().guardians) {
         let holds =
             answer.as_ref().map_or_else(|why| format!("no answer: {why}"), |it| holds(it, eras));
         say(&format!("  {id:>2}  {holds:<56}  {}", guardian.name))?;
@@ -120,6 +135,9 @@ async fn survey(operator: &Signatory, minutes: &Minutes) -> Result<Survey> {
         survey.secured_height()
     ))?;
     say("It keeps a later receipt only if the longest ledger above holds it.")?;
+    if operator.reserve.is_copy().await.context(NO_RESERVE)? {
+        say("The reserve runs from a copy of its folder. The original may have later rows.")?;
+    }
 
     let mut shown = Vec::new();
     for motion in minutes.approvals.iter().filter_map(|approval| approval.motion.as_ref()) {

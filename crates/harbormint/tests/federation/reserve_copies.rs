@@ -10,6 +10,7 @@ use crate::{
     audit::{audit, invite},
     harness::{guardian, random_key, with_federation},
     pin::{adopt, back_up, funded, until_all},
+    restart::{insist, restart},
     shell::Shell,
 };
 
@@ -104,5 +105,35 @@ fn withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again()
             let said = recover(operator, "seal 0");
             assert!(said.contains(&format!("Signed. It has {count} of the 3")), "{said}");
         }
+    });
+}
+
+#[test]
+fn a_copy_takes_a_debit_only_from_the_keepers_records() {
+    with_federation(4, async |local, member| {
+        let account = Address(Account(funded(&member, 40).await.public().0));
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let debit = format!("reserve debit --data {} --url {url} {account} 40", data.display());
+        let shell = Shell::new();
+        back_up(local, "old");
+        assert!(shell.reject(&format!("{debit}.00")).contains("4000 for 40.00"));
+        assert!(shell.succeed(&debit).contains("by 40 of the smallest unit"));
+        put_back(local, REPLACE);
+        assert!(shell.fail(&debit).contains("Hand nothing out"));
+        shell.succeed(&format!("{debit} --from-records"));
+        assert_eq!(member.reserve.balance(account.0).await, Ok(Amount::ZERO));
+    });
+}
+
+#[test]
+fn a_restart_on_the_rows_of_a_copy_is_a_loss_that_operators_must_accept() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
+        back_up(local, "old");
+        put_back(local, REPLACE);
+        (0..3).for_each(|operator| drop(insist(local, operator, "seal 0", "Signed").unwrap()));
+        insist(local, 0, "restart 0", "the reserve runs from a copy").unwrap_err();
+        restart(local, 0, 0..3, "--accept-loss");
+        member.reissue(&notes).await;
     });
 }

@@ -559,10 +559,10 @@ impl History {
 }
 
 /// Members who go on spending, whatever happens to the mint.
-struct Traffic(Arc<AtomicBool>, Vec<JoinHandle<History>>);
+pub struct Traffic(Arc<AtomicBool>, Vec<JoinHandle<History>>);
 
 impl Traffic {
-    async fn start(member: &Member) -> Self {
+    pub async fn start(member: &Member) -> Self {
         let mut traffic = Self(Arc::default(), Vec::new());
         for _ in 0..4 {
             let mut history = History::begin(member).await;
@@ -577,7 +577,7 @@ impl Traffic {
         traffic
     }
 
-    async fn check(self, local: &mut Local, member: &Member) {
+    pub async fn check(self, local: &mut Local, member: &Member) {
         self.0.store(true, SeqCst);
         for history in self.1 {
             history.await.unwrap().check(member).await;

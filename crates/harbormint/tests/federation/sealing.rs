@@ -8,7 +8,7 @@ use crate::{
     amended::cut_off_from_the_reserve,
     gate::{assert_closed, start, stop, wait_at_gate},
     harness::{guardian, with_federation},
-    restart::insist,
+    restart::{Traffic, insist},
 };
 
 #[test]
@@ -44,5 +44,16 @@ fn one_sealed_guardian_seals_those_that_still_serve_and_a_forged_seal_is_refused
         *forged.last_mut().unwrap() ^= 1;
         let call = ureq::post(local.url(guardian(1)) + "/eras").config().proxy(None).build();
         assert!(matches!(call.send(&forged[..]), Err(ureq::Error::StatusCode(400))));
+    });
+}
+
+#[test]
+fn a_mint_that_serves_is_not_said_to_have_lost_its_history() {
+    with_federation(4, async |local, member| {
+        let traffic = Traffic::start(&member).await;
+        for _ in 0..10 {
+            insist(local, 0, "", "which is not sealed").unwrap();
+        }
+        traffic.check(local, &member).await;
     });
 }

@@ -148,11 +148,27 @@ fn a_key_file_names_its_owner_only_if_it_is_whole() {
 
 #[test]
 fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
+    let federation = after_moves("AbAbBAacAAbbC");
+    assert!(federation.rely_on(&Chain::default()) && !federation.rely_on(&Chain::default()));
+    assert_eq!(federation.roster()[0].url, "b");
+}
+
+#[test]
+fn a_new_invite_knows_that_a_move_in_the_file_is_the_latest() {
+    harbormint_known_bug::fails(356, "the amendment counts", || {
+        let served = after_moves("Ab");
+        let joined = served.clone().pinned_by(served.fingerprint()).unwrap();
+        assert_eq!(joined.roster()[0].url, "b", "the amendment counts");
+    });
+}
+
+/// Moves guardian 0 to each of `places`, and checks that it is found there.
+fn after_moves(places: &str) -> Federation {
     let dealt = Dealt::new(4, &mut ChaCha20Rng::seed_from_u64(0), |_| {}).unwrap();
     let (id, first) = (dealt.federation.id(), dealt.federation.fingerprint());
     let (mut federation, me) = (dealt.federation.clone(), GuardianId(0));
     // An amendment's place has a capital.
-    for place in "AbAbBAacAAbbC".chars() {
+    for place in places.chars() {
         let at = place.to_ascii_lowercase().to_string();
         if place.is_lowercase() {
             let (peer_address, client_address, url) = (at.clone(), at.clone(), at.clone());
@@ -174,6 +190,5 @@ fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
         assert_eq!(federation.roster()[0].url, at);
         assert!(federation.clone().pinned_by(first).is_some());
     }
-    assert!(federation.rely_on(&Chain::default()) && !federation.rely_on(&Chain::default()));
-    assert_eq!(federation.roster()[0].url, "b");
+    federation
 }
