@@ -7,6 +7,7 @@
 **The cause.** `recover` never asked whether the reserve is a copy.
 
 **The fix.** It says so, and signs no restart until the keeper has found or confirmed the newest folder, or the operator gives `--accept-loss`.
+A copy countersigns no other restart either.
 
 **The cost.** One more step in such a recovery. If the newest folders are gone, the receipts are still lost, but operators know it.
 

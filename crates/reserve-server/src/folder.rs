@@ -168,7 +168,7 @@ mod tests {
             Connection::open(it.join("reserve.sqlite")).unwrap()
         });
         let _running = open(killed, key.clone(), Terms::PLAY).unwrap();
-        connect(killed).execute("UPDATE reserve SET supply = 7", ()).unwrap();
+        connect(killed).execute("UPDATE reserve SET commits = 7", ()).unwrap();
         copy(killed, restarted, KEY_FILE);
         copy(killed, restarted, Watermark::NAME);
         copy(killed, restarted, "reserve.sqlite");
@@ -177,7 +177,7 @@ mod tests {
         let _answering = open(restarted, key.clone(), Terms::PLAY).unwrap();
         copy(restarted, cut, "reserve.sqlite");
         let tables = crate::tables::Tables::new(connect(cut), &key.public()).unwrap();
-        assert_eq!(tables.supply().unwrap(), Amount(7));
+        assert_eq!(tables.commits().unwrap(), 7);
     }
 
     /// SQLite has no checksums, and its own check sees only a table that differs from its index.

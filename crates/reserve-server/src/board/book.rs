@@ -145,9 +145,13 @@ impl Book {
         self.federations().find(|it| it.id() == mint && signed(it))
     }
 
-    /// Not even t operators restart a mint below a frozen row.
+    /// Not even t operators restart a mint below a frozen row. A copy may lack such rows, so there
+    /// they must accept a loss.
     fn reaches_rows(&self, federation: &Federation, motion: &Motion) -> Result<bool> {
         let Motion::Restart(restart) = motion else { return Ok(true) };
+        if !restart.writes_off && self.tables.is_copy()? {
+            return Ok(false);
+        }
         let rows = self.rows(federation.id())?.rows;
         Ok(!rows.iter().any(|row| row.block.height() > restart.height && row.verify(federation)))
     }
