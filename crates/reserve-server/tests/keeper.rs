@@ -253,3 +253,16 @@ async fn a_folder_is_of_a_version_that_no_release_without_anchors_opens() {
     kept.enter(Credit, kept.cast.account(), 1).await.unwrap();
     assert_eq!(kept.rows("pragma_user_version WHERE user_version > 6"), 1);
 }
+
+/// The journal lacks a payout, and the debit by which its payee took the cash.
+#[test]
+fn a_payout_that_is_made_again_is_not_there_to_be_spent_again() {
+    fails(357, "she has it twice", async {
+        let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+        kept.enter(Credit, cast.account(), 40).await.unwrap();
+        reserve.transfer(cast.deposit(40, 0)).await.unwrap();
+        let _ = kept.enter(Debit, PAYEE, 40).await;
+        assert!(reserve.present(cast.receipt(0..5, redemption(1, 40))).await.unwrap());
+        assert_eq!(reserve.balance(PAYEE).await, Ok(Amount::ZERO), "she has it twice");
+    });
+}
