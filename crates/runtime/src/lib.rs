@@ -5,6 +5,7 @@
 
 mod clock;
 mod disk;
+mod folder;
 mod network;
 mod overlay;
 mod runner;
