@@ -56,7 +56,7 @@ pub(crate) struct Fleet {
     open: BTreeMap<u64, (Job, WorkerId)>,
     /// Those whose worker has failed them. They go before any new job.
     orphans: BTreeSet<u64>,
-    /// How long a job has lately taken, from its sending to its report.
+    /// How long a job has lately taken, from its sending to the report of a worker that is relied on.
     usual: Duration,
 }
 
@@ -138,11 +138,14 @@ impl Fleet {
         let Some(since) = worker.running.remove(&number) else { return };
         let took = now.duration_since(since).unwrap_or_default();
         worker.status.busy = worker.status.busy.saturating_add(busy);
+        // Slow workers must not raise the patience by which they are judged.
+        if !worker.status.is_on_trial {
+            self.usual = (self.usual * 15 + took.min(JOB_PATIENCE_MAX)) / 16;
+        }
         // With some margin, or one that is only just fast enough would come and go.
         if worker.running.is_empty() && took <= patience * 2 / 3 {
             worker.status.is_on_trial = false;
         }
-        self.usual = (self.usual * 15 + took.min(JOB_PATIENCE_MAX)) / 16;
     }
 
     /// Gives the jobs of late and lost workers to others, as far as there is room. Returns how many
@@ -302,6 +305,20 @@ mod tests {
         [(1, 0), (2, 1), (0, 4)].into_iter().for_each(|(id, job)| three.finish(id, job, late));
         three.0.reassign(late);
         assert_eq!(three.sent(), [vec![2], vec![], vec![]]);
+    }
+
+    #[test]
+    fn workers_that_stay_slow_stay_on_trial() {
+        let (mut three, slow) = (Three::new(), START + JOB_PATIENCE_MIN * 5 / 2);
+        three.start(0..2, START);
+        assert_eq!(three.0.reassign(slow), 2);
+        [(1, 0), (2, 1), (0, 0)].into_iter().for_each(|(id, job)| three.finish(id, job, slow));
+        for number in 2..100 {
+            three.start([number], START);
+            three.finish(0, number, START + MOMENT);
+            (1..3).for_each(|id| three.finish(id, number, slow));
+            assert!(three.0.statuses().skip(1).all(|it| it.is_on_trial), "after job {number}");
+        }
     }
 
     #[test]

@@ -18,8 +18,8 @@ use crate::{
     vouched,
 };
 
-/// Both ends must judge entries alike, so they run the same release. The number is for the rest of this file.
-pub(crate) const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/1");
+/// Both ends must judge entries alike, so they are built from the same source: see `build.rs`.
+pub(crate) const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/", env!("HARBORMINT_SOURCE"));
 
 /// Why a link has ended.
 #[derive(Debug, thiserror::Error)]
@@ -162,4 +162,16 @@ pub(crate) async fn recv<T: BorshDeserialize>(
     }
     whole.extend_from_slice(&frame);
     borsh::from_slice(&whole).or(Err(Error::Malformed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_release_with_the_same_package_version_is_refused() {
+        let earlier = Hello { version: "0.1.0/1".into(), cores: 1 };
+        assert!(matches!(earlier.check(), Err(Error::Version(_))));
+        assert_eq!(Hello::new(1).check().unwrap(), 1);
+    }
 }
