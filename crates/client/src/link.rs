@@ -83,6 +83,22 @@ enum End {
     Garbled,
 }
 
+/// What to log of a failed dial that, unlike most, is likely to fail until somebody acts.
+fn lasting(
+    guardian: GuardianId,
+    address: &str,
+    error: &harbormint_transport::Error,
+) -> Option<String> {
+    use harbormint_transport::Error::{Address, Connect, Version};
+    match error {
+        Version(mismatch) => Some(format!("refusing guardian {guardian}: {mismatch}")),
+        Address(_) | Connect(commonware_runtime::Error::ResolveFailed(_)) => {
+            Some(format!("cannot look up guardian {guardian} at {address}: {error}"))
+        }
+        _ => None,
+    }
+}
+
 impl Link {
     pub async fn run(self, mut context: impl Runtime) {
         let guardian = self.guardian;
@@ -92,7 +108,7 @@ impl Link {
         let budget = Budget::start(context.child("unasked"), UNASKED_BUDGET);
         let allowance = budget.allowance(Ipv4Addr::UNSPECIFIED.into());
         let mut delay = REDIAL_DELAY_MIN;
-        let mut is_version_reported = false;
+        let mut warned = None;
         loop {
             let (mut dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
             let listed =
@@ -102,7 +118,7 @@ impl Link {
                 self.identity.clone().unwrap_or_else(|| SigningKey::random(&mut dialer).into());
             match session::dial_as(dialer, &namespace, &me, &address, identity, bytes_max).await {
                 Ok((sender, receiver)) => {
-                    is_version_reported = false;
+                    warned = None;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;
                     let end = self.converse(&context, sender, receiver, &unread, &allowance).await;
                     debug!(%guardian, %end, "session ended");
@@ -114,11 +130,10 @@ impl Link {
                 }
                 Err(error) => {
                     debug!(%guardian, %error, "cannot reach guardian");
-                    // Unlike most failures, this one lasts until somebody acts.
-                    if let harbormint_transport::Error::Version(mismatch) = error
-                        && !std::mem::replace(&mut is_version_reported, true)
+                    if let Some(warning) = lasting(guardian, &address, &error)
+                        && warned.replace(warning.clone()).as_ref() != Some(&warning)
                     {
-                        warn!("refusing guardian {guardian}: {mismatch}");
+                        warn!("{warning}");
                     }
                     self.report(News::Unreachable);
                 }

@@ -61,7 +61,7 @@ pub struct Config {
     #[serde(default = "default_rate_burst")]
     pub rate_burst: NonZeroU32,
 
-    /// Serve HTTPS only, with this certificate chain in PEM. It is read once, at the start.
+    /// Serve HTTPS only, with this certificate chain in PEM. It is read again each second.
     // Gain: the network cannot read members' calls, and a web wallet served over HTTPS can call at
     // all. That gain has no figure. Off, since it needs a certificate, and a connection takes more
     // memory: a gateway holds about 3,000 in HTTP/2 over TLS, and 16,384 in plain HTTP/1.1. Turn it

@@ -38,6 +38,7 @@ use harbormint_protocol::{
 use harbormint_transport::{
     fair::Rewarded,
     http::{CallProgress, Site},
+    tls::Tls,
     version::VERSION,
 };
 use tokio::time::timeout;
@@ -60,6 +61,7 @@ struct Desk {
     backlog: Backlog,
     rewarded: Rewarded,
     limiter: Option<Limiter>,
+    tls: Option<Tls>,
     rate_limited: Counter,
     calls: CounterFamily<Call>,
     submit_seconds: Histogram,
@@ -76,6 +78,7 @@ pub fn site(
     quorum: Quorum,
     screen: Screen,
     limiter: Option<Limiter>,
+    tls: Option<Tls>,
 ) -> io::Result<Site> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
     let desk = Desk {
@@ -84,6 +87,7 @@ pub fn site(
         backlog: Backlog::new(),
         rewarded: Rewarded::default(),
         limiter,
+        tls,
         rate_limited: registry.counter("rate_limited", "Calls over their address's limit"),
         calls: registry.family("calls", "Members' calls, by path and by error code or 0"),
         submit_seconds: registry.histogram(
@@ -92,11 +96,10 @@ pub fn site(
             LATENCY_BUCKETS_S,
         ),
     };
-    let is_ready =
-        registry.gauge("mint_ready", "1 while a quorum of guardians says that it is ready");
+    let is_ready = registry.gauge("mint_ready", "1 while /ready answers 200");
     let (registry, is_ready) = (Arc::new(registry), Arc::new(is_ready));
     let metrics = async move |State(desk): State<Arc<Desk>>| {
-        is_ready.set((desk.quorum.ready() >= desk.quorum.federation().t()).into());
+        is_ready.set(desk.check_ready().is_ok().into());
         registry.encode()
     };
     let mut router = Router::new()
@@ -137,22 +140,26 @@ async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {
 }
 
 async fn ready(State(desk): State<Arc<Desk>>) -> Response {
-    let (quorum, t) = (&desk.quorum, desk.quorum.federation().t());
-    let (connected, ready) = (quorum.connected(), quorum.ready());
-    if ready >= t {
-        return "ready\n".into_response();
-    }
-    let message = if connected < t {
-        format!("this gateway reaches {connected} guardians, and it takes {t}")
-    } else {
-        format!("the mint does not serve: {ready} guardians are ready, and it takes {t}")
-    };
+    let Err(message) = desk.check_ready() else { return "ready\n".into_response() };
     let busy = Error::Busy { retry_after: limits::RETRY_AFTER };
     (problem(&busy).into_parts().0, Json(Problem { message, ..Problem::from(&busy) }))
         .into_response()
 }
 
 impl Desk {
+    fn check_ready(&self) -> Result<(), String> {
+        let (quorum, t) = (&self.quorum, self.quorum.federation().t());
+        let (connected, ready) = (quorum.connected(), quorum.ready());
+        self.tls.as_ref().map_or(Ok(()), Tls::check_expiry)?;
+        if ready >= t {
+            Ok(())
+        } else if connected < t {
+            Err(format!("this gateway reaches {connected} guardians, and it takes {t}"))
+        } else {
+            Err(format!("the mint does not serve: {ready} guardians are ready, and it takes {t}"))
+        }
+    }
+
     async fn respond(&self, endpoint: Endpoint, payer: &Payer, request: Request) -> Response {
         let began = Instant::now();
         let result = self.call(endpoint, payer, request).await;

@@ -97,7 +97,10 @@ async fn run(
     }
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
-    let site = routes::site(context, quorum, screen, rate.map(Limiter::new))?;
+    if let Some(tls) = entrance.tls.clone() {
+        tokio::spawn(tls.follow_files());
+    }
+    let site = routes::site(context, quorum, screen, rate.map(Limiter::new), entrance.tls.clone())?;
     match http::serve(entrance, site, capacity, |address, http| {
         Arc::new(budgets.payer(address, http))
     })

@@ -180,3 +180,6 @@ pub const TLS_HANDSHAKE_BYTES: usize = 64 << 10;
 
 /// What TLS holds for a client that does not read.
 pub const TLS_UNSENT_BYTES_MAX: usize = 16 << 10;
+
+/// How often a server looks whether its certificate has been renewed.
+pub const TLS_READ_INTERVAL: Duration = Duration::from_secs(1);
