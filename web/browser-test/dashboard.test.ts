@@ -1,20 +1,26 @@
+import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, PATIENCE_MS, PROGRAM, until } from "./federation.ts";
 import { launch, photograph } from "./phone.ts";
+
+function linkTo(mint: LocalFederation): string {
+  const command = ["status", "--link", mint.node("guardian-0").url];
+  return execFileSync(PROGRAM, command, { encoding: "utf8" }).trim();
+}
 
 test("the dashboard shows a killed guardian, and a convicted one", async (suite) => {
   const mint = new LocalFederation();
   suite.after(() => mint.stop());
-  const [browser] = await Promise.all([launch(), mint.start()]);
+  const [browser] = await Promise.all([launch(), mint.start("--unit", "EUR", "--decimals", "2")]);
   suite.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1000, height: 760 } });
   page.setDefaultTimeout(PATIENCE_MS);
-  await page.goto(mint.node("guardian-0").url);
+  await page.goto(linkTo(mint));
   const row = page.locator('#guardians [data-guardian="2"]');
   await row.getByText("up", { exact: true }).waitFor();
-  await page.getByText("the reserve held 0, and the mint owed 0.").waitFor();
+  await page.getByText("the reserve held 0.00 EUR, and the mint owed 0.00 EUR.").waitFor();
 
   process.kill(mint.node("guardian-2").pid, "SIGKILL");
   await row.getByText("down", { exact: true }).waitFor();
@@ -32,6 +38,9 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
 
   await mint.wallet("ada", "join", mint.invite);
   await mint.wallet("ada", "faucet", "1000000");
+  await mint.wallet("ada", "deposit", "1250.05");
+  await page.locator("#deposited").getByText("1,250.05 EUR").waitFor();
+  await page.locator("#unpaid_amount").getByText("0.00 EUR").waitFor();
   await until(async () => {
     await mint.wallet("ada", "deposit", "1");
     return row.getByText("convicted").isVisible();

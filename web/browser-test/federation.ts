@@ -11,7 +11,7 @@ import { serveWallet, type Site } from "./site.ts";
 
 /** It is there to end a hang, not to judge speed. */
 export const PATIENCE_MS = 300_000;
-const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
+export const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
 
 export class LocalFederation {
   readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));

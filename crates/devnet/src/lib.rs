@@ -139,7 +139,14 @@ impl Local {
                 self.start(node)?;
             }
         }
-        self.nodes().try_for_each(|node| self.wait_until_ready(node))
+        self.wait_until_ready(Node::Reserve)?;
+        self.guardians().try_for_each(|node| self.wait_until_ready(node))?;
+        match self.guardians().any(|node| self.only_redeems(node)) {
+            true => {
+                self.wait_until(Node::Gateway(0), |it, node| it.get(node, "/federation").is_ok())
+            }
+            false => self.wait_until_ready(Node::Gateway(0)),
+        }
     }
 
     /// Starts `node`, and does not wait for it.
@@ -205,9 +212,21 @@ impl Local {
 
     /// Waits until `node` says that it serves.
     pub fn wait_until_ready(&mut self, node: Node) -> Result<()> {
+        self.wait_until(node, |it, node| it.get(node, "/ready").is_ok() || it.only_redeems(node))
+    }
+
+    /// After an overdraft no guardian is ever ready again.
+    fn only_redeems(&self, node: Node) -> bool {
+        matches!(node, Node::Guardian(_))
+            && self
+                .status(node)
+                .is_ok_and(|it| !it.closed.is_empty() && it.readiness.obstacle.is_none())
+    }
+
+    fn wait_until(&mut self, node: Node, is_ready: impl Fn(&Self, Node) -> bool) -> Result<()> {
         let waited = poll(|| {
             self.check_running()?;
-            Ok(self.get(node, "/ready").is_ok())
+            Ok(is_ready(self, node))
         });
         waited.with_context(|| format!("{node} did not get ready"))
     }

@@ -25,8 +25,10 @@ pub const SESSION_UNCOUNTED_BYTES: usize = 128 << 10;
 pub const SESSIONS_MAX: usize = 8_192;
 /// One part in this many of those seats is never taken from the sessions that spoke first.
 pub const SEATS_KEPT_PARTS: usize = 4;
-/// A start that waits longer for the disk says so.
-pub const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+/// Between two checks that the disk answers.
+pub const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// With a lower limit on open files, clients could take the guardian's own, so it does not start.
+pub const DESCRIPTORS_MIN: usize = 512;
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
 pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use harbormint_audit::{Findings, Reckoning, audit};
 use harbormint_client::amendments::follow_mint;
-use harbormint_protocol::{Amount, Federation, Invite, Unit};
+use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::fetch_federation;
@@ -120,8 +120,7 @@ fn describe(federation: &Federation, findings: &Findings) {
 
 /// A sum as the mint's members write it.
 pub fn in_unit(federation: &Federation, sum: u128) -> String {
-    Unit::show_on_this_thread(federation.charter().unit.clone());
-    u64::try_from(sum).map_or(format!("{sum} of the least amount"), |it| Amount(it).to_string())
+    harbormint_guardian::dashboard::in_unit(federation.charter().unit.as_ref(), sum)
 }
 
 fn tabulate(federation: &Federation, it: &Reckoning) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use harbormint_transport::{read_body, tls};
+use reqwest::Url;
 use serde::de::DeserializeOwned;
 
 /// A page's server said no, with this status.
@@ -14,10 +15,19 @@ pub struct Refused(pub u16);
 const TIMEOUT: Duration = Duration::from_secs(60);
 const PAGE_BYTES_MAX: usize = 256 << 20;
 
+/// Reads a server's address as people type it: `localhost:7402` is plain HTTP.
+pub fn parse_url(text: &str) -> Result<Url> {
+    let scheme = if text.contains("://") { "" } else { "http://" };
+    let url = format!("{scheme}{}", text.trim()).parse().ok();
+    url.filter(|url: &Url| ["http", "https"].contains(&url.scheme()))
+        .context("expected an address such as http://localhost:7402")
+}
+
 /// The JSON at `path` of the server at `url`.
 pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
+    let url = String::from(parse_url(url)?);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let http = tls::client_for([url]).timeout(TIMEOUT).build()?;
+        let http = tls::client_for([&*url]).timeout(TIMEOUT).build()?;
         let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
         if password.is_some() {
             request = request.basic_auth("", password);

@@ -7,16 +7,18 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbormint_guardian::{
     Totals,
     dashboard::{
         Backing, Charge, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample, Verdict, Worker,
+        in_unit, local_passwords,
     },
 };
 use harbormint_protocol::GuardianId;
 use harbormint_runtime::{LinkReport, Transport};
+use reqwest::Url;
 
 use crate::{
     files,
@@ -27,14 +29,18 @@ use crate::{
 #[derive(Args)]
 pub struct Command {
     /// The guardian's HTTP address.
-    #[arg(default_value = "http://localhost:7402")]
-    url: String,
+    #[arg(default_value = "http://localhost:7402", value_parser = pages::parse_url)]
+    url: Url,
 
-    /// A file with the dashboard's password, if it has one.
+    /// A file with the dashboard's password, if its operator has set one.
     // Off, like the guardian's `--dashboard-password-file`, which says what it gains. Give it if
     // the guardian has one. See journal/dashboard.md.
     #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
+
+    /// Print only a link that opens the dashboard in a browser. It holds the password.
+    #[arg(long, conflicts_with = "json")]
+    link: bool,
 
     /// Print JSON.
     // Gain: output that a program can read (not measured). Off, since people read text. Turn it on
@@ -48,8 +54,15 @@ const NAME_CHARS_MAX: usize = 32;
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let overview = self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
+        let (overview, password) =
+            self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
         let mut out = io::stdout().lock();
+        if self.link {
+            let mut link = self.url;
+            _ = (link.set_username("operator"), link.set_password(password.as_deref()));
+            writeln!(out, "{link}")?;
+            return Ok(ExitCode::SUCCESS);
+        }
         if self.json {
             writeln!(out, "{}", serde_json::to_string(&overview)?)?;
         } else {
@@ -59,16 +72,33 @@ impl Command {
         Ok(if overview.health == Health::Failing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 
-    fn fetch(&self) -> Result<Overview> {
-        let password = self.password_file.as_deref().map(files::read).transpose()?;
-        let password = password.as_deref().map(|it| str::from_utf8(it.trim_ascii_end()));
-        pages::get(&self.url, OVERVIEW_PATH, password.transpose()?).map_err(|error| {
-            match error.downcast_ref() {
-                Some(Refused(401)) => anyhow!("give its password with --password-file"),
-                Some(Refused(403)) => anyhow!("it has no password, so ask at localhost"),
-                _ => error,
-            }
+    /// Also returns the password that it took.
+    fn fetch(&self) -> Result<(Overview, Option<String>)> {
+        let ask = |password: Option<String>| match pages::get(
+            self.url.as_str(),
+            OVERVIEW_PATH,
+            password.as_deref(),
+        ) {
+            Err(error) if matches!(error.downcast_ref(), Some(Refused(401))) => None,
+            answer => Some(answer.map(|overview| (overview, password))),
+        };
+        let given = self.password_file.as_deref().map(files::read).transpose()?;
+        let given = given.map(|it| String::from_utf8(it.trim_ascii_end().into())).transpose()?;
+        // The first call has the guardian make its secret, if that is missing.
+        let local = || self.local_passwords().into_iter().map(Some).find_map(ask);
+        ask(given).or_else(local).unwrap_or_else(|| {
+            bail!(
+                "give its password with --password-file. If none is set, ask at localhost, as root \
+                 or as the guardian's user"
+            )
         })
+    }
+
+    /// They never leave this machine.
+    fn local_passwords(&self) -> Vec<String> {
+        let addresses = self.url.socket_addrs(|| None).unwrap_or_default();
+        let is_local = addresses.iter().all(|it| it.ip().is_loopback());
+        addresses.first().filter(|_| is_local).map_or(Vec::new(), |it| local_passwords(it.port()))
     }
 }
 
@@ -88,12 +118,16 @@ fn describe(overview: &Overview) -> Vec<String> {
 
     lines.extend(overview.workers_advice.iter().map(|it| format!("  warning: {it}")));
 
-    let outstanding = Totals::from(status).outstanding;
+    let money = |sum| in_unit(overview.unit.as_ref(), sum);
+    let [outstanding, unpaid] = [Totals::from(status).outstanding, status.unpaid_amount].map(money);
     let recent = &history[history.len().saturating_sub(CHART_SAMPLES)..];
     let chart = |unit, value| chart(recent, unit, value);
     let facts = [
-        ("notes", format!("{outstanding} outstanding, {} payouts under way", status.unpaid)),
-        ("reserve", reserve(overview.backing)),
+        (
+            "notes",
+            format!("{outstanding} outstanding, {} payouts under way for {unpaid}", status.unpaid),
+        ),
+        ("reserve", reserve(overview.backing, money)),
         ("requests", chart("a second", |sample| Some(sample.decided_per_s))),
         ("turned away", chart("a second", |sample| Some(sample.turned_away_per_s))),
         ("time to order", chart("ms", |sample| sample.order_mean_ms)),
@@ -170,20 +204,20 @@ fn worker(Worker { name, cores, busy_percent, late }: &Worker) -> String {
     format!("{name}: {busy_percent}% of {cores} cores{}", if *late { ", LATE" } else { "" })
 }
 
-fn reserve(backing: Option<Backing>) -> String {
+fn reserve(backing: Option<Backing>, money: impl Fn(u128) -> String) -> String {
     let Some(Backing { balance, verdict, age_ms }) = backing else {
         return "does not answer".into();
     };
     let verdict = match verdict {
         Verdict::Unknown => "cannot tell yet".into(),
-        Verdict::Backed(owed) => format!("fully backed, with {owed} owed"),
+        Verdict::Backed(owed) => format!("fully backed, with {} owed", money(owed)),
         Verdict::Within(gap) => {
-            format!("backed to within {gap}, which is on its way or not checked yet")
+            format!("backed to within {}, which is on its way or not checked yet", money(gap))
         }
         Verdict::Doubtful => "too little for the payouts that wait".into(),
-        Verdict::Short(by) => format!("short by {by}"),
+        Verdict::Short(by) => format!("short by {}", money(by)),
     };
-    format!("holds {balance}: {verdict} (as of {} s ago)", age_ms / 1000)
+    format!("holds {}: {verdict} (as of {} s ago)", money(balance.into()), age_ms / 1000)
 }
 
 /// A bar for each second, and their mean.

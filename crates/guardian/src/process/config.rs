@@ -19,13 +19,15 @@ use serde::Deserialize;
 use zeroize::Zeroizing;
 
 use super::{
-    dashboard::Door,
+    dashboard::{Door, user_folder},
     secrets::{self, Passphrase},
     worker_list,
 };
 use crate::{
     Error, Folder, Memory, Monitor, RunFile, Setup,
-    limits::{FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSION_UNCOUNTED_BYTES, SESSIONS_MAX},
+    limits::{
+        DESCRIPTORS_MIN, FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSION_UNCOUNTED_BYTES, SESSIONS_MAX,
+    },
 };
 
 /// A guardian's folders and addresses.
@@ -67,7 +69,8 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_LISTEN_HTTP", value_name = "IP:PORT")]
     pub listen_http: Option<SocketAddr>,
 
-    /// A file with the dashboard's password [default: none, and only this machine may look].
+    /// A file with the dashboard's password [default: one that works only on this machine, and
+    /// that `harbormint status` finds].
     // Gain: the dashboard can be seen from other machines. There is nothing to measure. Off, since
     // the port is public and plain HTTP. Turn it on behind a proxy with TLS. See
     // journal/dashboard.md.
@@ -113,6 +116,13 @@ pub struct Config {
 impl Config {
     /// Reads the files. Also returns where to serve HTTP.
     pub(super) fn load(&self) -> Result<(Setup<HttpReserve>, SocketAddr), Error> {
+        let descriptors = descriptors_max();
+        if descriptors < DESCRIPTORS_MIN {
+            return Err(Error::Config(format!(
+                "a guardian needs {DESCRIPTORS_MIN} open files, and may have {descriptors}: raise \
+                 `ulimit -Hn` or LimitNOFILE"
+            )));
+        }
         let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
         let (founded, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
         let federation = match &self.federation {
@@ -156,7 +166,7 @@ impl Config {
             memory,
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
             // The rest is for the status pages and the peers' port.
-            sessions_max: (descriptors_max().saturating_sub(OWN_DESCRIPTORS) / 4 * 3)
+            sessions_max: ((descriptors - OWN_DESCRIPTORS) / 4 * 3)
                 .clamp(16, sessions_max.min(SESSIONS_MAX)),
             timing: Timing::default(),
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
@@ -168,8 +178,7 @@ impl Config {
     }
 
     fn run_file(&self, owner: (FederationId, GuardianId)) -> Result<RunFile, Error> {
-        let usual = format!("/dev/shm/harbormint-{}", rustix::process::geteuid().as_raw());
-        let folder = self.run.clone().unwrap_or(usual.into());
+        let folder = self.run.clone().unwrap_or_else(user_folder);
         RunFile::open(&folder, &self.data, owner).or_else(|error| {
             let why = format!("cannot keep the run file in {}: {error}", folder.display());
             if self.run.is_some() {
@@ -182,10 +191,10 @@ impl Config {
         })
     }
 
-    pub(super) fn door(&self) -> Result<Door, Error> {
+    pub(super) fn door(&self, port: u16) -> Result<Door, Error> {
         match &self.dashboard_password_file {
             Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end()),
-            None => Ok(Door::ThisMachine),
+            None => Ok(Door::Local(port)),
         }
     }
 }

@@ -5,6 +5,7 @@ mod auditors;
 mod config;
 mod confirm;
 pub mod dashboard;
+mod disk_check;
 mod http;
 pub mod secrets;
 mod space;
@@ -20,7 +21,7 @@ use std::{
 };
 
 use commonware_macros::select;
-use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
+use commonware_runtime::{Runner, Spawner, Supervisor};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime::{self as runtime, Context};
@@ -37,10 +38,13 @@ use space::Space;
 
 use crate::{
     Certified, Error, Monitor, Setup, connect, initialize_folder,
-    limits::{FLUSH_PATIENCE, FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
+    limits::{FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
     readiness::watchdog,
     run_on,
 };
+
+/// The runtime's, in the data folder.
+const LOCK_FILE: &str = ".hold";
 
 /// Runs a guardian on this thread until something stops it.
 pub fn serve(config: Config) -> Result<Infallible, Error> {
@@ -73,7 +77,7 @@ impl Config {
         run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
-        let door = self.door()?;
+        let door = self.door(listen_http.port())?;
         let data = self.data.clone();
         let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
         let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
@@ -101,16 +105,7 @@ impl Config {
         })?;
         let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
         let (front, end_front) = start_front((threads / 2).max(2))?;
-        // The runtime begins by flushing the folder's whole file system, with others' files too.
-        let flushing = front.child("flush").spawn(async |clock| {
-            clock.sleep(FLUSH_PATIENCE).await;
-            tracing::warn!(
-                "waiting until the disk has saved all that any program has written to the data \
-                 folder's file system. Give the folder a file system of its own"
-            );
-        });
         let failure = runner(&self.data, threads).start(|context| async move {
-            flushing.abort();
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let dashboard = dashboard::start(context.child("harbormint"), &setup, door);
@@ -123,6 +118,8 @@ impl Config {
             );
             let monitor = setup.monitor.clone();
             front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
+            let (lock, monitor) = (self.data.join(LOCK_FILE), setup.monitor.clone());
+            front.child("disk_check").spawn(|clock| disk_check::run(clock, lock, monitor));
             amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
             let (clock, monitor) = (front.child("space"), setup.monitor.clone());
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
@@ -138,7 +135,7 @@ impl Config {
 
 /// The runtime locks the data folder, and would wait for that without end. If it may not write there, it panics.
 fn wait_until_free(data: &Path) -> Result<(), Error> {
-    let open = |()| File::options().create(true).append(true).open(data.join(".hold"));
+    let open = |()| File::options().create(true).append(true).open(data.join(LOCK_FILE));
     let lock = fs::create_dir_all(data).and_then(open);
     let lock = lock
         .map_err(|error| Error::Config(format!("cannot write in {}: {error}", data.display())))?;

@@ -9,8 +9,8 @@
 //! guardian meets an obstacle, and f liars are not t. The first step never uses a peer's result, so
 //! an outage cannot keep itself alive.
 //!
-//! A mint with no work gives no sign of a fault that only work would meet, such as a stuck disk.
-//! The first request shows it.
+//! A guardian that only turns new requests away still signs those that its peers admit, so they
+//! count it. But it cannot tell whether any of them admits, and does not call the mint open.
 
 use std::time::SystemTime;
 
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Phase,
-    limits::{PEER_SILENCE_MAX, STALL_PATIENCE},
+    limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX, STALL_PATIENCE},
 };
 
 /// Whether a guardian and the mint serve, as that guardian sees it.
@@ -48,6 +48,14 @@ pub enum Obstacle {
     WindowFull,
     /// Its batches wait, and none is ordered.
     NotOrdered,
+    /// Its disk does not answer, or takes no writes.
+    DiskStuck,
+    /// More than f peers are far ahead of its ledger.
+    Behind,
+    /// It turns new requests away, since its disk is nearly full.
+    ShortOfDisk,
+    /// It turns new requests away for another shortage, and its ledger stands still.
+    TurningAway,
     /// Its tasks stand still, the one that judges among them.
     Frozen,
 }
@@ -56,7 +64,8 @@ pub enum Obstacle {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outage {
-    /// This guardian has only just started, or hears nobody but up to f, who could all be cheats.
+    /// This guardian has only just started, admits no request, or hears nobody but up to f, who
+    /// could all be cheats.
     Unknown,
     /// Fewer than t guardians are heard and vote.
     NoQuorum,
@@ -66,6 +75,8 @@ pub enum Outage {
     NotOrdering,
     /// Fewer than t guardians are free of obstacles.
     TooFewReady,
+    /// An overdraft has closed the keyset, so no note is issued.
+    KeysetClosed,
 }
 
 /// How many guardians are in each state, this one included. Each state is within the one before.
@@ -77,7 +88,7 @@ pub struct Census {
     pub heard: usize,
     /// Voting, by their own word.
     pub voting: usize,
-    /// Free of obstacles, by their own word.
+    /// Able to sign, by their own word.
     pub ready: usize,
     /// How many it takes.
     pub quorum: usize,
@@ -90,6 +101,11 @@ pub(super) struct Observation {
     /// The oldest of its own batches that is not ordered.
     pub awaited_batch: Option<u64>,
     pub is_window_full: bool,
+    pub is_disk_stuck: bool,
+    pub is_short_of_disk: bool,
+    /// Whether a new request would be turned away, for any shortage.
+    pub is_turning_away: bool,
+    pub is_keyset_closed: bool,
     pub finalized_height: u64,
     /// The last block applied, and the position, which moves within a long block too.
     pub applied: (u64, Position),
@@ -105,6 +121,7 @@ pub(super) struct Judge {
     ordering: Queue<u64>,
     certifying: Queue<()>,
     applying: Queue<(u64, Position)>,
+    admitting: Queue<Position>,
 }
 
 /// What is first in a queue of work, and since when. A long queue that moves is no stall.
@@ -113,7 +130,15 @@ struct Queue<T>(Option<(T, SystemTime)>);
 impl Judge {
     pub fn new(guardians: usize, quorum: usize, now: SystemTime) -> Self {
         let (ordering, certifying, applying) = (Queue(None), Queue(None), Queue(None));
-        Self { guardians, quorum, started: now, ordering, certifying, applying }
+        Self {
+            guardians,
+            quorum,
+            started: now,
+            ordering,
+            certifying,
+            applying,
+            admitting: Queue(None),
+        }
     }
 
     pub fn observe(&mut self, seen: &Observation, now: SystemTime) -> Readiness {
@@ -127,6 +152,9 @@ impl Judge {
         let is_apply_stalled = self.applying.is_stalled(unapplied, now);
         let is_order_stalled = self.ordering.is_stalled(seen.awaited_batch, now);
         let is_paused = self.certifying.is_stalled(seen.is_window_full.then_some(()), now);
+        let is_shut =
+            self.admitting.is_stalled(seen.is_turning_away.then_some(seen.applied.1), now);
+        let ahead = heard.clone().filter(|peer| peer.height > seen.applied.0 + PEER_LAG_BLOCKS_MAX);
         let obstacle = if !(seen.is_live && seen.is_voting) {
             Some(Obstacle::NotLive)
         } else if is_apply_stalled {
@@ -135,14 +163,25 @@ impl Judge {
             Some(Obstacle::NoQuorum)
         } else if is_paused {
             Some(Obstacle::WindowFull)
+        } else if is_order_stalled {
+            Some(Obstacle::NotOrdered)
+        } else if seen.is_disk_stuck {
+            Some(Obstacle::DiskStuck)
+        } else if ahead.count() > guardians - quorum {
+            Some(Obstacle::Behind)
+        } else if seen.is_short_of_disk {
+            Some(Obstacle::ShortOfDisk)
         } else {
-            is_order_stalled.then_some(Obstacle::NotOrdered)
+            is_shut.then_some(Obstacle::TurningAway)
         };
 
-        let ready = voters.filter(|peer| peer.ready).count() + usize::from(obstacle.is_none());
+        let signs = Obstacle::lets_sign(obstacle);
+        let ready = voters.filter(|peer| peer.ready).count() + usize::from(signs);
         let census = Census { guardians, heard: heard.count() + 1, voting, ready, quorum };
-        let outage = if ready >= quorum {
-            None
+        let outage = if seen.is_keyset_closed {
+            Some(Outage::KeysetClosed)
+        } else if ready >= quorum {
+            (signs && obstacle.is_some()).then_some(Outage::Unknown)
         } else if age(self.started) < PEER_SILENCE_MAX || census.is_isolated() {
             Some(Outage::Unknown)
         } else if voting < quorum {
@@ -167,6 +206,13 @@ impl<T: PartialEq> Queue<T> {
     }
 }
 
+impl Obstacle {
+    /// Whether a guardian does its part for the requests that others admit.
+    pub(super) fn lets_sign(obstacle: Option<Self>) -> bool {
+        matches!(obstacle, None | Some(Self::ShortOfDisk | Self::TurningAway))
+    }
+}
+
 impl Census {
     /// Whether no more than f peers are heard.
     fn is_isolated(&self) -> bool {
@@ -186,6 +232,11 @@ impl Readiness {
         self.obstacle.is_none() && self.outage.is_none()
     }
 
+    /// What a guardian tells gateways, which count for themselves.
+    pub(crate) fn takes_requests(&self) -> bool {
+        self.obstacle.is_none() && self.outage != Some(Outage::KeysetClosed)
+    }
+
     /// The state of a guardian in `phase` and of its mint, with the likely reasons, for an operator.
     pub fn explain(&self, phase: &Phase) -> String {
         let own = match (self.obstacle, self.outage) {
@@ -196,6 +247,17 @@ impl Readiness {
             (Some(Obstacle::Frozen), _) => {
                 "This guardian's tasks stand still: its disk may be stuck. ".into()
             }
+            (Some(Obstacle::DiskStuck), _) => {
+                "This guardian's disk is stuck, or takes no writes. ".into()
+            }
+            (Some(Obstacle::Behind), _) => "This guardian is catching up with the others. ".into(),
+            (Some(Obstacle::ShortOfDisk), _) => {
+                "This guardian turns requests away: its disk is nearly full. Make room on it. "
+                    .into()
+            }
+            (Some(Obstacle::TurningAway), _) => "This guardian turns requests away: \
+                `harbormint_shortages_total` has the cause. "
+                .into(),
             (Some(Obstacle::WindowFull), None) => {
                 "This guardian does not vote: it has not heard of \
                 the checkpoints that the others have certified. "
@@ -220,6 +282,12 @@ impl Readiness {
                 "{no_quorum} This one hears too few to know whether the mint is open: it may be \
                  cut off."
             ),
+            Some(Outage::Unknown) if ready >= quorum => {
+                "If the others do so too, the mint serves nobody.".into()
+            }
+            Some(Outage::KeysetClosed) => "More was spent than was issued, so a keyset is closed: \
+                see \"An overdraft\" in the guide for operators."
+                .into(),
             Some(Outage::Unknown) => "It is not known yet whether the mint is open.".into(),
             Some(Outage::NoQuorum) if heard > voting => {
                 format!("{no_quorum} {} more are starting or recovering.", heard - voting)

@@ -18,7 +18,7 @@ use harbormint_ordering::{Handle, Role};
 
 use crate::{
     Error, Phase, Runtime, Status, checked::Checked, guardian::Guardian,
-    limits::READINESS_INTERVAL, metrics::show,
+    limits::READINESS_INTERVAL, metrics::show, serve::admit::shortage,
 };
 pub use judge::{Census, Obstacle, Outage, Readiness};
 use judge::{Judge, Observation};
@@ -48,16 +48,21 @@ pub(crate) async fn run<E: Runtime>(
             is_voting: lanes.role == Role::Voting,
             awaited_batch: lanes.awaited,
             is_window_full: lanes.is_window_full,
+            is_disk_stuck: monitor.pulse.is_disk_stuck.load(Relaxed),
+            is_short_of_disk: monitor.is_short_of_disk.load(Relaxed),
+            is_turning_away: shortage(&guardian).is_some(),
+            is_keyset_closed: !before.closed.is_empty(),
             finalized_height: lanes.finalized_height,
             applied: (before.height, before.mark.position),
             peers: heard.borrow().iter().flatten().copied().collect(),
         };
         let readiness = judge.observe(&observation, context.current());
-        ordering.set_ready(readiness.obstacle.is_none());
+        ordering.set_ready(Obstacle::lets_sign(readiness.obstacle));
         monitor.update(|status| status.readiness = readiness);
         gauges.show(&readiness);
         log_change(&before, readiness);
-        if readiness.is_ready() {
+        // The mint may fall quiet while our own ledger is stuck.
+        if readiness.is_ready() && before.height >= lanes.finalized_height {
             guardian.lag.pause(context, READINESS_INTERVAL).await;
         } else {
             context.sleep(READINESS_INTERVAL).await;
@@ -93,6 +98,10 @@ impl Gauges {
             (Obstacle::NoQuorum, "no_quorum"),
             (Obstacle::WindowFull, "window_full"),
             (Obstacle::NotOrdered, "not_ordered"),
+            (Obstacle::DiskStuck, "disk_stuck"),
+            (Obstacle::Behind, "behind"),
+            (Obstacle::ShortOfDisk, "short_of_disk"),
+            (Obstacle::TurningAway, "turning_away"),
             (Obstacle::Frozen, "frozen"),
         ] {
             set(&self.obstacle, reason, readiness.obstacle == Some(obstacle));
@@ -103,6 +112,7 @@ impl Gauges {
             (Outage::NotCertifying, "not_certifying"),
             (Outage::NotOrdering, "not_ordering"),
             (Outage::TooFewReady, "too_few_ready"),
+            (Outage::KeysetClosed, "keyset_closed"),
         ] {
             set(&self.outage, reason, readiness.outage == Some(outage));
         }

@@ -48,6 +48,10 @@ impl Scene {
             is_voting: true,
             awaited_batch: None,
             is_window_full: false,
+            is_disk_stuck: false,
+            is_short_of_disk: false,
+            is_turning_away: false,
+            is_keyset_closed: false,
             finalized_height: 9,
             applied: (9, Position(90)),
             peers: vec![Heard { at: now, height: 9, voting: true, ready: true }; 6],
@@ -218,4 +222,31 @@ fn nothing_that_two_liars_say_turns_the_verdict() {
 
         scene([Ready, Unready, Unready, Unready]).becomes((None, Some(Outage::TooFewReady)));
     }
+}
+
+#[test]
+fn a_guardian_that_has_thawed_is_unready_until_it_is_near_the_others() {
+    let mut scene = Scene::healthy();
+    scene.seen.peers[..2].iter_mut().for_each(|liar| liar.height = u64::MAX);
+    scene.stays(OPEN, A_WHILE);
+    scene.seen.peers[2].height = 780;
+    for height in (10..700).step_by(64) {
+        scene.seen.applied.0 = height;
+        scene.stays((Some(Obstacle::Behind), None), STALL_PATIENCE);
+    }
+    scene.seen.applied.0 = 770;
+    scene.stays(OPEN, A_WHILE);
+}
+
+#[test]
+fn turning_requests_away_is_an_obstacle_only_while_none_is_decided() {
+    let mut scene = Scene::healthy();
+    scene.seen.is_turning_away = true;
+    for _ in 0..10 {
+        scene.seen.applied.1.0 += 1;
+        scene.stays(OPEN, STALL_PATIENCE);
+    }
+    let words = scene.becomes((Some(Obstacle::TurningAway), Some(Outage::Unknown)));
+    assert!(!words.contains("open"), "{words}");
+    assert_eq!(scene.tick().census.ready, 7);
 }

@@ -5,7 +5,7 @@
 
 use std::sync::{
     Weak,
-    atomic::{AtomicU32, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
 
 use commonware_runtime::Clock;
@@ -17,16 +17,18 @@ use crate::{
     limits::{READINESS_MISSES_MAX, WATCHDOG_INTERVAL},
 };
 
-/// What the judge shares with the watchdog.
+/// What the judge shares with the tasks that watch from another runtime.
 #[derive(Default)]
 pub(crate) struct Pulse {
     /// The watchdog's turns since the judge's last. Unlike time, they stop when the whole process does.
     pub(super) misses: AtomicU32,
+    /// Set while a check of the disk is overdue, or has failed.
+    pub is_disk_stuck: AtomicBool,
     pub(super) gauges: Mutex<Weak<Gauges>>,
 }
 
 pub(crate) async fn run(clock: impl Clock, monitor: Monitor) {
-    let Pulse { misses, gauges } = &*monitor.pulse;
+    let Pulse { misses, gauges, .. } = &*monitor.pulse;
     loop {
         clock.sleep(WATCHDOG_INTERVAL).await;
         if misses.fetch_add(1, Relaxed) < READINESS_MISSES_MAX {

@@ -194,7 +194,7 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Res
 }
 
 /// What there is too little of for another request.
-fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
+pub(crate) fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
     let now = guardian.context.current();
     let causes = [
         (guardian.workers.longest_wait(now) > POOL_WAIT_MAX, "cores"),

@@ -305,8 +305,8 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
                 guardian.hear(*proof).await;
             }
             Query::Ready => {
-                let obstacle = guardian.monitor.read(|status| status.readiness.obstacle);
-                session.outbox.notify(Notice::Ready(obstacle.is_none()));
+                let readiness = guardian.monitor.read(|status| status.readiness);
+                session.outbox.notify(Notice::Ready(readiness.takes_requests()));
             }
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),

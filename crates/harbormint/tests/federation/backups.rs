@@ -58,6 +58,7 @@ fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
         assert!(log(local, guardian(0)).contains("a keyset is closed"));
         let status = shell.refuse(&format!("status {}", local.url(guardian(0))));
         assert!(status.contains("a keyset is closed"), "{status}");
+        assert!([guardian(0), GATEWAY].iter().all(|node| local.get(*node, "/ready").is_err()));
         assert!(shell.refuse(&format!("audit {invite}")).contains("A keyset is closed"));
 
         // No note is issued, no deposit is stuck, and what is outstanding can be redeemed.

@@ -9,12 +9,13 @@ use std::{
 };
 
 use harbormint_guardian::dashboard::{OVERVIEW_PATH, Overview};
-use harbormint_protocol::Position;
+use harbormint_protocol::{Position, Unit};
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
 use crate::{
     audit::{bury_thefts, rob},
-    harness::{Folder, PATIENCE, PROGRAM, guardian, payout, with_federation},
+    harness::{Folder, PATIENCE, PROGRAM, guardian, payout, with_federation, with_new_member},
+    shell::Shell,
 };
 
 #[test]
@@ -23,8 +24,7 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
         member.reissue(&member.deposit(&[0, 5]).await).await;
         let well = until_shown(local, &[], "holds 33: fully backed");
         assert!(well.contains("33 outstanding"), "{well}");
-        let overview = local.get(guardian(0), OVERVIEW_PATH).unwrap();
-        let Overview { history, .. } = serde_json::from_str(&overview).unwrap();
+        let Overview { history, .. } = overview(local);
         assert!(history.iter().any(|sample| sample.order_mean_ms.is_some()));
         until_shown(local, &[], "all 4 guardians are up");
         assert!(status(local, &[]).0);
@@ -129,6 +129,52 @@ fn a_password_guards_only_the_dashboard_and_names_cannot_steer_a_terminal() {
     for page in ["/status", "/metrics", "/proofs", "/federation"] {
         local.get(guardian(0), page).unwrap();
     }
+}
+
+#[test]
+fn with_no_password_set_a_proxy_is_refused_and_the_operators_link_gets_in() {
+    with_federation(4, async |local, _| {
+        // This is all that a plain `proxy_pass` sends.
+        for page in ["/", OVERVIEW_PATH] {
+            assert!(local.get(guardian(0), page).is_err(), "{page}");
+        }
+        let typed = local.url(guardian(0)).replace("http://127.0.0.1", "localhost");
+        let link = Shell::new().succeed(&format!("status --link {typed}"));
+        let browser = reqwest::Client::builder().no_proxy().build().unwrap();
+        assert_eq!(browser.get(link).send().await.unwrap().status(), 200);
+    });
+}
+
+#[test]
+fn status_shows_amounts_in_the_mints_unit_and_a_wind_down() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |charter| {
+        charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
+    })
+    .unwrap();
+    with_new_member(&mut local, async |local, member| {
+        member.deposit(&[0, 10]).await;
+        let shown = until_shown(local, &[], "holds 10.25 EUR: fully backed, with 10.25 EUR owed");
+        assert!(shown.contains("0 payouts under way for 0.00 EUR"), "{shown}");
+        until_shown(local, &[], "10.25 EUR outstanding");
+
+        let amend = |number, line: &str| {
+            let keys = local.layout().keys(guardian(number));
+            Shell::new().succeed(&format!("amend --keys {} {line}", keys.display()))
+        };
+        let proposed = amend(0, "propose --wind-down Goodbye");
+        let (_, id) =
+            proposed.lines().rev().find_map(|it| it.split_once("amend approve ")).unwrap();
+        for number in [1, 2] {
+            amend(number, &format!("approve {id}"));
+        }
+        until_shown(local, &[], "winding down, and takes no deposits: Goodbye");
+    });
+}
+
+pub fn overview(local: &Local) -> Overview {
+    serde_json::from_str(&status(local, &["--json"]).1).unwrap()
 }
 
 /// Whether `harbormint status` succeeds for guardian 0, and all that it prints.

@@ -5,6 +5,7 @@
 mod amendments;
 mod mishaps;
 mod people;
+mod preload;
 mod reports;
 mod requests;
 mod routes;

@@ -14,19 +14,10 @@ use harbormint_protocol::Invite;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::{Member, federation};
+use crate::{Member, federation, preload::preloadable};
 
 fn bad_disk(folder: &Path) -> PathBuf {
     preloadable(folder, include_str!("syncs.c"))
-}
-
-fn preloadable(folder: &Path, code: &str) -> PathBuf {
-    let (source, library) = (folder.join("shim.c"), folder.join("shim.so"));
-    fs::write(&source, code).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
-    assert!(compiler.status().unwrap().success());
-    library
 }
 
 #[test]

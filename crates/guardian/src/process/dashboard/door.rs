@@ -1,4 +1,6 @@
 //! Who may see the dashboard. It shares a port with pages that anyone may see.
+//!
+//! It always takes a password, since nothing in a call tells a local user from a local proxy.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -6,9 +8,8 @@ use axum::{
     Extension,
     extract::{Request, State},
     http::{
-        HeaderMap, HeaderName, StatusCode, Version,
-        header::{AUTHORIZATION, FORWARDED, HOST, VIA, WWW_AUTHENTICATE},
-        uri::Authority,
+        HeaderMap, StatusCode,
+        header::{AUTHORIZATION, WWW_AUTHENTICATE},
     },
     middleware::Next,
     response::{IntoResponse, Response},
@@ -17,12 +18,15 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use harbormint_protocol::{Digest, hash};
 use harbormint_transport::fair::Allowance;
 
+use super::local_password;
 use crate::{Error, limits::PASSWORD_CHARS_MIN};
 
+/// Any user name will do.
 #[derive(Clone, Copy)]
 pub(crate) enum Door {
-    ThisMachine,
-    /// Anyone who knows the password with this hash, under any user name.
+    /// Callers on this machine who know the [`local_password`] of this port.
+    Local(u16),
+    /// Anyone who knows the password with this hash.
     Password(Digest),
 }
 
@@ -35,16 +39,22 @@ impl Door {
         Ok(Self::Password(digest(password)))
     }
 
-    fn admits(self, caller: IpAddr, request: &Request) -> bool {
-        match self {
-            // A bare `proxy_pass` in nginx names us as the host and adds no header, but speaks this.
-            Self::ThisMachine if request.version() == Version::HTTP_10 => false,
-            Self::ThisMachine => {
-                caller.to_canonical().is_loopback() && is_meant_for_us(request.headers())
+    /// The time that it takes to compare hashes says nothing of the password.
+    fn admit(self, caller: IpAddr, headers: &HeaderMap) -> Result<(), &'static str> {
+        let local = "For a link to this dashboard, run `sudo harbormint status --link` on the \
+                     guardian's machine.\n";
+        let (right, why) = match self {
+            Self::Password(right) => (right, "This dashboard needs its password.\n"),
+            Self::Local(_) if !caller.to_canonical().is_loopback() => return Err(local),
+            Self::Local(port) => {
+                let password = local_password::own(port).map_err(|error| {
+                    tracing::warn!(%error, "cannot keep the dashboard's password in /dev/shm");
+                    "This dashboard is closed: give the guardian `--dashboard-password-file`.\n"
+                })?;
+                (digest(password.as_bytes()), local)
             }
-            // The time that it takes to compare hashes says nothing of the password.
-            Self::Password(right) => offered(request.headers()) == Some(right),
-        }
+        };
+        (offered(headers) == Some(right)).then_some(()).ok_or(why)
     }
 }
 
@@ -54,34 +64,11 @@ pub(super) async fn guard(
     request: Request,
     next: Next,
 ) -> Response {
-    match door {
-        _ if door.admits(caller.ip(), &request) => next.run(request).await,
-        Door::ThisMachine => {
-            let why = "This dashboard has no password, so it is shown only at localhost.\n";
-            (StatusCode::FORBIDDEN, why).into_response()
-        }
-        Door::Password(_) => {
-            let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="Harbormint", charset="UTF-8""#)];
-            let why = "This dashboard needs its password.\n";
-            (StatusCode::UNAUTHORIZED, challenge, why).into_response()
-        }
-    }
-}
-
-/// A proxy on this machine calls from loopback too. So does a browser here, for any web site
-/// that points its own name at 127.0.0.1.
-fn is_meant_for_us(headers: &HeaderMap) -> bool {
-    let is_local = |host: &str| {
-        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+    let Err(why) = door.admit(caller.ip(), request.headers()) else {
+        return next.run(request).await;
     };
-    let host = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    let is_from_proxy = |name: &HeaderName| {
-        [FORWARDED, VIA].contains(name)
-            || name == "x-real-ip"
-            || name.as_str().starts_with("x-forwarded-")
-    };
-    host.is_some_and(|host| is_local(host.host())) && !headers.keys().any(is_from_proxy)
+    let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="Harbormint", charset="UTF-8""#)];
+    (StatusCode::UNAUTHORIZED, challenge, why).into_response()
 }
 
 fn offered(headers: &HeaderMap) -> Option<Digest> {
@@ -98,38 +85,31 @@ fn digest(password: &[u8]) -> Digest {
 mod tests {
     use super::*;
 
-    fn admits(door: Door, caller: &str, headers: &[(&'static str, &str)]) -> bool {
-        let parse = |(name, value): &(&str, &str)| (name.parse().unwrap(), value.parse().unwrap());
-        let mut request = Request::default();
-        *request.headers_mut() = headers.iter().map(parse).collect();
-        door.admits(caller.parse().unwrap(), &request)
+    fn admits(door: Door, caller: &str, pair: Option<&str>) -> bool {
+        let basic = |pair| format!("Basic {}", BASE64_STANDARD.encode(pair)).parse().unwrap();
+        let headers = HeaderMap::from_iter(pair.map(|pair| (AUTHORIZATION, basic(pair))));
+        door.admit(caller.parse().unwrap(), &headers).is_ok()
     }
 
     #[test]
-    fn with_no_password_only_this_machine_gets_in() {
-        let door = Door::ThisMachine;
-        for (caller, host) in [("127.0.0.1", "localhost:1"), ("::ffff:127.0.0.1", "[::1]:1")] {
-            assert!(admits(door, caller, &[("host", host)]));
-            assert!(!admits(door, "192.0.2.1", &[("host", host)]));
-            for name in ["forwarded", "via", "x-real-ip", "x-forwarded-for", "x-forwarded-proto"] {
-                assert!(!admits(door, caller, &[("host", host), (name, "192.0.2.1")]), "{name}");
-            }
-            let old = Request::builder().version(Version::HTTP_10).header("host", host);
-            assert!(!door.admits(caller.parse().unwrap(), &old.body(().into()).unwrap()));
-            assert!(!admits(door, caller, &[("host", "localhost.example")]));
-            assert!(!admits(door, caller, &[]));
+    fn with_no_password_set_it_takes_both_this_machine_and_the_users_secret() {
+        let (door, pair) =
+            (Door::Local(7402), |port| format!(":{}", local_password::own(port).unwrap()));
+        for caller in ["127.0.0.1", "::ffff:127.0.0.1", "::1"] {
+            assert!(admits(door, caller, Some(&pair(7402))));
+            assert!(!admits(door, caller, Some(&pair(7403))) && !admits(door, caller, None));
         }
+        assert!(!admits(door, "192.0.2.1", Some(&pair(7402))));
     }
 
     #[test]
     fn a_password_lets_in_those_who_know_it_and_nobody_else() {
         assert!(Door::locked(b"short").is_err());
         let door = Door::locked(b"long:enough to be one").unwrap();
-        let basic = |pair| format!("Basic {}", BASE64_STANDARD.encode(pair));
-        let tries = |pair| admits(door, "192.0.2.1", &[("authorization", &basic(pair))]);
+        let tries = |pair| admits(door, "192.0.2.1", Some(pair));
         assert!(tries("me:long:enough to be one"));
         assert!(!tries("me:long") && !tries("long:enough to be one") && !tries(""));
-        assert!(!admits(door, "127.0.0.1", &[("host", "localhost")]));
+        assert!(!admits(door, "127.0.0.1", None));
     }
 }
 
@@ -142,11 +122,10 @@ mod fuzz {
 
     #[test]
     fn headers() {
-        let seeds = ["Basic bWU6c2VjcmV0", "localhost:7402", "[::1]:7402"];
+        let seeds = ["Basic bWU6c2VjcmV0"];
         let decode = |bytes: &[u8]| {
             let value = HeaderValue::from_bytes(bytes).ok()?;
-            let headers = HeaderMap::from_iter([(HOST, value.clone()), (AUTHORIZATION, value)]);
-            (is_meant_for_us(&headers) | offered(&headers).is_some()).then_some(())
+            offered(&HeaderMap::from_iter([(AUTHORIZATION, value)]))
         };
         Target::new("dashboard's headers", seeds).run(decode, drop);
     }

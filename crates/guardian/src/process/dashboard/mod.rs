@@ -5,6 +5,7 @@
 mod backing;
 mod door;
 mod headroom;
+mod local_password;
 mod overview;
 mod reconciliation;
 mod recorder;
@@ -26,7 +27,9 @@ use harbormint_runtime::Context;
 pub use backing::{Backing, Verdict};
 pub(super) use door::Door;
 pub use headroom::Headroom;
-pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample};
+pub use local_password::local_passwords;
+pub(super) use local_password::user_folder;
+pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample, in_unit};
 use recorder::Recorder;
 pub use workers::Worker;
 

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::SystemTime};
 
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Digest, GuardianId};
+use harbormint_protocol::{Amount, Digest, Federation, GuardianId, Unit};
 use harbormint_runtime::LinkReport;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use crate::{
 pub struct Overview {
     /// The mint's name.
     pub mint: String,
+    /// What its money is. Every amount here counts the smallest part of that.
+    pub unit: Option<Unit>,
     /// Of the federation file.
     pub fingerprint: Digest,
     /// The program's version.
@@ -160,8 +162,32 @@ impl Peer {
     }
 }
 
-/// The gravest thing first.
+/// A sum as the mint's members write it.
+pub fn in_unit(unit: Option<&Unit>, sum: u128) -> String {
+    Unit::show_on_this_thread(unit.cloned());
+    let shown = u64::try_from(sum).map(|it| Amount(it).to_string());
+    Unit::show_on_this_thread(None);
+    shown.unwrap_or_else(|_| format!("{sum} of the least amount"))
+}
+
+/// The health and the headline.
 pub(super) fn judge(
+    federation: &Federation,
+    status: &Status,
+    guardians: &[Peer],
+    backing: Option<Backing>,
+) -> (Health, String) {
+    let unit = federation.charter().unit.as_ref();
+    let (health, mut headline) = gravest(unit, status, guardians, backing);
+    if let Some(wind_down) = federation.amendments().wind_down() {
+        headline += " The mint is winding down, and takes no deposits: ";
+        headline += &wind_down.notice;
+    }
+    (health, headline)
+}
+
+fn gravest(
+    unit: Option<&Unit>,
     status: &Status,
     guardians: &[Peer],
     backing: Option<Backing>,
@@ -173,14 +199,11 @@ pub(super) fn judge(
     let unready = unready.or(status.pause.map(|_| paused.into()));
     let verdict = backing.map(|backing| backing.verdict);
     if let Some(Verdict::Short(shortfall)) = verdict {
+        let shortfall = in_unit(unit, shortfall);
         let short = format!("The reserve holds {shortfall} less than the mint owes.");
         (Health::Failing, unready.into_iter().fold(short, |short, why| format!("{short} {why}")))
     } else if let Some(why) = unready {
         (Health::Failing, why)
-    } else if !status.closed.is_empty() {
-        let alarm = "More was spent than was issued, so a keyset is closed: see \"An overdraft\" \
-                     in the guide for operators.";
-        (Health::Failing, alarm.into())
     } else if verdict == Some(Verdict::Doubtful) {
         let doubt = "The reserve may not cover the payouts that wait: run `harbormint audit`.";
         (Health::Degraded, doubt.into())

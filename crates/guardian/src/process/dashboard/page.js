@@ -76,18 +76,26 @@ function showVerdict(backed, verdict, basis = "") {
   write("basis", basis);
 }
 
-function showBacking({ backing, status }) {
+function inUnit(amount, unit) {
+  if (!unit) return digits(amount);
+  const one = 10n ** BigInt(unit.decimals);
+  const part = unit.decimals ? `.${String(amount % one).padStart(unit.decimals, "0")}` : "";
+  return `${digits(amount / one)}${part} ${unit.code}`;
+}
+
+function showBacking({ backing, status, unit }) {
+  const money = (amount = 0) => inUnit(BigInt(amount), unit);
   // The books below are newer than the reading, so the verdict comes with its own figures.
   const { verdict, balance, age_ms } = backing ?? {};
-  const held = `${Math.round(age_ms / 1000)} s ago the reserve held ${digits(balance)}`;
+  const held = `${Math.round(age_ms / 1000)} s ago the reserve held ${money(balance)}`;
   if (!backing) showVerdict("unknown", "The reserve does not answer");
   else if (verdict === "unknown") showVerdict("unknown", "Cannot tell yet", `${held}.`);
   else if (verdict === "doubtful") showVerdict("unknown", "In doubt", `${held}, too little for the payouts that wait.`);
-  else if ("short" in verdict) showVerdict("no", `Short by ${digits(verdict.short)}`, `${held}.`);
-  else if ("within" in verdict) showVerdict("unknown", `Backed to within ${digits(verdict.within)}`, `${held}. That much was on its way or not checked yet, and could hide a loss. An audit can tell.`);
-  else showVerdict("yes", "Fully backed", `${held}, and the mint owed ${digits(verdict.backed)}.`);
-  write("outstanding", digits(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
-  for (const id of ["deposited", "redeemed", "fees", "unpaid"]) write(id, digits(status[id]));
+  else if ("short" in verdict) showVerdict("no", `Short by ${money(verdict.short)}`, `${held}.`);
+  else if ("within" in verdict) showVerdict("unknown", `Backed to within ${money(verdict.within)}`, `${held}. That much was on its way or not checked yet, and could hide a loss. An audit can tell.`);
+  else showVerdict("yes", "Fully backed", `${held}, and the mint owed ${money(verdict.backed)}.`);
+  write("outstanding", money(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
+  for (const id of ["deposited", "redeemed", "fees", "unpaid_amount"]) write(id, money(status[id]));
 }
 
 /** Each series has a value or null for each second up to now. */

@@ -124,7 +124,7 @@ impl Recorder {
             [peer.votes_link, peer.bulk_link] = [Class::Votes, Class::Bulk]
                 .map(|class| self.monitor.links.peer(identity, class as u8));
         }
-        let (health, headline) = judge(&status, &guardians, backing);
+        let (health, headline) = judge(&self.federation, &status, &guardians, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
             offence: misconduct.offence().into(),
@@ -133,6 +133,7 @@ impl Recorder {
         let workers = self.workers.lock().workers();
         Overview {
             mint: self.federation.charter().name.clone(),
+            unit: self.federation.charter().unit.clone(),
             fingerprint: self.fingerprint,
             version: env!("CARGO_PKG_VERSION").into(),
             me: self.me,
