@@ -28,6 +28,7 @@ use harbormint::{
     allocator::{self, Allocator},
     process,
 };
+use rustix::process::Signal;
 
 #[cfg_attr(not(test), global_allocator)]
 #[cfg_attr(test, expect(dead_code, reason = "the fuzzer brings one that counts"))]
@@ -76,6 +77,12 @@ fn run() -> Result<ExitCode> {
     let program = guardian::with_defaults_from_file(Options::command())?;
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
     process::prepare(tethered);
+    if let Command::Guardian(_) | Command::Worker(_) | Command::Gateway(_) | Command::Reserve(_) =
+        command
+    {
+        // Hooks send it to have a server read its files again. Those that may change are read anyway.
+        process::survive(Signal::HUP);
+    }
     match command {
         Command::Demo(command) => command.run()?,
         Command::Dev(command) => command.run()?,

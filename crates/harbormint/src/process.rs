@@ -1,12 +1,13 @@
 //! What every subcommand needs from its process.
 
 use std::{
+    fs,
     io::{self, IsTerminal, Write},
     panic, process, thread,
     time::Duration,
 };
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
 
@@ -25,10 +26,12 @@ const LOG_DEFAULT: &str =
 
 const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// Sets up logging, and the two ways in which a process ends without being asked to.
+/// Sets up logging, and the ways in which a process ends.
 pub fn prepare(tethered: bool) {
     let filter = EnvFilter::try_from_env("HARBORMINT_LOG").unwrap_or_else(|_| LOG_DEFAULT.into());
-    survive_file_size_limits();
+    // A write beyond `ulimit -f` then fails.
+    survive(Signal::XFSZ);
+    forbid_core_dumps();
     let log = Log::to(io::stderr());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
@@ -47,6 +50,9 @@ pub fn prepare(tethered: bool) {
         process::abort();
     }));
 
+    if process::id() == 1 {
+        _ = end_on_signals();
+    }
     if tethered {
         thread::spawn(|| {
             // An error means the same as the end of input: nobody is there any more.
@@ -72,10 +78,31 @@ fn soon(end: fn()) {
     });
 }
 
-/// Makes a write beyond `ulimit -f` fail, where it would kill us. The handler outlives its runtime.
-fn survive_file_size_limits() {
+/// The kernel gives a container's first process only the signals that it handles.
+fn end_on_signals() -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    for kind in [Signal::TERM, Signal::INT] {
+        let _entered = runtime.enter();
+        let mut signals = signal(SignalKind::from_raw(kind.as_raw()))?;
+        runtime.spawn(async move {
+            signals.recv().await;
+            process::exit(128 + kind.as_raw());
+        });
+    }
+    thread::Builder::new().spawn(move || runtime.block_on(std::future::pending::<()>())).map(drop)
+}
+
+/// Nearly every command holds keys or notes, and a panic aborts.
+fn forbid_core_dumps() {
+    _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    // The kernel ignores that limit if it pipes dumps to a program. This leaves our memory out.
+    _ = fs::write("/proc/self/coredump_filter", "0");
+}
+
+/// Keeps a signal from killing us. The handler outlives its runtime.
+pub fn survive(kind: Signal) {
     if let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_io().build() {
         let _entered = runtime.enter();
-        _ = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
+        _ = signal(SignalKind::from_raw(kind.as_raw()));
     }
 }

@@ -26,6 +26,8 @@ mod notices;
 mod operators;
 mod outages;
 mod pin;
+#[path = "../wallet/preload.rs"]
+mod preload;
 mod proxies;
 mod races;
 mod rates;
@@ -34,6 +36,7 @@ mod relay;
 mod reserve_copies;
 mod reserve_files;
 mod restart;
+mod servers;
 mod setup;
 mod shell;
 mod shortfall;

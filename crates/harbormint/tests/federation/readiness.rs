@@ -3,8 +3,10 @@
 //! How soon they say so is tested in simulated time, in `testkit/tests/cheats/readiness.rs`.
 
 use std::{
+    ffi::OsString,
     fs,
     net::SocketAddr,
+    path::Path,
     process::Command,
     time::{Duration, Instant},
 };
@@ -17,7 +19,10 @@ use tokio::{
     time::sleep,
 };
 
-use crate::harness::{PATIENCE, PROGRAM, guardian, with_federation};
+use crate::{
+    harness::{PATIENCE, PROGRAM, guardian, with_federation},
+    preload::preloadable,
+};
 
 #[test]
 fn nobody_is_ready_while_three_guardians_are_killed_or_frozen() {
@@ -69,6 +74,50 @@ fn one_guardian_that_is_cut_off_is_not_ready_and_three_that_are_muted_halt_the_m
         }
         cuts.send_replace(|_, _| false);
         until_open(local, 0..7).await;
+    });
+}
+
+#[test]
+fn only_a_guardian_with_room_on_its_disk_says_that_the_mint_is_open() {
+    with_federation(4, async |local, member| {
+        let run_short = async |local: &mut Local, number| {
+            let margin = margin_above_free(local.layout().root());
+            local.command_line(guardian(number)).push(margin);
+            local.restart(guardian(number)).unwrap();
+            until_unready(local, number, "turns requests away: its disk is nearly full").await;
+        };
+        for number in 1..4 {
+            run_short(local, number).await;
+        }
+        member.deposit(&[0]).await;
+        until("the mint to be open", || status(local, 0).1.contains("The mint is open")).await;
+
+        run_short(local, 0).await;
+        assert!((0..4).all(|number| !status(local, number).1.contains("The mint is open")));
+        until("the gateway to be unready", || ready(local, Node::Gateway(0)).0 == 503).await;
+    });
+}
+
+/// A guardian stops altogether only when under a quarter of its margin is free.
+fn margin_above_free(folder: &Path) -> OsString {
+    let disk = rustix::fs::statvfs(folder).unwrap();
+    format!("--disk-margin-mb={}", disk.f_bavail * disk.f_frsize * 3 / 2 / 1_000_000).into()
+}
+
+#[test]
+fn a_start_waits_for_nobody_elses_files_and_a_stuck_disk_shows_in_an_idle_mint() {
+    with_federation(4, async |local, _| {
+        let (node, root) = (guardian(0), local.layout().root().to_owned());
+        let (library, stuck) = (preloadable(&root, include_str!("stuck.c")), root.join("stuck"));
+        let environment = [("LD_PRELOAD", library.into()), ("STUCK", stuck.clone().into())];
+        local.launch(node).environment.extend(environment);
+        local.restart(node).unwrap();
+        until_open(local, 0..4).await;
+
+        fs::write(&stuck, "").unwrap();
+        until_unready(local, 0, "disk").await;
+        fs::remove_file(stuck).unwrap();
+        until_open(local, 0..4).await;
     });
 }
 
