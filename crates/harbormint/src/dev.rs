@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_devnet::{Layout, Local, Node, Ports};
-use harbormint_guardian::Phase;
+use harbormint_guardian::{Phase, confirm_copy};
 use harbormint_protocol::{
     Amount, Invite, NoteFee,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX},
@@ -77,6 +77,7 @@ impl Command {
                 "the federation in {folder} has another unit: choose another --folder"
             );
             println!("Carrying on with the {n} guardians in {folder}.");
+            confirm_copies(&local);
             return Ok(local);
         }
         let n = self.guardians.unwrap_or(GUARDIANS_DEFAULT);
@@ -86,6 +87,15 @@ impl Command {
         Local::found(&program, layout, ports, n, |charter| {
             (charter.note_fee, charter.unit) = (note_fee, self.unit.unit());
         })
+    }
+}
+
+/// The folder holds the whole mint, so a copy of it is as good as the original.
+fn confirm_copies(local: &Local) {
+    // A part that is missing or damaged is left to its process, which mends it or says why not.
+    _ = harbormint_reserve_server::confirm(&local.layout().data(Node::Reserve));
+    for node in local.guardians() {
+        _ = confirm_copy(&local.layout().data(node));
     }
 }
 
@@ -139,7 +149,7 @@ fn describe(local: &Local) {
         println!("  {:<12} {}   process {pid}", node.to_string(), local.url(node));
     }
     let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
-    println!("\nEach guardian's address shows its dashboard.");
+    println!("\nFor a guardian's dashboard, run `harbormint status --link` with its address.");
     println!("The mint is open. Ctrl-C stops it. To become a member:\n");
     println!("  harbormint wallet join {invite}\n");
     println!("Or open the web wallet:\n");

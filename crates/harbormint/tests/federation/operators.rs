@@ -6,6 +6,7 @@ use harbormint_testkit::local::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
+    backups::copy,
     harness::{guardian, with_federation},
     shell::{Shell, wait_until},
 };
@@ -49,6 +50,24 @@ fn dev_stops_everything_and_carries_on_from_its_folder() {
     // After kill -9 nobody is left to stop the others, so they must notice.
     drop(second);
     wait_until(|| addresses.iter().all(|address| TcpStream::connect(address).is_err()));
+}
+
+#[test]
+fn dev_carries_on_from_a_copy_of_its_folder() {
+    let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+    let dev = format!("dev --guardians 4 --folder mint --first-port {}", ports.first() + 1);
+    let (mut first, invite, _) = shell.dev(&dev);
+    for command in [&format!("join {invite}"), "faucet 100", "deposit 60"] {
+        shell.wallet("alice", command).unwrap();
+    }
+    kill_process(Pid::from_child(&first.0), Signal::INT).unwrap();
+    assert!(first.succeeds());
+
+    copy(shell.path("mint"), shell.path("copy"));
+    let _second = shell.dev("dev --folder copy");
+    for command in ["deposit 40", "redeem 100"] {
+        shell.wallet("alice", command).unwrap();
+    }
 }
 
 #[test]
