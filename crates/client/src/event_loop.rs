@@ -10,7 +10,8 @@ use commonware_macros::select;
 use commonware_runtime::telemetry::metrics::GaugeExt;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId, Topic,
+    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId,
+    Statement, Topic,
 };
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
@@ -30,6 +31,7 @@ use crate::{
     },
     link::{Link, News},
     metrics::Metrics,
+    owed::Owed,
     pace::Pace,
     pending_requests::PendingRequests,
     poll::{self, Poll},
@@ -114,6 +116,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             hold,
             linger: LINGER,
             sessions: Sessions::new(n),
+            owed: Owed::new(n),
             pace: Pace::new(n, runtime.next_u32() as usize),
             signers: Signers::new(n, t),
             evidence: Evidence::new(n, convictions),
@@ -217,7 +220,7 @@ impl<E: Runtime> EventLoop<E> {
             Call::Poll { query, caller } => {
                 let key = poll::key(&query);
                 self.polls.entry(key).or_insert_with(|| Poll::new(query, context));
-                self.update_poll(key, |poll, context| poll.add_caller(caller, context.now));
+                self.update_poll(key, |poll, context| poll.add_caller(caller, context));
             }
             Call::Accuse { proof, caller } => {
                 context.doubts.push(Doubt::Proof(proof, caller), 1, context.now);
@@ -231,6 +234,7 @@ impl<E: Runtime> EventLoop<E> {
         match news {
             News::Connected(session) => {
                 context.sessions.set(guardian, State::Connected(session));
+                context.owed.begin_session(guardian);
                 context.pace.connected(guardian, context.now);
                 context.sessions.send(guardian, Query::ExplainPauses);
                 context.sessions.send(guardian, Query::DivideShares);
@@ -280,6 +284,9 @@ impl<E: Runtime> EventLoop<E> {
                     }
                 });
             } else if let Some(key) = poll::key_of(said.statement()) {
+                if let Statement::Deposited(deposit) = said.statement() {
+                    self.context.owed.hear(said.guardian(), deposit.transfer);
+                }
                 self.context.sessions.measured(said.guardian(), said.statement(), at);
                 self.update_poll(key, |poll, context| poll.hear(said, context));
             }
@@ -299,17 +306,23 @@ impl<E: Runtime> EventLoop<E> {
                 });
             }
             Notice::Paused(Topic::Deposit(transfer)) => {
+                self.context.owed.hear(guardian, transfer);
                 let key = poll::key(&Query::AttestDeposit(transfer));
                 self.update_poll(key, |poll, context| poll.pause(guardian, context));
             }
             Notice::Paused(Topic::Read(_)) => {}
             Notice::NoSuchDeposit(transfer) => {
-                let key = poll::key(&Query::AttestDeposit(transfer));
-                self.update_poll(key, |poll, context| poll.deny(guardian, context));
+                if self.context.owed.hear(guardian, transfer) {
+                    let key = poll::key(&Query::AttestDeposit(transfer));
+                    self.update_poll(key, |poll, context| poll.deny(guardian, context));
+                }
             }
             Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
             // Polls are renewed in any case, and to hurry would add to the guardian's load.
-            Notice::AskAgain(Topic::Read(_) | Topic::Deposit(_)) => {}
+            Notice::AskAgain(Topic::Read(_)) => {}
+            Notice::AskAgain(Topic::Deposit(transfer)) => {
+                self.context.owed.hear(guardian, transfer);
+            }
             // The link has noted it.
             Notice::Ready(_) => {}
         }

@@ -222,3 +222,6 @@ pub const RECEIPT_BYTES_MAX: usize = 48 << 20;
 
 /// When to try a redemption again that found no room. A reserve that works frees it in about this.
 pub const PAYOUTS_RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// A guardian that owes answers about so many transfers is asked about no more.
+pub const OWED_TRANSFERS_MAX: usize = 1 << 16;

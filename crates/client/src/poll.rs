@@ -11,7 +11,6 @@ use crate::{
     Error,
     caller::{Caller, dismiss, tell_all},
     context::Context,
-    denials::Denials,
     evidence::{Said, outvoted},
     limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
     pace::since,
@@ -26,7 +25,8 @@ pub struct Poll {
     latecomers: Vec<Caller<Vec<Attested>>>,
     /// Each guardian's latest answer.
     answers: Vec<Option<Said>>,
-    denials: Denials,
+    /// Guardians that have found no such deposit since the callers came.
+    denied_by: Set,
     /// Guardians that say that the reserve has gone back.
     paused_by: Set,
     /// Guardians that have been asked in their present session.
@@ -73,7 +73,7 @@ impl Poll {
             callers: Vec::new(),
             latecomers: Vec::new(),
             answers: vec![None; context.federation.n()],
-            denials: Denials::new(context.federation.n()),
+            denied_by: Set::default(),
             paused_by: Set::default(),
             asked: Set::default(),
             asked_at: context.now,
@@ -91,7 +91,7 @@ impl Poll {
         self.callers.len() + self.latecomers.len() > CROWD_CALLERS
     }
 
-    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>, now: SystemTime) {
+    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>, context: &mut Context) {
         if self.is_answered() {
             self.answers.fill(None);
             (self.paused_by, self.reread_delay) = (Set::default(), REREAD_DELAY_MIN);
@@ -99,21 +99,23 @@ impl Poll {
         }
         self.latecomers.push(caller);
         if self.callers.is_empty() {
-            self.ask_anew(now);
+            self.ask_anew(context);
         }
     }
 
     /// The latecomers' turn.
-    fn ask_anew(&mut self, now: SystemTime) {
+    fn ask_anew(&mut self, context: &mut Context) {
         self.callers = mem::take(&mut self.latecomers);
-        self.denials.begin_anew();
-        (self.asked, self.asked_at) = (Set::default(), now);
+        if let Query::AttestDeposit(transfer) = self.query {
+            context.owed.outdate(transfer);
+        }
+        (self.denied_by, self.asked, self.asked_at) = (Set::default(), Set::default(), context.now);
     }
 
     /// Does whatever is due. Returns whether the poll goes on.
     pub fn advance(&mut self, context: &mut Context) -> bool {
         let connected = context.sessions.connected();
-        let heard: Set = self.said().map(Said::guardian).chain(self.denials.by.iter()).collect();
+        let heard: Set = self.said().map(Said::guardian).chain(self.denied_by.iter()).collect();
         if let Some(at) = self.answered_at {
             // The last to answer may be the liar.
             return !connected.without(heard).is_empty() && since(at, context.now) < context.linger;
@@ -122,12 +124,10 @@ impl Poll {
             dismiss(callers, |caller| caller.lost_hope(context), |caller| caller);
         }
         if self.callers.is_empty() && self.latecomers.is_empty() {
-            // What the guardians still owe must not be taken for their answer to the next caller.
-            self.answered_at = Some(context.now);
-            return matches!(self.query, Query::AttestDeposit(_));
+            return false;
         }
         if self.callers.is_empty() {
-            self.ask_anew(context.now);
+            self.ask_anew(context);
         }
 
         // t answers that settle nothing caught the guardians on both sides of a block.
@@ -138,15 +138,18 @@ impl Poll {
             self.reread_delay = REREAD_DELAY_MAX.min(self.reread_delay * 2);
         }
         for guardian in connected.iter().filter(|guardian| self.asked.insert(*guardian)) {
+            if let Query::AttestDeposit(transfer) = self.query
+                && !context.owed.ask(guardian, transfer)
+            {
+                continue;
+            }
             context.sessions.send(guardian, self.query.clone());
-            self.denials.asked(guardian);
         }
         true
     }
 
     pub fn lost_session(&mut self, guardian: GuardianId) {
         self.asked.remove(guardian);
-        self.denials.lost_session(guardian);
     }
 
     pub fn hear(&mut self, said: Said, context: &mut Context) {
@@ -154,7 +157,7 @@ impl Poll {
         if let Some(proof) = context.receipts.refute(&said.attested) {
             context.convict(proof, said.at);
         }
-        self.denials.by.remove(guardian);
+        self.denied_by.remove(guardian);
         self.answers[guardian.index()] = Some(said);
         let all: Vec<_> = self.said().collect();
         for (proof, lied_at) in outvoted(guardian, &all, context.federation.f()) {
@@ -168,18 +171,16 @@ impl Poll {
     }
 
     /// `guardian` knows no such deposit. It takes an honest one's word to pass that on.
-    pub fn deny(&mut self, guardian: GuardianId, context: &Context) {
-        if self.denials.hear(guardian) {
-            // If it put the older question off, that was its answer to ours.
-            self.asked.remove(guardian);
-        } else if !self.is_answered()
-            && context.federation.committee().includes_honest(self.denials.by.len())
+    pub fn deny(&mut self, guardian: GuardianId, context: &mut Context) {
+        self.denied_by.insert(guardian);
+        if !self.is_answered()
+            && context.federation.committee().includes_honest(self.denied_by.len())
         {
             tell_all(mem::take(&mut self.callers), Err(Rejection::NoSuchDeposit.into()));
             if self.latecomers.is_empty() {
                 self.answered_at = Some(context.now);
             } else {
-                self.ask_anew(context.now);
+                self.ask_anew(context);
             }
         }
     }

@@ -58,6 +58,7 @@ pub enum Conduct {
     StaleReads,
     FalseHead,
     DeniesDeposits,
+    PausesDeposits,
     /// Says that it is ready though the mint has stalled.
     AlwaysReady,
     /// Sends 100 KB of notices that nobody asked for with each block.
@@ -227,6 +228,9 @@ impl State {
                 self.say(me, Statement::Listed(Listing { page, count: count.into(), reading }));
             }
             Query::AttestDeposit(_) if conduct == Conduct::LacksReserve => {}
+            Query::AttestDeposit(id) if conduct == Conduct::PausesDeposits => {
+                self.notify(me, Notice::Paused(harbormint_protocol::Topic::Deposit(id)));
+            }
             Query::AttestDeposit(id) if id != DEPOSIT.transfer => {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }

@@ -190,13 +190,29 @@ fn a_crowd_that_keeps_coming_hears_of_a_transfer_that_was_never_made() {
 
 #[test]
 fn denials_that_outlive_their_poll_do_not_deny_a_deposit() {
-    harbormint_known_bug::fails(334, "NoSuchDeposit", || {
-        simulate(async |scene| {
-            deny_from_afar(scene);
-            scene.fakes.state().delay[3..].fill(ms(4_000));
-            assert!(scene.quorum.attest_deposit(DEPOSIT.transfer).await.is_err());
-            scene.sleep(3_500).await;
-            make_and_attest(scene).await;
-        });
+    simulate(async |scene| {
+        deny_from_afar(scene);
+        scene.fakes.state().delay[3..].fill(ms(4_000));
+        assert!(scene.quorum.attest_deposit(DEPOSIT.transfer).await.is_err());
+        scene.sleep(3_500).await;
+        make_and_attest(scene).await;
+    });
+}
+
+#[test]
+fn a_denial_comes_at_once_after_a_pause() {
+    simulate(async |scene| {
+        (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::PausesDeposits));
+        for _ in 0..20 {
+            let paused = scene.quorum.attest_deposit(DEPOSIT.transfer).await;
+            assert_eq!(paused, Err(harbormint_client::Error::Paused));
+            scene.sleep(1_000).await;
+        }
+        (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::DeniesDeposits));
+        let denied = commonware_macros::select! {
+            denied = scene.quorum.attest_deposit(DEPOSIT.transfer) => denied,
+            _ = scene.sleep(1_000) => panic!("the call hangs"),
+        };
+        assert_eq!(denied, Err(Rejection::NoSuchDeposit.into()));
     });
 }
