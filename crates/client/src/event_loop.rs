@@ -312,7 +312,7 @@ impl<E: Runtime> EventLoop<E> {
             }
             Notice::Paused(Topic::Read(_)) => {}
             Notice::NoSuchDeposit(transfer) => {
-                if self.context.owed.hear(guardian, transfer) {
+                if self.context.owed.hear_denial(guardian, transfer) {
                     let key = poll::key(&Query::AttestDeposit(transfer));
                     self.update_poll(key, |poll, context| poll.deny(guardian, context));
                 }
