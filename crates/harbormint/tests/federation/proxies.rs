@@ -22,6 +22,15 @@ use crate::{
 #[test]
 fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
     with_federation(4, async |local, member| {
+        let (first, password) =
+            (local.guardians().next().unwrap(), local.layout().root().join("password"));
+        fs::write(&password, "a proxy needs a password").unwrap();
+        local
+            .launch(first)
+            .environment
+            .push(("HARBORMINT_DASHBOARD_PASSWORD_FILE", password.clone().into()));
+        local.kill(first).unwrap();
+        local.start_all().unwrap();
         member.deposit(&[9]).await;
         let [(ours, tls), (other, _)] = ["ours", "other"].map(|name| {
             let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
@@ -49,6 +58,7 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         run(command(&ours, format!("proof fetch {guardian}")), 0, "holds no proof").await;
         run(command(&other, format!("status {guardian}")), 1, "certificate").await;
         let mut status = command(&ours, format!("status {guardian}"));
+        status.arg("--password-file").arg(password);
         let shown = tokio::task::spawn_blocking(move || status.output()).await.unwrap().unwrap();
         assert!(String::from_utf8_lossy(&shown.stdout).contains("as seen by"), "{shown:?}");
     });
