@@ -2,7 +2,10 @@
 
 use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
-use axum::{Router, http::Uri};
+use axum::{
+    Router,
+    http::{HeaderMap, Uri},
+};
 use harbormint_protocol::Invite;
 use harbormint_transport::{
     http::{self, Capacity, Entrance},
@@ -15,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    audit::{fetch, run, serve_file},
+    audit::{run, serve_file},
     harness::{PROGRAM, with_federation},
 };
 
@@ -101,7 +104,14 @@ async fn a_connection_that_falls_silent_is_not_used_again() {
 /// Returns where `url` is now served with TLS.
 fn proxy(url: &str, tls: &Tls) -> String {
     let url = url.to_owned();
-    let pass = async move |uri: Uri| fetch(format!("{url}{}", uri.path_and_query().unwrap())).await;
+    let pass = async move |uri: Uri, headers: HeaderMap| {
+        let call = tls::client_for([&*url])
+            .build()
+            .unwrap()
+            .get(format!("{url}{}", uri.path_and_query().unwrap()));
+        let answer = call.headers(headers).send().await.unwrap();
+        (answer.status(), answer.bytes().await.unwrap())
+    };
     format!("https://{}", serve(Router::new().fallback(pass), tls))
 }
 

@@ -65,7 +65,13 @@ fn a_nearly_full_disk_makes_a_guardian_busy_and_then_idle_but_not_dead() {
         stage.members.spend();
 
         (0..4).for_each(|guardian| relaunch(stage, guardian, free_mb * 7 / 5));
-        (0..4).for_each(|guardian| stage.wait_until_live(guardian));
+        for guardian in 0..4 {
+            stage.wait_for("it to be live, and to say that it admits nothing", |stage| {
+                stage
+                    .ready(guardian)
+                    .filter(|(code, why)| *code == 503 && why.contains("turns requests away"))
+            });
+        }
         assert!(stage.members.is_turned_away());
         stage.members.check_all();
         stage.members.collect_all();
