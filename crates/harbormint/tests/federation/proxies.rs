@@ -2,7 +2,10 @@
 
 use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
-use axum::{Router, http::Uri};
+use axum::{
+    Router,
+    http::{HeaderMap, Uri},
+};
 use harbormint_protocol::Invite;
 use harbormint_transport::{
     http::{self, Capacity, Entrance},
@@ -15,13 +18,22 @@ use tokio::{
 };
 
 use crate::{
-    audit::{fetch, run, serve_file},
+    audit::{run, serve_file},
     harness::{PROGRAM, with_federation},
 };
 
 #[test]
 fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
     with_federation(4, async |local, member| {
+        let (first, password) =
+            (local.guardians().next().unwrap(), local.layout().root().join("password"));
+        fs::write(&password, "a proxy needs a password").unwrap();
+        local
+            .launch(first)
+            .environment
+            .push(("HARBORMINT_DASHBOARD_PASSWORD_FILE", password.clone().into()));
+        local.kill(first).unwrap();
+        local.start_all().unwrap();
         member.deposit(&[9]).await;
         let [(ours, tls), (other, _)] = ["ours", "other"].map(|name| {
             let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
@@ -49,6 +61,7 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         run(command(&ours, format!("proof fetch {guardian}")), 0, "holds no proof").await;
         run(command(&other, format!("status {guardian}")), 1, "certificate").await;
         let mut status = command(&ours, format!("status {guardian}"));
+        status.arg("--password-file").arg(password);
         let shown = tokio::task::spawn_blocking(move || status.output()).await.unwrap().unwrap();
         assert!(String::from_utf8_lossy(&shown.stdout).contains("as seen by"), "{shown:?}");
     });
@@ -91,7 +104,14 @@ async fn a_connection_that_falls_silent_is_not_used_again() {
 /// Returns where `url` is now served with TLS.
 fn proxy(url: &str, tls: &Tls) -> String {
     let url = url.to_owned();
-    let pass = async move |uri: Uri| fetch(format!("{url}{}", uri.path_and_query().unwrap())).await;
+    let pass = async move |uri: Uri, headers: HeaderMap| {
+        let call = tls::client_for([&*url])
+            .build()
+            .unwrap()
+            .get(format!("{url}{}", uri.path_and_query().unwrap()));
+        let answer = call.headers(headers).send().await.unwrap();
+        (answer.status(), answer.bytes().await.unwrap())
+    };
     format!("https://{}", serve(Router::new().fallback(pass), tls))
 }
 
