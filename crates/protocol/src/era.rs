@@ -11,6 +11,13 @@ use crate::{Carried, Digest, Federation, FederationId, LedgerHead, Motion, Posit
 /// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
 const WRITTEN_OFF_POSITIONS: u64 = 1_000_000_000_000;
 
+impl Position {
+    /// How many restarts before it have written off lost receipts.
+    pub fn leaps(self) -> u64 {
+        self.0 / WRITTEN_OFF_POSITIONS
+    }
+}
+
 /// How every head after a restart begins. The era's number follows.
 const STAMP: [u8; 8] = *b"hmnt-era";
 

@@ -32,7 +32,7 @@ thread_local! {
 }
 
 /// Reads what a person has typed. Either a point or a comma may come before the decimals, and a text
-/// that could mean two amounts is refused.
+/// that could mean two amounts is refused, unless it is how amounts are shown.
 pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
     let (code, decimals) = unit.map_or(("", 0), |it| (&it.code, usize::from(it.decimals)));
     let (text, code) = (text.trim().to_ascii_uppercase(), code.to_ascii_uppercase());
@@ -41,6 +41,8 @@ pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount
     let amount = match (read(text, '.', ','), read(text, ',', '.')) {
         // As before there were units, only a comma groups the digits of a whole number.
         (english, _) if decimals == 0 => english,
+        // This is how a unit with three decimals is shown.
+        (Some(shown), Some(_)) if decimals == 3 && text.contains('.') => Some(shown),
         (Some(english), Some(other)) => Some(english).filter(|it| *it == other),
         (english, other) => english.or(other),
     };
@@ -138,6 +140,15 @@ mod tests {
 
     #[test]
     fn what_is_shown_is_read_back() {
+        for decimals in 0..=DECIMALS_MAX {
+            let unit = Some(unit(decimals));
+            Unit::show_on_this_thread(unit.clone());
+            for amount in (0..15).map(|digits| Amount(123_456_789_012_345 / 10u64.pow(digits))) {
+                assert_eq!(parse_amount(&amount.to_string(), unit.as_ref()), Ok(amount));
+            }
+            let BadAmount(example) = parse_amount("x", unit.as_ref()).unwrap_err();
+            assert!(parse_amount(&example, unit.as_ref()).is_ok(), "{example}");
+        }
         for (decimals, amount, shown) in
             [(2, 1250, "12.50 EUR"), (2, 5, "0.05 EUR"), (0, 7, "7 EUR")]
         {

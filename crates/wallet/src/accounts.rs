@@ -54,9 +54,6 @@ impl Wallet {
         amount: Amount,
     ) -> Result<Progress, Error> {
         self.quote_deposit(amount)?;
-        if self.wind_down().is_some() {
-            return Err(Error::WindingDown);
-        }
         let (payer, nonce) = (self.fund(network, amount).await?, Nonce(rand::random()));
         let (from, claim) = (Some(account_of(&payer)), Some(self.keys.claim(nonce).public()));
         let transfer = Transfer { from, to: self.federation.account(), amount, claim, nonce };

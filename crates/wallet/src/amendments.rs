@@ -17,8 +17,11 @@ impl Wallet {
     }
 
     /// The URLs of the gateways that its invite named, as amended since.
+    ///
+    /// If none is left it keeps the invite's, since with none it would show itself to the guardians.
     pub fn gateways(&self) -> Vec<String> {
-        self.federation.amendments().gateways(&self.invite_gateways)
+        let amended = self.federation.amendments().gateways(&self.invite_gateways);
+        if amended.is_empty() { self.invite_gateways.clone() } else { amended }
     }
 
     /// The operators' notice, if the mint is winding down.

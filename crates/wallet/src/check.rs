@@ -134,14 +134,14 @@ impl Wallet {
             if telltale(&token).is_some_and(|serial| spent.contains(&serial)) {
                 self.end(&mut payment, Status::Done)?;
             }
-        } else if payment.lost == payment.amount {
+        } else if payment.lost == payment.amount && !self.awaits_shop(number)? {
             self.forget(&notes)?;
             self.end(&mut payment, tokens_end_as)?;
         }
         Ok(Some(payment))
     }
 
-    fn forget(&self, notes: &[Note]) -> Result<(), Error> {
+    pub(crate) fn forget(&self, notes: &[Note]) -> Result<(), Error> {
         Ok(notes.iter().try_for_each(|note| self.store.move_note(note.serial, State::Spent, 0))?)
     }
 }

@@ -57,6 +57,8 @@ impl Wallet {
         mut inputs: Inputs,
         mut wanted: Wanted,
     ) -> Result<(), Error> {
+        // A backup from before would not know what becomes of these inputs.
+        self.outdate_backups()?;
         let tag_key = self.keys.tag(counter);
         let tag = Tag::of(&tag_key);
         // Any other order could show which outputs are the payment and which the change, or which

@@ -53,6 +53,8 @@ pub enum Error {
     PaidBefore(Box<Operation>),
     #[error("nothing was paid: {0}")]
     ShopRefused(ShopRefusal),
+    #[error("the token is taken, but it does not pay the request: {0} is missing")]
+    Underpaid(Amount),
     #[error("operation {0} has no proof that it paid a request")]
     NoProof(u64),
     #[error("this does not prove that its request was paid")]
@@ -69,7 +71,8 @@ pub enum Error {
     NoChange { below: Option<Amount>, above: Option<Amount> },
     #[error(
         "these files are a copy or a backup, so their money may have been spent since. They pay \
-         nobody until `restore` has moved the money here"
+         nobody until `restore` has moved the money here, which takes back the unclaimed tokens that \
+         were made since the copy"
     )]
     StaleCopy,
     #[error("{}", harbormint_reserve::Refusal::WindingDown)]
@@ -144,6 +147,7 @@ impl Error {
             Self::Expired => 730,
             Self::PaidBefore(_) => 731,
             Self::ShopRefused(_) => 732,
+            Self::Underpaid(_) => 735,
             Self::NoProof(_) | Self::FalseProof => 734,
             Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,
             Self::NoneLeftForMerging(_) => 712,

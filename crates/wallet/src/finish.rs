@@ -4,19 +4,19 @@
 //! transaction. Only a signed answer changes anything. Without one, notes stay set aside and the same
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
-use std::{future::pending, mem, time::Duration};
+use std::mem;
 
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{Amount, Conflict, Inputs, Note, Request};
-use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
-use tokio::time::sleep;
+use harbormint_reserve::{Accounts, Refusal, Reserve};
 
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Network, Operation, Progress, RedeemStep,
     RestoreStep, Status, Wallet, Written,
     change::{portions, surplus},
+    claims::renewing,
     draft::Wanted,
-    limits::{QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
+    limits::QUESTIONS_AT_ONCE_MAX,
     locked,
     network::at_once,
     operation::InFlight,
@@ -77,8 +77,12 @@ impl Wallet {
                 })
             }
             Kind::Deposit(signed, DepositStep::Claiming) => {
-                let attested = renewing(network, signed, network.attest(&signed.transfer)).await?;
-                self.commit(operation, |op| self.exchange(op, Inputs::Deposit(attested)))
+                match renewing(network, (operation, signed), network.attest(&signed.transfer))
+                    .await?
+                {
+                    Ok(it) => self.commit(operation, |op| self.exchange(op, Inputs::Deposit(it))),
+                    Err(refusal) => self.end(operation, Status::Failed(Cause::Reserve(refusal))),
+                }
             }
             Kind::Restore(RestoreStep::Searching) => {
                 self.search(&network.for_questions(), operation).await
@@ -129,7 +133,7 @@ impl Wallet {
         }
         if kind == Kind::Accept && is_first {
             network.ping().await?;
-            let padding = padding(&notes, &self.store.notes(State::Held)?, self.fee())?;
+            let padding = self.padding_for(&notes)?;
             if !padding.is_empty() {
                 return self.commit(operation, |op| self.pad(op, notes, padding));
             }
@@ -155,12 +159,19 @@ impl Wallet {
                 Outcome::TagUsed => self.redraft(op, sent),
                 Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
                 Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
+                Outcome::TransferLost(refusal) => {
+                    op.status = Status::Failed(Cause::Reserve(refusal));
+                    // The mint has not refused it, so it is the claim to make if the transfer comes back.
+                    op.in_flight.push(sent);
+                    Ok(())
+                }
             })
         })
     }
 
     /// Stores the notes of an accepted request.
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
+        operation.is_shared |= self.meet_leap(issued.receipt.fact.position)?;
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
         if let Some(notice) = sent.request.restore_notice() {
             self.store.add_own_notice(notice.id)?;
@@ -279,6 +290,12 @@ impl Wallet {
         self.exchange(operation, Inputs::Notes([locked, padding].concat()))
     }
 
+    /// What to hand in beside `locked` notes. A copy's notes may be in a token that a payee holds.
+    pub(crate) fn padding_for(&self, locked: &[Note]) -> Result<Vec<Note>, Error> {
+        let held = if self.is_copy()? { Vec::new() } else { self.store.notes(State::Held)? };
+        Ok(padding(locked, &held, self.fee())?)
+    }
+
     /// The wallet's own notes that `operation` hands in beside a locked token's.
     fn padding_of(&self, operation: &Operation) -> Result<Vec<Note>, Error> {
         Ok(match operation.kind {
@@ -312,7 +329,7 @@ impl Wallet {
         self.store.transact(|| {
             change(operation)?;
             if operation.is_shared {
-                self.reissue_notes_of(operation)?;
+                self.reissue_later(&self.store.notes_of(operation.number, State::Held)?)?;
             }
             if operation.kind == Kind::Receive && operation.status != Status::Pending {
                 self.end_returns(operation.number)?;
@@ -329,6 +346,8 @@ pub(crate) enum Outcome {
     Closed(Conflict),
     /// Whether each of its notes is.
     Spent(Vec<bool>),
+    /// The mint has said nothing of a claim, and the reserve now refuses its transfer.
+    TransferLost(Refusal),
 }
 
 pub(crate) async fn outcomes(
@@ -338,29 +357,10 @@ pub(crate) async fn outcomes(
     let each = operation.in_flight.iter();
     let all = at_once(each.map(|sent| outcome(network, operation.kind, &sent.request)));
     match operation.kind {
-        Kind::Deposit(transfer, _) => renewing(network, transfer, all).await,
+        Kind::Deposit(transfer, _) => Ok(renewing(network, (operation, transfer), all)
+            .await?
+            .unwrap_or_else(|refusal| vec![Outcome::TransferLost(refusal)])),
         _ => all.await,
-    }
-}
-
-/// Waits for the mint's `answer` about a deposit, and sends its transfer again if that takes a while.
-///
-/// A reserve that was put back from a backup may have lost the transfer, and the mint then waits for it.
-async fn renewing<T>(
-    network: &Network<impl Mint, impl Accounts + Reserve>,
-    transfer: SignedTransfer,
-    answer: impl Future<Output = T>,
-) -> T {
-    let renew = async {
-        sleep(Duration::from_millis(RETRY_DELAY_MS)).await;
-        // Only the mint's answer settles the claim.
-        let _ = network.transfer(transfer).await;
-        pending().await
-    };
-    tokio::select! {
-        biased;
-        answer = answer => answer,
-        never = renew => never,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Amount, Inputs, Note, NoteFee,
+    Amount, Inputs, Note, NoteFee, PaymentRequest,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve};
@@ -11,6 +11,7 @@ use crate::{
     Doubt, Error, Failure, Kind, Network, Operation, Progress, Wallet, Written,
     change::{price, select},
     draft::Wanted,
+    limits::DELIVERED_NOTES_MAX,
     plan::{Plan, merge, shorten, split, tidy},
     store::State,
     wallet::worth,
@@ -23,6 +24,24 @@ pub(crate) enum Fit {
     Token,
     /// A token that is short enough for a chat or a QR code.
     ShortToken,
+    /// A token that a shop takes.
+    Delivery,
+}
+
+impl Fit {
+    /// The most that a token may be which answers `request`.
+    pub fn of_token(request: Option<&PaymentRequest>) -> Self {
+        let is_delivered = request.is_some_and(|it| it.terms().deliver_to.is_some());
+        if is_delivered { Self::Delivery } else { Self::Token }
+    }
+
+    pub fn notes_max(self) -> usize {
+        match self {
+            Self::Request | Self::ShortToken => INPUTS_MAX,
+            Self::Token => TOKEN_NOTES_MAX,
+            Self::Delivery => DELIVERED_NOTES_MAX,
+        }
+    }
 }
 
 impl Wallet {
@@ -94,13 +113,7 @@ impl Wallet {
         let mut held = self.spendable(amount)?;
         let total = worth(&held)?;
         while let Some(plan) = next_change(held.clone(), amount, fit, self.fee())? {
-            for input in &plan.inputs {
-                if let Some(at) = held.iter().position(|note| note == input) {
-                    held.swap_remove(at);
-                }
-            }
-            let like = plan.inputs[0];
-            held.extend(plan.outputs.into_iter().map(|denomination| Note { denomination, ..like }));
+            play(&mut held, &plan);
             if worth(&held)? < amount {
                 return Err(Error::NoneLeftForMerging(total.try_sub(worth(&held)?)?));
             }
@@ -108,12 +121,14 @@ impl Wallet {
         Ok(total.try_sub(worth(&held)?)?)
     }
 
-    /// Makes the change that a payment needs. The payment is not written down yet, so nothing resumes it.
+    /// Makes the change that a payment needs, and returns the number of that operation.
+    ///
+    /// The payment is not written down yet, so nothing resumes it.
     pub(crate) async fn prepare(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         change: Plan,
-    ) -> Result<(), Error> {
+    ) -> Result<u64, Error> {
         network.ping().await?;
         let written = self.begin_change(change)?;
         match self.run(network, written).await {
@@ -123,7 +138,9 @@ impl Wallet {
                 Err(Error::ChangeUnfinished { number, cause: why.into() })
             }
             // The other doubts befall only deposits and locked tokens.
-            Progress::Done(_) | Progress::InDoubt { .. } => Ok(()),
+            Progress::Done(Operation { number, .. }) | Progress::InDoubt { number, .. } => {
+                Ok(number)
+            }
         }
     }
 
@@ -163,6 +180,16 @@ impl Wallet {
     }
 }
 
+/// Does to `held` what `plan` would, as far as denominations go.
+pub(crate) fn play(held: &mut Vec<Note>, Plan { inputs, outputs }: &Plan) {
+    for input in inputs {
+        if let Some(at) = held.iter().position(|note| note == input) {
+            held.swap_remove(at);
+        }
+    }
+    held.extend(outputs.iter().map(|&denomination| Note { denomination, ..inputs[0] }));
+}
+
 /// The request that brings `held` nearer to having `amount` in notes that `fit`, unless it has.
 fn next_change(
     held: Vec<Note>,
@@ -171,7 +198,7 @@ fn next_change(
     fee: NoteFee,
 ) -> Result<Option<Plan>, Error> {
     let selection = select(held, amount);
-    if selection.taken.len() > if fit == Fit::Token { TOKEN_NOTES_MAX } else { INPUTS_MAX } {
+    if selection.taken.len() > fit.notes_max() {
         Ok(Some(merge(selection.taken, fee)?))
     } else if fit == Fit::ShortToken
         && let Some(plan) = shorten(&selection, amount, fee)?

@@ -12,14 +12,18 @@ mod accounts;
 mod amendments;
 mod change;
 mod check;
+mod claims;
 mod closed;
+mod copies;
 mod counters;
 mod delivery;
 mod draft;
 mod error;
 mod finish;
+mod fresh;
 mod gather;
 mod join;
+mod leaps;
 pub mod limits;
 #[cfg(test)]
 mod linking;

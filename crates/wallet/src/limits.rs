@@ -8,6 +8,9 @@ pub const AMOUNT_MAX: Amount = harbormint_protocol::limits::PAYMENT_AMOUNT_MAX;
 /// The most that is read of a shop's answer.
 pub const SHOP_ANSWER_BYTES_MAX: usize = 16 << 10;
 
+/// A shop refuses a token with more notes.
+pub const DELIVERED_NOTES_MAX: usize = 128;
+
 /// Notes of each small denomination in a stock, and so about the number of payments that it makes
 /// without a network.
 pub const STOCK_NOTES: usize = 3;
@@ -60,9 +63,6 @@ pub const SHARED_COUNTER_STEP: u64 = 32;
 
 /// With fewer fresh counters left, the wallet asks whether a token is spent before it uses one on it.
 pub const FRESH_COUNTERS_MIN: usize = 48;
-
-/// Gateways that are tried before the guardians.
-pub const GATEWAYS_MAX: usize = 4;
 
 /// How long one route may be silent before the next is tried as well.
 pub const ROUTE_PATIENCE_MS: u64 = 2_000;

@@ -135,6 +135,13 @@ impl Wallet {
         Ok(open.filter_map(payee).collect())
     }
 
+    /// The payments to `payee` that were made, or may yet be.
+    pub(crate) fn locks_to(&self, payee: &Payee) -> Result<Vec<Operation>, Error> {
+        let mut locks = self.store.operations_with(payee)?;
+        locks.retain(|op| op.kind == Kind::Lock(*payee) && op.failure().is_none());
+        Ok(locks)
+    }
+
     /// The locked payments that the wallet has not seen claimed.
     pub(crate) fn unclaimed_locks(&self) -> Result<Vec<(Operation, LockedToken)>, Error> {
         let mut locks = Vec::new();

@@ -18,8 +18,21 @@ impl Wallet {
     /// Reads the new restore notices, and drops whatever another device has taken.
     ///
     /// Call it after [`Self::resume`], and before a balance is shown or spent. It returns the
-    /// operations that it has added or changed.
+    /// operations that it has added or changed. If the mint has lost receipts, it reissues the balance.
     pub async fn read_notices(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Vec<Operation>, Error> {
+        let leaps = self.store.leaps()?;
+        let mut changed = self.follow_notices(network).await?;
+        if self.store.leaps()? > leaps {
+            changed.extend(self.resume(network).await?);
+        }
+        Ok(changed)
+    }
+
+    /// [`Self::read_notices`], which leaves any reissue pending.
+    pub(crate) async fn follow_notices(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
@@ -31,7 +44,10 @@ impl Wallet {
         // A restore that is over cannot take notes that this wallet is yet to get.
         let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
         let is_ours = |id, mac| self.keys.notice(id) == mac;
-        let (ours, end) = network.notices(read, may_skip, is_ours).await?;
+        let (ours, end, reached) = network.notices(read, may_skip, is_ours).await?;
+        if self.meet_leap(reached)? {
+            return Box::pin(self.follow_notices(network)).await;
+        }
         let mut unexplained = Vec::new();
         for (place, id) in ours {
             if !self.store.is_own_notice(id)? {

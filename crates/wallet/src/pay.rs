@@ -10,6 +10,7 @@ use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 use crate::{
     Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
     delivery::{self, ShopRefusal},
+    gather::Fit,
     operation::now_s,
 };
 
@@ -18,7 +19,7 @@ use crate::{
 pub enum Delivery {
     /// The shop has signed for it: see [`Wallet::proof`].
     Paid(Operation),
-    /// The shop has refused it, and this operation takes it back.
+    /// The shop has refused it, and this operation takes it back. If it was spent, this is the payment.
     Refused(ShopRefusal, Progress),
 }
 
@@ -28,7 +29,7 @@ impl Wallet {
     pub fn quote_pay(&self, request: &PaymentRequest, proxy: &Proxy) -> Result<Amount, Error> {
         self.check_payable(request, proxy)?;
         match request.terms().deliver_to {
-            Some(_) => self.quote_send(request.terms().amount),
+            Some(_) => self.quote_fresh(request.terms().amount, Some(request)),
             None => self.quote_lock(request.terms().amount),
         }
     }
@@ -46,7 +47,7 @@ impl Wallet {
         self.lock_for(network, terms.amount, terms.payee, Some(request)).await
     }
 
-    /// Pays a request with a token that is not locked. With a network, call [`Self::make_change`] first.
+    /// Pays a request with a token of the notes at hand, which is not locked.
     ///
     /// If the request has a `deliver_to`, [`Self::deliver`] takes the token there.
     pub fn pay_by_token(
@@ -55,18 +56,36 @@ impl Wallet {
         proxy: &Proxy,
     ) -> Result<Written<(Operation, Token)>, Error> {
         self.check_payable(request, proxy)?;
-        self.send_for(request.terms().amount, Some(request))
+        self.check_outlasts_fees(request.terms().amount, 1)?;
+        let notes = self.notes_for_token(request.terms().amount, Fit::of_token(Some(request)))?;
+        self.put_in_token(&notes, Some(request))
+    }
+
+    /// [`Self::pay_by_token`], with notes as [`Self::send_fresh`] takes them.
+    pub async fn pay_by_fresh_token(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        request: &PaymentRequest,
+        proxy: &Proxy,
+    ) -> Result<Written<(Operation, Token)>, Error> {
+        self.check_payable(request, proxy)?;
+        let notes = self.fresh_notes(network, request.terms().amount, Some(request)).await?;
+        self.put_in_token(&notes, Some(request))
     }
 
     /// The numbers of the payments whose shops have yet to answer, oldest first.
     pub fn undelivered(&self) -> Result<Vec<u64>, Error> {
         let mut numbers = Vec::new();
-        for number in self.store.unacknowledged(Status::Unclaimed)? {
-            let is_for_a_shop =
-                self.request_of(number)?.is_some_and(|it| it.terms().deliver_to.is_some());
-            numbers.extend(is_for_a_shop.then_some(number));
+        for Operation { number, .. } in self.store.operations(Status::Unclaimed)? {
+            numbers.extend(self.awaits_shop(number)?.then_some(number));
         }
         Ok(numbers)
+    }
+
+    /// Such a payment stays unclaimed even if its token is spent, since only that gets the shop's answer.
+    pub(crate) fn awaits_shop(&self, number: u64) -> Result<bool, Error> {
+        let answered = self.store.payment_request(number)?;
+        Ok(matches!(answered, Some((request, None)) if request.terms().deliver_to.is_some()))
     }
 
     /// Posts the token of the payment with this number to its shop, for at most `patience`.
@@ -83,7 +102,14 @@ impl Wallet {
         let origin = request.terms().origin().ok_or(Error::NoToken(number))?;
         check_gateway_via(origin, proxy)?;
         match delivery::post(&request, &token, proxy, patience).await? {
-            Err(refusal) => Ok(Delivery::Refused(refusal, self.take_back(network, number).await?)),
+            Err(refusal) => {
+                let back = match self.stop_asking_shop(number)? {
+                    Some(spent) => Progress::Done(spent),
+                    None => self.take_back(network, number).await?,
+                };
+                self.stop_asking_shop(number)?;
+                Ok(Delivery::Refused(refusal, back))
+            }
             Ok(signature) => self.store.transact(|| {
                 self.store
                     .acknowledge(number, &PaymentEvidence::Acknowledged(token.id(), signature))?;
@@ -103,7 +129,8 @@ impl Wallet {
         Ok(acknowledged.or(locked).map(|evidence| PaymentProof { request, evidence }))
     }
 
-    fn check_payable(&self, request: &PaymentRequest, proxy: &Proxy) -> Result<(), Error> {
+    /// Fails if `request` is paid already, or cannot be paid whatever the wallet holds.
+    pub fn check_payable(&self, request: &PaymentRequest, proxy: &Proxy) -> Result<(), Error> {
         let terms = request.terms();
         if terms.payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
@@ -114,7 +141,9 @@ impl Wallet {
             (_, Status::Returned(_)) => op.lost > Amount::ZERO,
             _ => true,
         };
-        if let Some(first) = self.store.operations_for(request.digest())?.into_iter().find(stands) {
+        // A restore finds no request, but it finds the locks to the address that is this one's alone.
+        let known = [self.store.operations_for(request.digest())?, self.locks_to(&terms.payee)?];
+        if let Some(first) = known.into_iter().flatten().find(stands) {
             return Err(Error::PaidBefore(first.into()));
         }
         if terms.expires.is_some_and(|at_s| at_s <= now_s()) {

@@ -75,7 +75,7 @@ pub(crate) fn split(
     let budget = worth(&inputs)?;
     let mut outputs = stock(budget, fee);
     // Only a fee can leave a stock too small for this. Then the request must show what is missing.
-    if !can_pay(&outputs, missing) {
+    if count_to_pay(&outputs, missing).is_none() {
         outputs = restock(budget.try_sub(price)?, &left, fee);
         outputs.extend(missing.denominations());
     }
@@ -90,13 +90,48 @@ pub(crate) fn merge(mut notes: Vec<Note>, fee: NoteFee) -> Result<Plan, Overflow
 
 /// Makes the fewest notes for `amount`, if `selection` has far more and its others cover the fees.
 pub(crate) fn shorten(
+    selection: &Selection,
+    amount: Amount,
+    fee: NoteFee,
+) -> Result<Option<Plan>, Overflow> {
+    if is_short(selection.taken.len(), amount) { Ok(None) } else { exactly(selection, amount, fee) }
+}
+
+/// Makes new notes for a token, or merges some on the way there, if `held` covers the fees.
+pub(crate) fn renew(
+    held: Vec<Note>,
+    amount: Amount,
+    fee: NoteFee,
+) -> Result<Option<Plan>, Overflow> {
+    let selection = select(held.clone(), amount);
+    // A stock hides the amount, but where notes cost a fee it is too dear to buy for every token.
+    if fee == NoteFee::default()
+        && is_short(selection.taken.len(), amount)
+        && let Some(plan) =
+            split(Selection { taken: Vec::new(), left: held, missing: amount }, amount, fee)?
+        && plan.inputs.len() <= INPUTS_MAX
+        && makes_short_token(&plan.outputs, amount)
+    {
+        return Ok(Some(plan));
+    }
+    exactly(&selection, amount, fee)
+}
+
+/// Whether few enough of these notes are worth exactly `amount`.
+pub(crate) fn makes_short_token(denominations: &[Denomination], amount: Amount) -> bool {
+    count_to_pay(denominations, amount).is_some_and(|count| is_short(count, amount))
+}
+
+fn is_short(count: usize, amount: Amount) -> bool {
+    count <= amount.denominations().count() + TOKEN_EXTRA_NOTES_MAX
+}
+
+/// Makes the fewest notes for `amount`, or merges some on the way there, if the notes cover the fees.
+fn exactly(
     Selection { taken, left, .. }: &Selection,
     amount: Amount,
     fee: NoteFee,
 ) -> Result<Option<Plan>, Overflow> {
-    if taken.len() <= amount.denominations().count() + TOKEN_EXTRA_NOTES_MAX {
-        return Ok(None);
-    }
     let price = price(amount, fee)?;
     let inputs = [taken.clone(), cover(&mut left.clone(), price.try_sub(worth(taken)?)?)].concat();
     let Ok(rest) = worth(&inputs)?.try_sub(price) else { return Ok(None) };
@@ -193,10 +228,13 @@ fn spare(notes: &mut Vec<Note>, count_max: usize) -> Vec<Note> {
     spare
 }
 
-fn can_pay(denominations: &[Denomination], amount: Amount) -> bool {
+/// How many of these notes make exactly `amount`, if any do.
+fn count_to_pay(denominations: &[Denomination], mut amount: Amount) -> Option<usize> {
     let mut worths: Vec<_> = denominations.iter().map(|d| d.amount()).collect();
     worths.sort_unstable();
-    worths.into_iter().rfold(amount, |rest, worth| rest.try_sub(worth).unwrap_or(rest)).0 == 0
+    let fits = |worth: &Amount| amount.try_sub(*worth).map(|rest| amount = rest).is_ok();
+    let count = worths.into_iter().rev().filter(fits).count();
+    (amount == Amount::ZERO).then_some(count)
 }
 
 fn worth_up_to(denominations: &[Denomination], largest: Denomination) -> u64 {

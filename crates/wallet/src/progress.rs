@@ -81,7 +81,7 @@ impl Progress {
     }
 
     /// How an operation has ended.
-    pub(crate) fn of(operation: Operation) -> Self {
+    pub fn of(operation: Operation) -> Self {
         let number = operation.number;
         match (operation.failure(), operation.status) {
             (Some(failure), _) => Self::Failed(operation, failure),

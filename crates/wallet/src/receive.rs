@@ -7,7 +7,7 @@ use harbormint_reserve::{Accounts, Reserve};
 use crate::{
     AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
     change::portions,
-    plan::{padding, restock},
+    plan::restock,
     store::State,
     wallet::{check_amount, worth},
 };
@@ -55,6 +55,7 @@ impl Wallet {
         if self.store.locked_token(number)?.is_some() {
             return Err(Error::OtherPayee);
         }
+        self.stop_asking_shop(number)?;
         let token = self.token(number)?;
         self.receive(network, &token).await
     }
@@ -66,7 +67,7 @@ impl Wallet {
         let (mut notes, mut held) = (token.plain_notes(), self.store.notes(State::Held)?);
         notes.sort_unstable_by_key(|note| note.serial);
         if matches!(token, AnyToken::Locked(_)) {
-            let padding = padding(&notes, &held, self.fee())?;
+            let padding = self.padding_for(&notes)?;
             held.retain(|note| !padding.contains(note));
             notes.extend(padding);
         }
@@ -78,6 +79,9 @@ impl Wallet {
     /// What the mint would take of a deposit of `amount`.
     pub fn quote_deposit(&self, amount: Amount) -> Result<Amount, Error> {
         check_amount(amount)?;
+        if self.wind_down().is_some() {
+            return Err(Error::WindingDown);
+        }
         // One for the deposit, and one for its first note.
         self.check_outlasts_fees(amount, 2)?;
         let (fee, held) = (self.fee().0, self.store.notes(State::Held)?);

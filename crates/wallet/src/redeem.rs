@@ -59,7 +59,7 @@ impl Wallet {
                     Err(Error::Preparing(Failure::Closed(_))) if needs_no_change => {
                         may_merge = false
                     }
-                    merged => merged?,
+                    merged => _ = merged?,
                 }
             } else {
                 let spent = network.spent_of(taken.iter().map(|note| note.serial)).await?;

@@ -18,12 +18,16 @@ pub struct Order {
 
 /// A request that only this value can take a payment for. No copy of the wallet's files knows it.
 #[derive(Debug)]
-pub struct Waiting(Option<PaymentRequest>);
+pub struct Waiting {
+    request: Option<PaymentRequest>,
+    /// The last operation from before it.
+    after: u64,
+}
 
 impl Waiting {
     /// The request, until it is paid.
     pub fn request(&self) -> Option<&PaymentRequest> {
-        self.0.as_ref()
+        self.request.as_ref()
     }
 }
 
@@ -41,20 +45,24 @@ impl Wallet {
     ///
     /// If the result is dropped, only [`Self::recover`] takes such a token.
     pub fn request_and_wait(&self, order: Order) -> Result<Waiting, Error> {
-        Ok(Waiting(Some(self.sign_request(order)?)))
+        Ok(Waiting { request: Some(self.sign_request(order)?), after: self.last_number()? })
     }
 
     /// Takes the one token that `waiting` is for, whatever it is worth. After an error it waits on.
+    ///
+    /// Once the wallet has found itself overtaken, the other device may have recovered that token.
     pub fn accept_awaited(
         &mut self,
         waiting: &mut Waiting,
         token: &LockedToken,
     ) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
-        let request = waiting.request().filter(|it| it.terms().payee == token.payee);
+        let is_overtaken = self.since(waiting.after)?.iter().any(|op| op.kind == Kind::Overtaken);
+        let request =
+            waiting.request().filter(|it| it.terms().payee == token.payee && !is_overtaken);
         let written =
             self.take_locked(token, Kind::Accept, Some(request.ok_or(Error::OtherAddress)?))?;
-        waiting.0 = None;
+        waiting.request = None;
         Ok(written)
     }
 

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, path::Path};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Deposit, Digest, Federation, Payee, Serial};
+use harbormint_protocol::{Amount, Deposit, Digest, Federation, Note, Payee, Serial};
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
@@ -39,7 +39,7 @@ impl Wallet {
 
     /// Finds all that these words own, and reissues it, so that only this device can spend it.
     ///
-    /// It also brings back unclaimed locked payments. For those of releases that wrote no memo, it
+    /// It also brings back the locked payments. For those of releases that wrote no memo, it
     /// needs the addresses that were `paid`. Unlike a payment it may be repeated, however it ends.
     /// It shows the guardians the member's whole past: see `docs/wallet.md`.
     pub async fn restore(
@@ -100,11 +100,20 @@ impl Wallet {
     /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
     /// or on another device, which may also have their requests, and has used their address.
     fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
-        self.draw_address()?;
+        self.outdate_backups()?;
+        // A known copy has drawn an address of its own, and may have been paid to it.
+        if !self.store.is_marked_copy()? {
+            self.draw_address()?;
+        }
         self.store.mark_copy(false)?;
         for note in self.store.notes(State::Held)? {
             self.store.move_note(note.serial, State::Received, restore.number)?;
         }
+        self.share_pending()
+    }
+
+    /// Has the notes that the pending operations end with reissued once more.
+    pub(crate) fn share_pending(&self) -> Result<(), Error> {
         for mut operation in self.pending()? {
             // A request that is yet to be drafted gets a salt of its own, unless it claims a deposit.
             operation.is_shared |= !operation.in_flight.is_empty()
@@ -115,12 +124,11 @@ impl Wallet {
         Ok(())
     }
 
-    /// Takes what a shared `operation` has just put in the balance, and gives it to a new restore.
-    pub(crate) fn reissue_notes_of(&self, operation: &Operation) -> Result<(), Error> {
-        let notes = self.store.notes_of(operation.number, State::Held)?;
+    /// Takes `notes` out of the balance, and gives them to a new restore.
+    pub(crate) fn reissue_later(&self, notes: &[Note]) -> Result<(), Error> {
         if !notes.is_empty() {
             let kind = Kind::Restore(RestoreStep::Reissuing { untraced: Amount::ZERO });
-            let restore = self.store.add_operation(kind, worth(&notes)?)?;
+            let restore = self.store.add_operation(kind, worth(notes)?)?;
             for note in notes {
                 self.store.move_note(note.serial, State::Received, restore.number)?;
             }
@@ -135,7 +143,7 @@ impl Wallet {
         operation: &mut Operation,
     ) -> Result<(), Error> {
         // Otherwise earlier restores would later be taken for news.
-        self.read_notices(network).await?;
+        self.follow_notices(network).await?;
         let mut past = look_up(network, &self.keys, &[], None).await?;
         // Before the second look, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = match self.transfers(network, &past).await {
@@ -174,9 +182,11 @@ impl Wallet {
         let accepted: Vec<_> =
             wanted.clone().map(|it| (it.tag, it.record.acceptance.position)).collect();
         let each = wanted.zip(network.memos(&accepted).await?);
-        let found =
+        let mut found =
             at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
                 .await?;
+        // What is still to be handed over comes first in the history.
+        found.sort_by_key(|it| matches!(it, Found::Locked { is_claimed: true, .. }));
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
@@ -310,14 +320,14 @@ impl Wallet {
                     self.store.add_note(owned, State::Received, restore)?;
                 }
             }
-            Found::Locked(token, receipt) => {
+            // One that is claimed counts too, or the request that it has paid could be paid again.
+            Found::Locked { token, receipt, is_claimed } => {
                 let mut payment =
                     self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
                 payment.receipts.push(receipt);
                 self.store.add_locked_token(payment.number, &token)?;
-                self.end(&mut payment, Status::Unclaimed)?;
+                self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })?;
             }
-            Found::Claimed => {}
             Found::Untraced(amount) => return Ok(amount),
         }
         Ok(Amount::ZERO)

@@ -73,7 +73,10 @@ impl Wallet {
                 Ok(operation) => round.ended.push(operation),
                 Err(delay) => {
                     match delay {
-                        Error::NoAnswer { party: Party::Mint, .. } => stuck.extend(service),
+                        // The mint may lack the transfer of this deposit alone.
+                        Error::NoAnswer { party: Party::Mint, .. } => {
+                            stuck.extend(service.filter(|it| *it != Service::Attesting));
+                        }
                         Error::NoAnswer { .. } => stuck.push(Service::Reserve),
                         _ => {}
                     }
@@ -92,7 +95,9 @@ impl Wallet {
         let (mut round, mut waiting) = (Round::default(), self.pending()?);
         waiting.retain(|operation| !operation.in_flight.is_empty());
         let answers = join_all(waiting.iter().map(|operation| outcomes(network, operation))).await;
-        for (mut operation, outcomes) in waiting.into_iter().zip(answers) {
+        for (operation, outcomes) in waiting.into_iter().zip(answers) {
+            // An earlier one's receipt may have made it shared.
+            let mut operation = self.store.operation(operation.number)?.unwrap_or(operation);
             match outcomes.and_then(|outcomes| self.apply(&mut operation, outcomes)) {
                 Ok(()) if operation.status == Status::Pending => {}
                 Ok(()) => round.ended.push(operation),

@@ -191,7 +191,8 @@ mod tests {
     use std::cell::RefCell;
 
     use super::*;
-    use crate::limits::GATEWAYS_MAX;
+
+    const GATEWAYS: usize = 4;
 
     /// When each try was made, in seconds, if all of three routes fail with `error`.
     async fn tries(error: harbormint_client::Error) -> Vec<(f64, Attempt)> {
@@ -217,9 +218,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn gateways_that_all_claim_to_be_busy_leave_time_for_the_guardians() {
-        let routes = Routes::new(Party::Mint, (0..=GATEWAYS_MAX).collect());
+        let routes = Routes::new(Party::Mint, (0..=GATEWAYS).collect());
         let ask = async |route: &usize| {
-            if *route < GATEWAYS_MAX {
+            if *route < GATEWAYS {
                 return Err(harbormint_client::Error::Busy { retry_after: Duration::MAX }.into());
             }
             tokio::time::sleep(Duration::from_secs(5)).await;
@@ -236,7 +237,7 @@ mod tests {
         // They are silent, or call themselves busy after this long.
         for stall_ms in (0..2_500).step_by(50).chain([60_000]) {
             let ask = async |route: &usize| {
-                if *route < GATEWAYS_MAX {
+                if *route < GATEWAYS {
                     tokio::time::sleep(Duration::from_millis(stall_ms)).await;
                     let busy = harbormint_client::Error::Busy { retry_after: Duration::MAX };
                     return Err(busy.into());
@@ -244,7 +245,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(1_900)).await;
                 Ok(())
             };
-            let routes = Routes::new(Party::Mint, (0..=GATEWAYS_MAX).collect());
+            let routes = Routes::new(Party::Mint, (0..=GATEWAYS).collect());
             assert!(routes.ask(Duration::from_secs(5), ask).await.is_ok(), "{stall_ms}");
         }
     }

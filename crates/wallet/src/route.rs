@@ -21,10 +21,7 @@ use harbormint_runtime as runtime;
 use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::{
-    Network,
-    limits::{FAREWELL_MS, GATEWAYS_MAX},
-};
+use crate::{Network, limits::FAREWELL_MS};
 
 /// One way to the mint.
 pub struct Route(Way);
@@ -45,11 +42,8 @@ impl Network<Route, HttpReserve> {
             let gateway = Gateway::via(url, proxy).map_err(|error| error.to_string())?;
             Ok(Way::Gateway(gateway, url.clone(), proxy.clone().into()))
         };
-        let mut ways: Vec<_> = gateways
-            .iter()
-            .take(GATEWAYS_MAX)
-            .map(|url| gateway(url).unwrap_or_else(Way::Barred))
-            .collect();
+        let mut ways: Vec<_> =
+            gateways.iter().map(|url| gateway(url).unwrap_or_else(Way::Barred)).collect();
         let question_routes = ways.len().max(1);
         let mut guardians = federation.roster().into_iter();
         if !guardians.any(|it| proxy.covers(&format!("http://{}", it.client_address))) {

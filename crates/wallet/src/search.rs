@@ -82,8 +82,11 @@ pub(crate) struct Past {
 /// What is left of one request.
 pub(crate) enum Found {
     Notes(Vec<OwnedNote>),
-    Locked(LockedToken, Receipt),
-    Claimed,
+    Locked {
+        token: LockedToken,
+        receipt: Receipt,
+        is_claimed: bool,
+    },
     /// So much was locked to a payee whose address is not known.
     Untraced(Amount),
 }
@@ -138,12 +141,11 @@ impl Collecting<'_> {
             return Ok(Found::Untraced(denominations.iter().map(|it| it.amount()).try_sum()?));
         };
         // Only the largest is named, since the others would be told from the payee's padding.
-        if !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty() {
-            return Ok(Found::Claimed);
-        }
+        let is_claimed =
+            !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty();
         let issued = network.collect(&summary).await?;
         let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
-        Ok(Found::Locked(token, issued.receipt))
+        Ok(Found::Locked { token, receipt: issued.receipt, is_claimed })
     }
 
     /// What the request asked for, if that was `outputs`.

@@ -2,7 +2,7 @@
 
 use harbormint_protocol::Note;
 
-use crate::{Error, Kind, Operation, Status, Wallet, store::State};
+use crate::{Error, Kind, Operation, Status, Wallet, store::State, wallet::worth};
 
 impl Wallet {
     /// Adds `spent` notes to what is known to be spent of the payments that had them, once each.
@@ -36,9 +36,30 @@ impl Wallet {
     pub(crate) fn end_returns(&self, number: u64) -> Result<(), Error> {
         for mut payment in self.store.operations(Status::Returning(number))? {
             let Operation { lost, amount, .. } = payment;
-            let status = if lost == amount { Status::Spent } else { Status::Returned(number) };
+            let mut status = if lost == amount { Status::Spent } else { Status::Returned(number) };
+            let notes = self.store.notes_of(number, State::Spent)?;
+            // The shop may have been quicker, and only this token gets its receipt.
+            if lost == amount && self.awaits_shop(payment.number)? && worth(&notes)? == amount {
+                for note in notes {
+                    self.store.move_note(note.serial, State::Sent, payment.number)?;
+                }
+                status = Status::Unclaimed;
+            }
             self.end(&mut payment, status)?;
         }
         Ok(())
+    }
+
+    /// Ends a payment whose token is spent, and was kept for its shop's answer. Returns it if it did.
+    pub(crate) fn stop_asking_shop(&self, number: u64) -> Result<Option<Operation>, Error> {
+        let is_spent = |op: &Operation| op.status == Status::Unclaimed && op.lost == op.amount;
+        let Some(mut payment) = self.store.operation(number)?.filter(is_spent) else {
+            return Ok(None);
+        };
+        self.commit(&mut payment, |payment| {
+            payment.status = Status::Spent;
+            self.forget(&self.store.notes_of(number, State::Sent)?)
+        })?;
+        Ok(Some(payment))
     }
 }

@@ -1,21 +1,18 @@
 //! The wallet, and all that it can do without a network.
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
     Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
-    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
+    Rejection, Token, TrySum,
 };
 
 use crate::{
     Error, Keys, Kind, Operation, Seed, Status, WordsError, Written,
     change::{Selection, nearest, reach, select},
     counters::Counters,
+    gather::Fit,
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
 };
@@ -84,9 +81,9 @@ impl Wallet {
         Self::load(store, folder)
     }
 
-    /// Whether `folder` has a wallet's files.
+    /// Whether `folder` has a wallet. A command that was killed as it made one may have left none.
     pub fn exists(folder: &Path) -> bool {
-        Store::exists(folder)
+        !matches!(Self::open(folder), Err(Error::NoWallet(_)))
     }
 
     /// Opens the wallet in `folder`.
@@ -125,18 +122,6 @@ impl Wallet {
         Ok(self.store.set_backed_up()?)
     }
 
-    /// Whether these files are a copy, or a backup that was put back. Their notes may have been paid
-    /// away since, so the wallet pays nobody until [`Self::restore`] has reissued them.
-    pub fn is_copy(&self) -> Result<bool, Error> {
-        Ok(self.store.is_marked_copy()? || !self.store.is_anchored()?)
-    }
-
-    /// The other folder that these files are a copy of, if that is known. It may be another machine's.
-    /// A restore here would empty that one, and take back the tokens that it has made since.
-    pub fn original(&self) -> Result<Option<PathBuf>, Error> {
-        if self.is_copy()? { self.store.original() } else { Ok(None) }
-    }
-
     /// What it holds, as far as it knows.
     pub fn balance(&self) -> Result<Balance, Error> {
         let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
@@ -165,6 +150,16 @@ impl Wallet {
         Ok(self.store.history(count)?)
     }
 
+    /// The number of the newest operation, or 0.
+    pub fn last_number(&self) -> Result<u64, Error> {
+        Ok(self.history(1)?.first().map_or(0, |operation| operation.number))
+    }
+
+    /// The operations after the one with this number, newest first.
+    pub fn since(&self, number: u64) -> Result<Vec<Operation>, Error> {
+        self.history(u32::try_from(self.last_number()?.saturating_sub(number)).unwrap_or(u32::MAX))
+    }
+
     /// The operation with this number.
     pub fn operation(&self, number: u64) -> Result<Option<Operation>, Error> {
         Ok(self.store.operation(number)?)
@@ -177,24 +172,24 @@ impl Wallet {
 
     /// Whether [`Self::send`] has the notes for `amount`.
     pub fn can_send(&self, amount: Amount) -> bool {
-        self.notes_for_token(amount).is_ok()
+        self.notes_for_token(amount, Fit::Token).is_ok()
     }
 
-    /// Puts exactly `amount` in a token. With a network, call [`Self::make_change`] first.
+    /// Puts exactly `amount` in a token, from the notes at hand. See also [`Self::send_fresh`].
     pub fn send(&mut self, amount: Amount) -> Result<Written<(Operation, Token)>, Error> {
-        self.send_for(amount, None)
+        self.check_outlasts_fees(amount, 1)?;
+        self.put_in_token(&self.notes_for_token(amount, Fit::Token)?, None)
     }
 
-    pub(crate) fn send_for(
+    pub(crate) fn put_in_token(
         &mut self,
-        amount: Amount,
+        taken: &[Note],
         request: Option<&PaymentRequest>,
     ) -> Result<Written<(Operation, Token)>, Error> {
-        self.check_outlasts_fees(amount, 1)?;
-        let taken = self.notes_for_token(amount)?;
+        let amount = worth(taken)?;
         let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
-            for note in &taken {
+            for note in taken {
                 self.store.move_note(note.serial, State::Sent, operation.number)?;
                 self.store.set_payment(note.serial, Some(operation.number))?;
             }
@@ -257,9 +252,7 @@ impl Wallet {
     /// All the notes that are free to spend, if they are worth at least `amount`.
     pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
-        if self.is_copy()? {
-            return Err(Error::StaleCopy);
-        }
+        self.refuse_copy()?;
         let notes = self.store.notes(State::Held)?;
         match worth(&notes)? {
             total if total < amount => Err(Error::InsufficientFunds(total)),
@@ -276,19 +269,14 @@ impl Wallet {
     ) -> Result<Written, Error> {
         let mut prepared = None;
         let begun = self.store.transact(|| {
-            self.part_from_original()?;
-            // A backup from before this operation must not pass for these files.
-            self.store.anchor_anew()?;
+            self.outdate_backups()?;
             let mut operation = self.store.add_operation(kind, amount)?;
             self.commit(&mut operation, prepare)?;
             prepared = Some(operation.number);
             Ok(operation)
         });
         match (begun, prepared) {
-            (Ok(operation), _) => {
-                self.store.remove_old_anchors();
-                Ok(Written::Saved(operation))
-            }
+            (Ok(operation), _) => Ok(Written::Saved(operation)),
             // A commit can fail in its last sync, and count all the same.
             (Err(why), Some(number)) if !matches!(self.store.operation(number), Ok(None)) => {
                 Ok(Written::InDoubt { number, why })
@@ -297,22 +285,11 @@ impl Wallet {
         }
     }
 
-    /// If the files prove to be a copy, remembers that, and leaves the address to the original.
-    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
-        if self.store.is_anchored()? {
-            return Ok(());
-        }
-        self.store.transact(|| {
-            self.store.mark_copy(true)?;
-            self.draw_address()
-        })
-    }
-
-    fn notes_for_token(&self, amount: Amount) -> Result<Vec<Note>, Error> {
+    pub(crate) fn notes_for_token(&self, amount: Amount, fit: Fit) -> Result<Vec<Note>, Error> {
         let held = self.spendable(amount)?;
         let Selection { taken, missing, .. } = select(held.clone(), amount);
-        if missing > Amount::ZERO || taken.len() > TOKEN_NOTES_MAX {
-            let [below, above] = nearest(&held, amount, TOKEN_NOTES_MAX);
+        if missing > Amount::ZERO || taken.len() > fit.notes_max() {
+            let [below, above] = nearest(&held, amount, fit.notes_max());
             return Err(Error::NoChange { below, above });
         }
         Ok(taken)

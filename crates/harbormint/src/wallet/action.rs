@@ -38,6 +38,8 @@ pub enum Action {
         amount: String,
     },
     /// Print a token to hand to the payee. Needs no network when the change is at hand.
+    ///
+    /// Online its notes are reissued first, so that no copy of the wallet can have spent them.
     Send {
         /// Such as 1250, or 12.50 at a mint with a unit.
         amount: String,
@@ -211,7 +213,7 @@ impl Action {
         self.resumes_first() && !matches!(self, Self::Join { .. } | Self::Account)
     }
 
-    /// Whether a copy of the files must be brought up to date for it. Looking at a backup moves no money.
+    /// Whether it moves money, and so needs a route to the mint.
     pub fn uses_balance(&self) -> bool {
         let only_looks = matches!(
             self,
@@ -222,6 +224,18 @@ impl Action {
                 | Self::Check { payment: Some(_), .. }
         );
         self.reads_notices() && !only_looks
+    }
+
+    /// Whether a copy of the files must be restored for it.
+    pub fn needs_own_notes(&self) -> bool {
+        matches!(
+            self,
+            Self::Send { .. }
+                | Self::Pay { .. }
+                | Self::Lock { .. }
+                | Self::Redeem { .. }
+                | Self::Check { payment: None, all: false }
+        )
     }
 
     /// Whether it reminds a member who has not confirmed the backup.

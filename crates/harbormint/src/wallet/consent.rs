@@ -82,12 +82,14 @@ impl Proposal {
                 Some(paying(what, amount, wallet.quote_lock(amount)?)?)
             }
             Action::Send { offline: false, .. } => {
-                let what = format!("To send {amount}, the wallet first makes change.");
-                paying(what, amount, wallet.quote_send(amount)?)?.if_it_costs()
+                let what = format!("To send {amount}, the wallet first gets new notes.");
+                paying(what, amount, wallet.quote_fresh(amount, None)?)?.if_it_costs()
             }
             Action::Pay { ref request, offline } => {
                 let request: PaymentRequest = request.parse()?;
                 let terms = request.terms();
+                wallet.check_payable(&request, proxy)?;
+                wallet.refuse_copy()?;
                 let fee = if offline { Amount::ZERO } else { wallet.quote_pay(&request, proxy)? };
                 let what = format!("This pays {}.{}", terms.amount, describe(terms));
                 Some(paying(what, terms.amount, fee)?)

@@ -1,11 +1,21 @@
 //! What the wallet's commands read. Secrets come by standard input, where other users cannot see.
 
-use std::io::{self, BufRead, IsTerminal, Read, Write};
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, IsTerminal, Read, Write},
+};
 
 use harbormint_protocol::{PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
 use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
-use rustix::process::{getpgrp, getpid};
+use rustix::{
+    process::{getpgid, getpgrp, getpid, getppid},
+    termios::tcgetpgrp,
+};
 use zeroize::Zeroizing;
+
+use super::terminal;
+
+const TERMINAL: &str = "/dev/tty";
 
 /// The argument, or standard input if it is `-`.
 pub fn read_token(argument: &str) -> Result<String, Error> {
@@ -32,29 +42,40 @@ pub fn read_backup() -> Result<Zeroizing<String>, Error> {
 
 /// Whether a person has typed this very command, and so can be asked.
 ///
-/// A script may have the terminal too. But only a shell that takes commands from a person makes each
-/// the leader of a process group.
+/// A script may have the terminal too. But only a shell that takes commands from a person gives each
+/// command or pipeline a process group of its own.
 pub fn is_typed() -> bool {
-    io::stdin().is_terminal() && io::stderr().is_terminal() && getpgrp() == getpid()
+    let has_own_group = || getppid().is_some_and(|it| getpgid(Some(it)) != Ok(getpgrp()));
+    let is_in_foreground = || File::open(TERMINAL).is_ok_and(|it| tcgetpgrp(it) == Ok(getpgrp()));
+    io::stderr().is_terminal()
+        && (io::stdin().is_terminal() && getpgrp() == getpid()
+            || has_own_group() && is_in_foreground())
 }
 
-/// Asks a person whether to go on. Ctrl-C is heard meanwhile.
+/// Asks a person whether to go on, also if standard input is a file. Ctrl-C is heard meanwhile.
 pub async fn confirms() -> bool {
-    let answer = tokio::task::spawn_blocking(|| read("Go on? [y/N] ", |_| true)).await;
+    let ask = || {
+        let _ = write!(io::stderr(), "Go on? [y/N] ");
+        let mut answer = String::new();
+        match io::stdin().is_terminal() {
+            true => io::stdin().read_line(&mut answer)?,
+            false => BufReader::new(File::open(TERMINAL)?).read_line(&mut answer)?,
+        };
+        io::Result::Ok(answer)
+    };
+    let answer = tokio::task::spawn_blocking(ask).await;
     matches!(answer, Ok(Ok(text)) if ["y", "yes"].contains(&text.trim().to_lowercase().as_str()))
 }
 
-/// All of a file or a pipe. From a terminal, lines until the text `is_whole` or one is empty.
+/// All of a file or a pipe. From a terminal, what has come once the text `is_whole`.
 fn read(prompt: &str, is_whole: impl Fn(&str) -> bool) -> Result<Zeroizing<String>, Error> {
-    let mut input = io::stdin().lock().take(PASTED_BYTES_MAX as u64 + 1);
     let mut bytes = Zeroizing::new(Vec::new());
     // This follows a byte-order mark, with which Windows saves text as UTF-16.
     let decode = |bytes: &[u8]| Zeroizing::new(encoding_rs::UTF_8.decode(bytes).0.into_owned());
     if io::stdin().is_terminal() {
-        let _ = write!(io::stderr(), "{prompt}");
-        while input.read_until(b'\n', &mut bytes)? > 1 && !is_whole(&decode(&bytes)) {}
+        terminal::read(prompt, &mut bytes, |bytes| is_whole(&decode(bytes)))?;
     } else {
-        input.read_to_end(&mut bytes)?;
+        io::stdin().take(PASTED_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
     }
-    if input.limit() == 0 { Err(TextError::TooLong.into()) } else { Ok(decode(&bytes)) }
+    if bytes.len() > PASTED_BYTES_MAX { Err(TextError::TooLong.into()) } else { Ok(decode(&bytes)) }
 }

@@ -6,6 +6,7 @@ mod input;
 mod output;
 mod report;
 mod requests;
+mod terminal;
 mod visit;
 mod wording;
 
@@ -17,20 +18,24 @@ use std::{
     time::Duration,
 };
 
-use action::Action;
+use action::{Action, Asking};
 use clap::Args;
 use consent::Audience;
-use harbormint_protocol::{Invite, Unit};
+use harbormint_protocol::{Amount, Invite, Unit};
 use harbormint_transport::{
     address::{BadGateway, check_gateway, check_gateway_via},
     proxy::Proxy,
 };
-use harbormint_wallet::{Backup, Error, Network, Seed, Wallet, WordsError, fetch_federation};
+use harbormint_wallet::{
+    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation,
+};
 use input::{read_backup, read_request, read_token};
-use output::{News, print};
+use output::{News, print, tell};
 use report::Report;
 use tokio::time::{Instant, sleep};
 use visit::Visit;
+
+const TURN_POLL: Duration = Duration::from_millis(20);
 
 /// Hold, pay and receive a mint's notes.
 #[derive(Args)]
@@ -84,7 +89,7 @@ impl Command {
         news.has_proxy = proxy.is_set();
         // Before the wallet is locked: whoever writes the input may need the wallet first.
         let (invite, backup) = self.read_input(&folder)?;
-        let mut wallet = match invite {
+        let wallet = match invite {
             Some(invite) => {
                 news.has_gateways = !self.gateways(&invite.gateways).is_empty();
                 self.join(&folder, invite, backup.as_ref().map(|it| &it.seed), &proxy).await?
@@ -94,18 +99,41 @@ impl Command {
         let unit = wallet.federation().charter().unit.clone();
         let amount = self.action.amount(unit.as_ref())?;
         Unit::show_on_this_thread(unit);
-        let mut awaited = None;
-        if let Action::Request(asking) = &self.action
-            && asking.wait
-        {
-            let waiting = wallet.request_and_wait(asking.order(amount))?;
-            // Other commands may use the wallet meanwhile.
-            drop(wallet);
-            let request = waiting.request().expect("it is new");
-            print(Ok(requests::made(request, true)), &News::default(), self.json);
-            awaited = Some((waiting, read_token("-")?));
-            wallet = self.in_turn(|| Wallet::open(&folder)).await?;
+        let Action::Request(asking @ Asking { wait: true, .. }) = &self.action else {
+            return self.visit(wallet, (proxy, amount), backup, None, news).await;
+        };
+        let mut waiting = wallet.request_and_wait(asking.order(amount))?;
+        // Other commands may use the wallet meanwhile.
+        drop(wallet);
+        let request = waiting.request().expect("it is new");
+        print(Ok(requests::made(request, true)), &News::default(), self.json);
+        // To give up would lose the request, and its payer cannot take a locked token back.
+        loop {
+            let awaited = Some((&mut waiting, read_token("-")?));
+            let wallet = loop {
+                match self.in_turn(|| Wallet::open(&folder)).await {
+                    Err(busy @ Error::InUse(_)) => tell(&format!("The token waits, since {busy}.")),
+                    opened => break opened?,
+                }
+                sleep(TURN_POLL).await;
+            };
+            match self.visit(wallet, (proxy.clone(), amount), None, awaited, news).await {
+                Err(error) if stdin().is_terminal() && !matches!(error, Error::Stopped) => {
+                    tell(&report::error(&error).adding("The request still waits.").aside);
+                }
+                outcome => return outcome,
+            }
         }
+    }
+
+    async fn visit<'a>(
+        &self,
+        wallet: Wallet,
+        (proxy, amount): (Proxy, Amount),
+        backup: Option<Backup>,
+        awaited: Option<(&'a mut Waiting, String)>,
+        news: &'a mut News,
+    ) -> Result<Report, Error> {
         let usual = wallet.gateways();
         let gateways = self.gateways(&usual);
         news.has_gateways = !gateways.is_empty();
@@ -117,7 +145,8 @@ impl Command {
             network.check_routes()?;
         }
         let audience = Audience::new(self.json);
-        Visit { wallet, network, proxy, audience, amount, awaited, backup, news }
+        let is_mint_silent = false;
+        Visit { wallet, network, proxy, audience, amount, awaited, backup, is_mint_silent, news }
             .perform(&self.action)
             .await
     }
@@ -175,6 +204,7 @@ impl Command {
         // More words are most likely another program's, and would look like a wallet that has lost all.
         if seed.word_count() > 12 {
             let network = Network::over(&federation, &invite.gateways, proxy, self.timeout());
+            network.follow_amendments(self.timeout()).await;
             if !seed.keys(federation.id()).have_a_past(&network).await? {
                 return Err(WordsError::NoPast(seed.word_count()).into());
             }
@@ -190,7 +220,7 @@ impl Command {
             if !matches!(opened, Err(Error::InUse(_))) || Instant::now() >= deadline {
                 return opened;
             }
-            sleep(Duration::from_millis(20)).await;
+            sleep(TURN_POLL).await;
         }
     }
 

@@ -22,6 +22,8 @@ pub struct News {
     /// Earlier operations that have ended.
     pub finished: Vec<Operation>,
     pub note_fee: NoteFee,
+    /// It may have delivered tokens to shops.
+    pub is_check: bool,
     pub has_proxy: bool,
     pub has_gateways: bool,
     pub went_direct: bool,
@@ -32,7 +34,12 @@ pub struct News {
 
 /// Prints a command's outcome, with its `news`.
 pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> ExitCode {
-    let mut report = outcome.unwrap_or_else(|error| report::error(&error));
+    let mut report = outcome.unwrap_or_else(|error| match error {
+        Error::NoAnswer { .. } | Error::Stopped if !news.is_check => {
+            report::error(&error).adding("This command has paid nothing. You can run it again.")
+        }
+        _ => report::error(&error),
+    });
     if report.is_mint_silent && news.has_proxy {
         report = report.adding("The environment names a proxy. See that it is running.");
     } else if report.is_mint_silent && news.has_gateways && !news.went_direct {
@@ -44,7 +51,7 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         (
             news.was_copy,
             "was_copy",
-            "These files were a copy or a backup, so the wallet has restored itself. That moves the \
+            "These files were a copy or a backup, so the wallet has been restored. That moves the \
              money here from any other copy, takes back unclaimed tokens that were made since the \
              copy, and changes your address for locked notes.",
         ),

@@ -15,7 +15,7 @@ use super::{
 };
 
 const STALE_COPY: &str = "These files are a copy or a backup, and may be out of date. `harbormint wallet \
-                          restore` restores them, which moves the money here from the original.";
+                          restore` restores them, which moves all that is left here from the original.";
 const COPY_IN_USE: &str = "Another copy of this wallet may be in use. `harbormint wallet check --all` \
                            finds all that it has spent.";
 
@@ -58,7 +58,8 @@ impl Report {
         }
         let warning = format!(
             "This is as of the wallet's last contact, since {silence}. If you have restored your 12 \
-             words on another device since, the money is there, and a token from here is worthless."
+             words on another device since, or used an image of this disk, a token from here may be \
+             worthless."
         );
         self.json["warning"] = warning.as_str().into();
         Self { is_mint_silent: true, ..self.adding(&warning) }
@@ -97,9 +98,6 @@ pub fn error(error: &Error) -> Report {
             report.json["operation"] = operation_json(first)
         }
         Error::Preparing(Failure::Spent { .. }) => report = report.adding(COPY_IN_USE),
-        Error::NoAnswer { .. } | Error::Stopped => {
-            report = report.adding("This command has paid nothing. You can run it again.");
-        }
         _ => {}
     }
     report
@@ -254,6 +252,7 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
         ),
         json: json!({
             "balance": balance_json(balance),
+            "is_copy": wallet.is_copy()?,
             "offline_price_max": wallet.reach()?,
             "unfinished": unfinished.iter().map(operation_json).collect::<Value>(),
         }),
@@ -326,11 +325,19 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
 }
 
 /// For a token that is locked to a request which the wallet was waiting for.
-pub fn paid_in_person(wallet: &Wallet, accepted: Operation) -> Report {
+pub fn paid_in_person(wallet: &Wallet, accepted: Operation, quoted_fee: Amount) -> Report {
     let now = wallet.operation(accepted.number).ok().flatten().unwrap_or(accepted);
+    if !matches!(now.status, Status::Pending | Status::Done) {
+        return progress(wallet, &Progress::of(now));
+    }
     let mut json = json!({ "operation": operation_json(&now), "final": true });
     json["balance"] = json!(wallet.balance().ok().map(balance_json));
-    let text = format!("Accepted {}. It is final.", now.amount);
+    let fee = if now.status == Status::Pending { quoted_fee } else { now.fee };
+    let mut text = format!("Accepted {}. It is final.", now.amount);
+    if fee > Amount::ZERO {
+        let net = now.amount.try_sub(fee).unwrap_or_default();
+        text += &format!(" The mint's fee is {fee}, which leaves {net}.");
+    }
     let aside = match now.status {
         Status::Pending => {
             "It is spendable, and in your backup, once `harbormint wallet check` has reissued it. Keep the token until then."

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Amount, PaymentProof, PaymentRequest, PaymentTerms};
-use harbormint_wallet::{AnyToken, Delivery, Error, Order, Progress, Status, Waiting, now_s};
+use harbormint_wallet::{
+    AnyToken, Delivery, Error, Order, Progress, Status, Waiting, Wallet, now_s,
+};
 use serde_json::{Value, json};
 
 use super::{
@@ -52,7 +54,7 @@ pub fn request_json(request: &PaymentRequest) -> Value {
     })
 }
 
-/// Adds whether a token that is worth `got` pays `request`.
+/// Adds whether a token that is worth `got` pays `request`. If not, the command has failed.
 pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) -> Report {
     let asked = request.terms().amount;
     let (missing, extra) =
@@ -64,34 +66,48 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
     };
     report.text = format!("{}\n{standing}{}", report.text, describe(request.terms()));
     (report.json["request"], report.json["missing"]) = (request_json(request), json!(missing));
+    if missing > Amount::ZERO {
+        let Report { json, aside, ending, .. } = report::error(&Error::Underpaid(missing));
+        report.json["error"] = json["error"].clone();
+        report = Report { ending, ..report.adding(&aside) };
+    }
     report
+}
+
+/// For a payment whose shop has not answered.
+pub fn undelivered(wallet: &Wallet, number: u64, why: Error) -> Report {
+    report::progress(wallet, &Progress::Pending { number, why }).adding(&format!(
+        "The shop may have the token. `harbormint wallet check` asks it again, and \
+         `harbormint wallet take-back {number}` tries to get the money back."
+    ))
 }
 
 impl Visit<'_> {
     /// Takes the token that has come for `waiting`.
     pub async fn take_awaited(
         &mut self,
-        mut waiting: Waiting,
+        waiting: &mut Waiting,
         text: &str,
         offline: bool,
     ) -> Result<Report, Error> {
         let request = waiting.request().expect("it is not paid yet").clone();
         let token: AnyToken = text.parse()?;
         let report = match &token {
-            // A payer who is offline cannot lock one.
-            AnyToken::Open(_) => self.receive(text, offline).await?,
-            AnyToken::Locked(token) => {
-                match self.wallet.accept_awaited(&mut waiting, token)?.saved() {
+            AnyToken::Locked(locked) if locked.payee == request.terms().payee => {
+                let fee = self.wallet.quote_receive(&token).unwrap_or_default();
+                match self.wallet.accept_awaited(waiting, locked)?.saved() {
                     Err(in_doubt) => report::progress(&self.wallet, &in_doubt),
                     Ok(accepted) => {
                         if !offline {
                             // The payment is final whether or not the mint answers.
                             let _ = self.wallet.resume(&self.network).await;
                         }
-                        report::paid_in_person(&self.wallet, accepted)
+                        report::paid_in_person(&self.wallet, accepted, fee)
                     }
                 }
             }
+            // A payer who is offline cannot lock one, and a regular may have the wallet's address.
+            _ => return self.receive(text, offline, Some(request)).await,
         };
         let has_come = report.ending == Ending::Success;
         Ok(if has_come { with_standing(report, &request, token.amount()?) } else { report })
@@ -103,10 +119,12 @@ impl Visit<'_> {
             let progress = wallet.pay_in_person(&self.network, request).await?;
             report::progress(wallet, &progress)
         } else {
-            if !offline {
-                wallet.make_change(&self.network, terms.amount).await?;
-            }
-            match wallet.pay_by_token(request, &self.proxy)?.saved() {
+            let written = if offline || self.is_mint_silent && wallet.can_send(terms.amount) {
+                wallet.pay_by_token(request, &self.proxy)?
+            } else {
+                wallet.pay_by_fresh_token(&self.network, request, &self.proxy).await?
+            };
+            match written.saved() {
                 Err(in_doubt) => report::progress(wallet, &in_doubt),
                 Ok((payment, token)) if offline => report::sent(wallet, &payment, &token),
                 Ok((payment, _)) => self.deliver(payment.number, self.network.timeout).await,
@@ -157,12 +175,7 @@ impl Visit<'_> {
                 );
                 Report { ending: Ending::Unfinished, ..report.adding(&doubt) }
             }
-            Err(why) => {
-                report::progress(wallet, &Progress::Pending { number, why }).adding(&format!(
-                    "The shop may have the token. `harbormint wallet check` asks it again, and \
-                 `harbormint wallet take-back {number}` tries to get the money back."
-                ))
-            }
+            Err(why) => undelivered(wallet, number, why),
         }
     }
 

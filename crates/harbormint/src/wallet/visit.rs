@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use harbormint_protocol::{Address, Amount};
+use harbormint_protocol::{Address, Amount, PaymentRequest};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
@@ -32,22 +32,25 @@ pub struct Visit<'a> {
     /// The amount that the command names, or zero.
     pub amount: Amount,
     /// The request that the command has waited for, and the token that has come.
-    pub awaited: Option<(Waiting, String)>,
+    pub awaited: Option<(&'a mut Waiting, String)>,
     /// What the member has given on standard input, for a command that reads words.
     pub backup: Option<Backup>,
+    /// The mint has not answered this command's first questions.
+    pub is_mint_silent: bool,
     pub news: &'a mut News,
 }
 
 impl Visit<'_> {
     pub async fn perform(mut self, action: &Action) -> Result<Report, Error> {
-        let (before, was_pending) = (self.last_number()?, self.wallet.pending()?);
+        let (before, was_pending) = (self.wallet.last_number()?, self.wallet.pending()?);
+        self.news.is_check = matches!(action, Action::Check { payment: None, .. });
         let mut begun_after = None;
         let outcome = tokio::select! {
             biased;
             Ok(()) = ctrl_c() => None,
             outcome = self.catch_up_and_act(action, &mut begun_after) => Some(outcome),
         };
-        let outcome = outcome.unwrap_or_else(|| self.stopped(begun_after));
+        let outcome = outcome.unwrap_or_else(|| self.stopped(action, begun_after));
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending);
         self.news.note_fee = self.wallet.fee();
@@ -71,27 +74,39 @@ impl Visit<'_> {
         begun_after: &mut Option<u64>,
     ) -> Result<Report, Error> {
         let timeout = self.network.timeout;
-        let is_check = matches!(action, Action::Check { payment: None, .. });
+        let is_check = self.news.is_check;
         let patience = timeout.min(RESUME_TIMEOUT);
         self.network.timeout = if is_check { timeout } else { patience };
+        if is_check {
+            match self.wallet.revive_deposits(&self.network).await {
+                Err(Error::NoAnswer { .. }) => {}
+                asked => asked?,
+            }
+        }
         if action.resumes_first() {
             self.news.finished.extend(self.wallet.resume(&self.network).await?);
         }
         let (network, wallet) = (&self.network, &mut self.wallet);
-        let amendments = action.is_online().then(|| network.follow_amendments(patience));
-        let notices = action.reads_notices().then(|| wallet.read_notices(network));
+        // Nothing may keep an awaited token from being written down.
+        let may_wait = action.is_online() && self.awaited.is_none();
+        let amendments = may_wait.then(|| network.follow_amendments(patience));
+        let finished = &mut self.news.finished;
+        let notices = action.reads_notices().then_some(async {
+            finished.extend(wallet.read_notices(network).await?);
+            wallet.look_for_copy(network).await
+        });
         let (_, notices) =
             tokio::join!(OptionFuture::from(amendments), OptionFuture::from(notices));
         let mut silence = None;
         match notices.transpose() {
             Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
-            changed => self.news.finished.extend(changed?.into_iter().flatten()),
+            read => _ = read?,
         }
-        self.network.timeout = timeout;
-        if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
-            self.update_copy(is_check).await?;
+        (self.network.timeout, self.is_mint_silent) = (timeout, silence.is_some());
+        if silence.is_none() && action.is_online() && action.needs_own_notes() {
+            self.update_copy().await?;
         }
-        *begun_after = Some(self.last_number()?);
+        *begun_after = Some(self.wallet.last_number()?);
         match silence {
             None => self.act(action).await,
             Some(error) if is_check && self.wallet.pending()?.is_empty() => Err(error),
@@ -101,13 +116,10 @@ impl Visit<'_> {
     }
 
     /// What it leaves unfinished shows in the balance, and pays nobody.
-    async fn update_copy(&mut self, is_check: bool) -> Result<(), Error> {
-        // Nobody can be asked, and the original may be in use.
-        if self.audience != Audience::Person
-            && let Some(original) = self.wallet.original()?
-            && (is_check || Wallet::exists(&original))
-        {
-            return Err(Error::CopyOf(original));
+    async fn update_copy(&mut self) -> Result<(), Error> {
+        // A restore empties the original and voids tokens, so only a person's yes begins one.
+        if self.audience != Audience::Person || !self.wallet.is_copy()? {
+            return self.wallet.refuse_copy();
         }
         self.audience.agree(Some(Proposal::updating_copy(&self.wallet))).await?;
         let progress = self.wallet.restore(&self.network, &[]).await?;
@@ -119,21 +131,34 @@ impl Visit<'_> {
     }
 
     /// A member who gives up waiting must hear whether the payment will be made all the same.
-    fn stopped(&self, begun_after: Option<u64>) -> Result<Report, Error> {
-        let last = begun_after.ok_or(Error::Stopped)?;
-        let is_own = |op: &Operation| op.number > last && op.kind != Kind::Change;
-        let progress = match self.wallet.pending().map(|all| all.into_iter().find(is_own)) {
+    ///
+    /// That follows from what is on disk: any operation of the command's own may have paid somebody.
+    fn stopped(&self, action: &Action, begun_after: Option<u64>) -> Result<Report, Error> {
+        let (wallet, last) = (&self.wallet, begun_after.ok_or(Error::Stopped)?);
+        let is_own = |op: &Operation| match op.kind {
+            Kind::Change | Kind::Overtaken | Kind::Gone => false,
+            Kind::Restore(_) => matches!(action, Action::Restore { .. }),
+            _ => true,
+        };
+        let own = wallet.since(last).map(|all| all.into_iter().rfind(is_own).map(|op| op.number));
+        let undelivered = wallet.undelivered().unwrap_or_default();
+        let own =
+            own.map(|own| own.or(undelivered.first().copied().filter(|_| self.news.is_check)));
+        let progress = match own {
             Ok(None) => return Err(Error::Stopped),
-            Ok(Some(Operation { number, .. })) => Progress::Pending { number, why: Error::Stopped },
+            Ok(Some(number)) if undelivered.contains(&number) => {
+                return Ok(requests::undelivered(wallet, number, Error::Stopped));
+            }
+            Ok(Some(number)) => Progress::Pending { number, why: Error::Stopped },
             Err(error) => Progress::InDoubt { number: last + 1, why: Doubt::MaybeWritten(error) },
         };
-        Ok(report::progress(&self.wallet, &progress))
+        Ok(report::progress(wallet, &progress))
     }
 
     /// Any step may come upon notes that another device has spent, and a restore finishes earlier work.
     fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
         let first = was_pending.first().map_or(last_before + 1, |operation| operation.number);
-        let mut news = self.wallet.history((self.last_number()? + 1 - first) as u32)?;
+        let mut news = self.wallet.since(first - 1)?;
         let is_in =
             |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
         news.retain(|op| !is_in(&self.news.finished, op));
@@ -172,7 +197,9 @@ impl Visit<'_> {
             Action::Address => return Ok(report::payee(wallet.payee()?)),
             Action::Token { number, .. } => return self.token(number),
             Action::Send { offline, .. } => return self.send(amount, offline).await,
-            Action::Receive { ref token, offline } => return self.receive(token, offline).await,
+            Action::Receive { ref token, offline } => {
+                return self.receive(token, offline, None).await;
+            }
             Action::Check { payment: None, all } => return self.check(all).await,
             Action::Check { payment: Some(ref it), .. } => return self.check_payment(it).await,
             Action::Balance { .. } => return report::balance(wallet),
@@ -196,6 +223,14 @@ impl Visit<'_> {
         let report = report::progress(wallet, &progress);
         Ok(match (action, &progress) {
             (Action::Restore { .. }, _) => report.of_restore(self.backup.is_none()),
+            (Action::TakeBack { number }, Progress::Failed(..))
+                if wallet.undelivered().is_ok_and(|all| all.contains(number)) =>
+            {
+                report.adding(
+                    "That came too late. `harbormint wallet check` asks the shop for its receipt, \
+                     unless you run this command again.",
+                )
+            }
             (Action::TakeBack { .. }, Progress::Failed(op, _)) if op.lost > Amount::ZERO => report
                 .adding(
                     "That came too late: the payee, or someone who saw the token, was quicker.",
@@ -205,16 +240,24 @@ impl Visit<'_> {
     }
 
     async fn send(&mut self, amount: Amount, offline: bool) -> Result<Report, Error> {
-        if !offline {
-            self.wallet.make_change(&self.network, amount).await?;
-        }
-        Ok(match self.wallet.send(amount)?.saved() {
+        let written = if offline || self.is_mint_silent && self.wallet.can_send(amount) {
+            self.wallet.send(amount)?
+        } else {
+            self.wallet.send_fresh(&self.network, amount).await?
+        };
+        Ok(match written.saved() {
             Ok((payment, token)) => report::sent(&self.wallet, &payment, &token),
             Err(in_doubt) => report::progress(&self.wallet, &in_doubt),
         })
     }
 
-    pub async fn receive(&mut self, token: &str, offline: bool) -> Result<Report, Error> {
+    /// Holds the token against the request that is `shown`, or else the one that it is locked to.
+    pub async fn receive(
+        &mut self,
+        token: &str,
+        offline: bool,
+        shown: Option<PaymentRequest>,
+    ) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
         // With no network, to write it down is all that was asked.
         let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
@@ -226,8 +269,8 @@ impl Visit<'_> {
         };
         let report = report::progress(wallet, &progress);
         let Progress::Done(taken) = progress else { return Ok(report) };
-        Ok(match wallet.request_of(taken.number) {
-            Ok(Some(request)) => requests::with_standing(report, &request, taken.amount),
+        Ok(match shown.or_else(|| wallet.request_of(taken.number).ok()?) {
+            Some(request) => requests::with_standing(report, &request, taken.amount),
             _ => report,
         })
     }
@@ -270,10 +313,15 @@ impl Visit<'_> {
     }
 
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
-        if let Some(unanswered) = self.deliver_all().await? {
-            return Ok(unanswered);
+        let unanswered = self.deliver_all().await?;
+        let restocked = self.ask_and_restock(all).await;
+        if let Some(unanswered) = unanswered {
+            return Ok(match restocked {
+                Err(error) => unanswered.adding(&report::error(&error).aside),
+                Ok(_) => unanswered,
+            });
         }
-        match self.ask_and_restock(all).await {
+        match restocked {
             Ok(Some(not_done)) => return Ok(report::progress(&self.wallet, &not_done)),
             Err(Error::NoAnswer { .. }) if !self.wallet.pending()?.is_empty() => {}
             asked => drop(asked?),
@@ -294,9 +342,5 @@ impl Visit<'_> {
             }
         }
         Ok(None)
-    }
-
-    fn last_number(&self) -> Result<u64, Error> {
-        Ok(self.wallet.history(1)?.first().map_or(0, |operation| operation.number))
     }
 }

@@ -82,7 +82,7 @@ pub fn standing(op: &Operation) -> String {
         (None, Status::Returned(number)) => format!("returned: see {number}"),
         (None, _) if is_partly_spent(op) => format!("{} of it spent", op.lost),
         (None, _) if op.kind == Kind::Gone => "a token's notes, spent elsewhere".into(),
-        (None, Status::Unclaimed) => "not seen spent".into(),
+        (None, Status::Unclaimed) if is_out(op) => "not seen spent".into(),
         (None, Status::Done) if op.cashed_out() > Amount::ZERO => "sent to your account".into(),
         (None, _) => status(op).into(),
     };
@@ -92,6 +92,11 @@ pub fn standing(op: &Operation) -> String {
         fee => format!(", fee {fee}"),
     };
     format!("{standing}{fee}{}", doubt(op).map(|doubt| format!(". {doubt}")).unwrap_or_default())
+}
+
+/// Whether any of its token is left to claim. One that is spent may still wait for its shop's answer.
+fn is_out(operation: &Operation) -> bool {
+    operation.status == Status::Unclaimed && operation.lost < operation.amount
 }
 
 /// Whether it is a token of which others have spent some, but not all.
@@ -139,7 +144,7 @@ pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
             "Of the token for {amount}, {} is spent. The mint does not say by whom.",
             operation.lost
         ),
-        Kind::Send if operation.status == Status::Unclaimed => {
+        Kind::Send if is_out(operation) => {
             format!(
                 "Put {amount} in a token. `harbormint wallet token {}` prints it.",
                 operation.number
@@ -196,8 +201,8 @@ pub fn kind(operation: &Operation) -> &'static str {
 fn status(operation: &Operation) -> &'static str {
     match operation.status {
         Status::Pending => "pending",
-        Status::Unclaimed => "unclaimed",
-        Status::Spent => "spent",
+        Status::Unclaimed if is_out(operation) => "unclaimed",
+        Status::Unclaimed | Status::Spent => "spent",
         Status::Overtaken => "overtaken",
         Status::Done => "done",
         Status::Returning(_) => "returning",

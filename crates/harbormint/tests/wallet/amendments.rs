@@ -128,3 +128,15 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     alice.succeeds(&format!("redeem {}", 1000 + credited));
     assert_eq!(alice.succeeds("account")["amount"], 2000);
 }
+
+#[test]
+fn a_wallet_whose_only_gateway_is_removed_puts_no_question_to_the_guardians() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let (alice, gateway) = (Member::funded(&local, folder.path()), local.url(Node::Gateway(0)));
+    carry(&local, &["--remove-gateway", &gateway, "--wind-down", "Bye"]);
+    wait_for_link(&gateway, 1);
+    assert!((0..20).any(|_| alice.succeeds("balance")["winding_down"].is_object()));
+    local.kill(Node::Gateway(0)).unwrap();
+    assert_eq!(alice.exits(1, "check --all --timeout 3")["error"]["code"], 721);
+}

@@ -3,11 +3,15 @@
 #![allow(clippy::unwrap_used, reason = "all of this is a test")]
 
 mod amendments;
+mod backups;
 mod mishaps;
 mod people;
 mod reports;
 mod requests;
 mod routes;
+mod shops;
+mod terminals;
+mod tills;
 
 use std::{
     fs,

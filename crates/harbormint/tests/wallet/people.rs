@@ -21,7 +21,7 @@ use crate::{Member, PROGRAM, charging, federation};
 
 impl Member {
     /// What a terminal shows. With `keys` a person has typed the command, and otherwise a script runs it.
-    fn on_terminal(&self, arguments: &str, keys: Option<&str>) -> String {
+    pub fn on_terminal(&self, arguments: &str, keys: Option<&str>) -> String {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let mut screen = File::from(openpt(flags).unwrap());
         unlockpt(&screen).unwrap();
@@ -49,13 +49,13 @@ impl Member {
         String::from_utf8(shown).unwrap()
     }
 
-    fn reads(&self, arguments: &str, input: impl AsRef<[u8]>) -> Value {
+    pub fn reads(&self, arguments: &str, input: impl AsRef<[u8]>) -> Value {
         let mut command = self.start(&format!("{arguments} --timeout 600"));
         _ = command.stdin.take().unwrap().write_all(input.as_ref());
         serde_json::from_slice(&command.wait_with_output().unwrap().stdout).unwrap()
     }
 
-    fn spendable(&self) -> u64 {
+    pub fn spendable(&self) -> u64 {
         self.succeeds("balance --offline")["balance"]["spendable"].as_u64().unwrap()
     }
 }

@@ -118,10 +118,13 @@ fn a_backup_that_is_put_back_is_brought_up_to_date_before_it_pays() {
     assert_eq!(alice.succeeds("check")["balance"]["spendable"], 800);
 
     std::fs::remove_dir_all(&alice.0).unwrap();
-    // It may be on another machine. Only a payment shows that the backup is meant to take over.
-    assert_eq!(backup.exits(1, "check")["error"]["code"], 727);
+    // It may be on another machine, so only a person's yes shows that the backup is to take over.
+    for command in ["check", "send 200"] {
+        assert_eq!(backup.exits(1, command)["error"]["code"], 727);
+    }
+    assert!(backup.on_terminal("check", Some("y\n")).contains("has been restored"));
     let sent = backup.succeeds("send 200");
-    assert_eq!(json!([sent["balance"]["spendable"], sent["was_copy"]]), json!([600, true]));
+    assert_eq!(sent["balance"]["spendable"], 600);
     bob.succeeds(&format!("receive {}", sent["token"].as_str().unwrap()));
 }
 
@@ -131,7 +134,7 @@ fn a_token_that_is_partly_spent_is_called_neither_spent_nor_unclaimed() {
     let local = federation(folder.path());
     let (alice, bob) =
         (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("bob")));
-    let mut cut: Token = alice.token("send 65").parse().unwrap();
+    let mut cut: Token = alice.token("send 65 --offline").parse().unwrap();
     cut.notes.retain(|owned| owned.note.denomination.exponent() > 0);
     bob.succeeds(&format!("receive {cut}"));
     let said = alice.says("check 3") + &alice.says("balance");

@@ -124,3 +124,12 @@ fn a_gateway_that_is_no_url_or_is_public_without_tls_is_a_wrong_command_line() {
         }
     }
 }
+
+#[test]
+fn a_fifth_gateway_is_tried() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    let dead: String = (0..4).map(|it| format!(" --gateway http://127.0.0.1:1/{it}")).collect();
+    alice.exits(0, &format!("check{dead} --gateway {} --timeout 60", local.url(Node::Gateway(0))));
+}

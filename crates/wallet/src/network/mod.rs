@@ -170,6 +170,10 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         Ok(at_once(parts).await?.concat())
     }
 
+    pub(crate) async fn has_record(&self, tag: Tag) -> Result<bool, Error> {
+        Ok(self.find(&[tag], None).await? != [None])
+    }
+
     /// The memo of the request that was accepted under each tag, at the position beside it.
     pub(crate) async fn memos(
         &self,

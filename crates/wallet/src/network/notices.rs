@@ -16,28 +16,30 @@ use super::{Network, at_once, behind, forged};
 use crate::{Error, Miss, limits::QUESTIONS_AT_ONCE_MAX};
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
-    /// The notices from the place `from` on that pass `is_wanted`, with their places, and the list's
-    /// length. If it `may_skip`, it leaves out the pages between the first and the last.
+    /// The notices from the place `from` on that pass `is_wanted`, with their places, the list's
+    /// length, and a position that an honest guardian has reached. If it `may_skip`, it leaves out the
+    /// pages between the first and the last.
     pub(crate) async fn notices(
         &self,
         from: u64,
         may_skip: bool,
         is_wanted: impl Fn(NoticeId, NoticeMac) -> bool,
-    ) -> Result<(Vec<(u64, NoticeId)>, u64), Error> {
+    ) -> Result<(Vec<(u64, NoticeId)>, u64, Position), Error> {
         let (mut wanted, mut next, mut last) = (Vec::new(), page_of(from), page_of(from));
         loop {
             let first = if may_skip { last } else { next };
             let pages = (first.0..=last.0).take(QUESTIONS_AT_ONCE_MAX).map(NoticePage);
             let ask = |page| self.mint.ask(self.timeout, move |mint| self.list(mint, page));
             let answers = at_once(pages.clone().map(ask).collect::<Vec<_>>()).await?;
-            for (page, (Notices { on_page, count_min }, _)) in pages.zip(answers) {
+            for (page, (Notices { on_page, count_min }, readings)) in pages.zip(answers) {
                 let new = page.range().zip(&on_page).filter(|(place, _)| *place >= from);
                 wanted.extend(
                     new.filter(|(_, it)| is_wanted(it.id, it.mac)).map(|(at, it)| (at, it.id)),
                 );
                 let end = page.range().start + on_page.len() as u64;
                 if on_page.len() < PAGE_NOTICES {
-                    return Ok((wanted, end.max(from)));
+                    let reached = listed_at(&readings, 0).into_iter().nth_back(self.federation.f());
+                    return Ok((wanted, end.max(from), reached.unwrap_or(Position(0))));
                 }
                 (next, last) = (page_of(end), page_of(end.max(count_min)));
             }
@@ -65,15 +67,8 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// A position by which an honest guardian's list had `count` notices.
     async fn listed_by(&self, mint: &M, count: u64) -> Result<Position, Miss> {
         // The last page takes t answers to settle, so a cheat's false position is not one of only f+1.
-        let (_, Readings(readings)) = self.list(mint, page_of(count)).await?;
-        let mut positions: Vec<_> = (readings.iter())
-            .filter_map(|attested| match &attested.statement {
-                Statement::Listed(it) if it.count >= count => Some(it.reading.position),
-                _ => None,
-            })
-            .collect();
-        positions.sort_unstable();
-        positions.get(self.federation.f()).copied().ok_or_else(behind)
+        let (_, readings) = self.list(mint, page_of(count)).await?;
+        listed_at(&readings, count).get(self.federation.f()).copied().ok_or_else(behind)
     }
 
     async fn spent_since(
@@ -105,6 +100,18 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let readings = mint.list(nonce, page).await?;
         Ok((readings.notices(&self.federation, nonce, page).ok_or_else(forged)?, readings))
     }
+}
+
+/// The positions of the guardians whose lists have at least `count` notices, lowest first.
+fn listed_at(Readings(readings): &Readings, count: u64) -> Vec<Position> {
+    let mut positions: Vec<_> = (readings.iter())
+        .filter_map(|attested| match &attested.statement {
+            Statement::Listed(it) if it.count >= count => Some(it.reading.position),
+            _ => None,
+        })
+        .collect();
+    positions.sort_unstable();
+    positions
 }
 
 fn page_of(place: u64) -> NoticePage {

@@ -32,6 +32,10 @@ const COPY_FROM_5: &str = "
     INSERT INTO locked_tokens SELECT * FROM old_locked_tokens;
     INSERT INTO anchor SELECT * FROM old_anchor;
 ";
+const FROM_6_TO_7: &str = "
+    ALTER TABLE wallet ADD COLUMN leaps INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE wallet ADD COLUMN checksum BLOB NOT NULL DEFAULT x'';
+";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
     "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
@@ -82,6 +86,15 @@ enum Status5 {
 
 impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
+        match version {
+            6 => self.connection.execute_batch(FROM_6_TO_7)?,
+            _ => self.rebuild(version)?,
+        }
+        self.write_checksum()?;
+        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+    }
+
+    fn rebuild(&self, version: u32) -> Result<(), Error> {
         let is_original = match version {
             // Files that had no anchor cannot be told from a copy.
             2 => self.connection.execute_batch(FROM_2_TO_5).map(|()| true)?,
@@ -116,7 +129,7 @@ impl Store {
         if is_original {
             self.anchor_anew()?;
         }
-        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+        Ok(())
     }
 }
 

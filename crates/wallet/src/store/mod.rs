@@ -18,19 +18,22 @@ use harbormint_anchor::Anchor;
 use harbormint_protocol::{
     Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
 };
+use harbormint_reserve::Refusal;
 pub(crate) use notes::{Exposure, State};
 use rusqlite::{
     Connection, Params, Result, Row,
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
+use crate::{Cause, Error, Kind, Operation, Seed, Status, counters::Counters};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
     connection: Connection,
     folder: PathBuf,
     is_in_transaction: Cell<bool>,
+    /// The transaction that is under way has made one.
+    has_new_anchor: Cell<bool>,
     _lock: File,
 }
 
@@ -52,8 +55,9 @@ pub(crate) enum Suspicion {
 
 const FILE: &str = "wallet.sqlite";
 const LOCK: &str = "lock";
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const SCHEMA: &str = include_str!("schema.sql");
+const DAMAGED: &str = "they are damaged. Keep them, and restore your 12 words into a new folder";
 
 impl Store {
     pub fn exists(folder: &Path) -> bool {
@@ -82,6 +86,7 @@ impl Store {
             connection,
             folder: folder.into(),
             is_in_transaction: Cell::new(false),
+            has_new_anchor: Cell::new(false),
             _lock: lock,
         };
         match store.version()? {
@@ -103,6 +108,9 @@ impl Store {
         }
         let result = self.transact_anew(changes);
         self.is_in_transaction.set(false);
+        if self.has_new_anchor.take() && result.is_ok() {
+            self.remove_old_anchors();
+        }
         result
     }
 
@@ -125,6 +133,10 @@ impl Store {
             0 => Ok(None),
             VERSION => {
                 let query = "SELECT words, federation, gateways FROM wallet";
+                let (stored, computed) = self.checksums()?;
+                if stored != computed {
+                    return Err(Error::Storage(DAMAGED.into()));
+                }
                 Ok(Some(self.connection.query_row(query, (), parse)?))
             }
             _ => Err(Error::Storage("they are from a newer version of this program".into())),
@@ -136,6 +148,7 @@ impl Store {
         self.connection.execute_batch(SCHEMA)?;
         let query = "INSERT INTO wallet (words, federation, gateways, salt) VALUES (?, '', x'', ?)";
         self.write(query, (seed.words().as_str(), rand::random::<[u8; 16]>()))?;
+        self.write_checksum()?;
         self.anchor_anew()?;
         Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
     }
@@ -165,6 +178,15 @@ impl Store {
 
     pub fn set_notices_read(&self, count: u64, suspicion: Suspicion) -> Result<()> {
         self.write("UPDATE wallet SET notices_read = ?, suspicion = ?", (count, encode(&suspicion)))
+    }
+
+    /// How many of the mint's accepted losses the wallet has dealt with.
+    pub fn leaps(&self) -> Result<u64> {
+        self.connection.query_row("SELECT leaps FROM wallet", (), |row| row.get(0))
+    }
+
+    pub fn set_leaps(&self, leaps: u64) -> Result<()> {
+        self.write("UPDATE wallet SET leaps = ?", [leaps])
     }
 
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
@@ -206,8 +228,11 @@ impl Store {
         Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?)
     }
 
-    /// From now on no earlier copy of the files passes for these, once [`Self::remove_old_anchors`] has run.
+    /// Once this transaction is over, no earlier copy of the files passes for these.
     pub fn anchor_anew(&self) -> Result<(), Error> {
+        if self.has_new_anchor.replace(true) {
+            return Ok(());
+        }
         let anchor = Anchor::create(&self.folder, LOCK)?;
         let home = fs::canonicalize(&self.folder)?.into_os_string().into_vec();
         self.write("UPDATE wallet SET home = ? WHERE NOT is_copy", [home])?;
@@ -224,7 +249,7 @@ impl Store {
     }
 
     /// Outside a transaction only. If it fails, the next opening tries again.
-    pub fn remove_old_anchors(&self) {
+    fn remove_old_anchors(&self) {
         if let Ok(Some(anchor)) = self.anchor() {
             let _ = anchor.remove_others(&self.folder);
         }
@@ -248,9 +273,14 @@ impl Store {
         let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
         let query = "SELECT next_counter, recorded_counter FROM wallet";
         let mut counters = self.connection.query_row(query, (), parse)?;
+        let before = counters;
         let result = change(&mut counters);
-        let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
-        self.write(query, (counters.next, counters.recorded))?;
+        if counters != before {
+            debug_assert!(self.is_in_transaction.get(), "they must change with their checksum");
+            let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
+            self.write(query, (counters.next, counters.recorded))?;
+            self.write_checksum()?;
+        }
         Ok(result)
     }
 
@@ -278,6 +308,19 @@ impl Store {
         self.read(query, [encode(&status)], |row| decoded(row, 0))
     }
 
+    /// Those that hold `part`, such as a payee or a transfer, oldest first. It may also match by chance.
+    pub fn operations_with(&self, part: &impl BorshSerialize) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations WHERE instr(operation, ?) ORDER BY number";
+        self.read(query, [encode(part)], |row| decoded(row, 0))
+    }
+
+    /// Those that the reserve has refused, for whatever reason.
+    pub fn refused_by_reserve(&self) -> Result<Vec<Operation>> {
+        let any = encode(&Status::Failed(Cause::Reserve(Refusal::NoAmount)));
+        let query = "SELECT operation FROM operations WHERE substr(status, 1, 2) = substr(?, 1, 2)";
+        self.read(query, [any], |row| decoded(row, 0))
+    }
+
     /// Newest first.
     pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
         let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
@@ -299,6 +342,20 @@ impl Store {
 
     pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
         self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
+    }
+
+    /// The stored checksum, and the one that is due. SQLite keeps none, and with other words or
+    /// counters the wallet would work on, and make notes that its backup does not find.
+    fn checksums(&self) -> Result<(Vec<u8>, Vec<u8>)> {
+        let query = "SELECT checksum,
+            CAST(concat_ws(' ', words, next_counter, recorded_counter) AS BLOB) FROM wallet";
+        self.connection.query_row(query, (), |row| {
+            Ok((row.get(0)?, blake3::hash(row.get_ref(1)?.as_blob()?).as_bytes().into()))
+        })
+    }
+
+    fn write_checksum(&self) -> Result<()> {
+        self.write("UPDATE wallet SET checksum = ?", [self.checksums()?.1])
     }
 
     fn version(&self) -> Result<u32> {

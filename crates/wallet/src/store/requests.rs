@@ -4,7 +4,7 @@ use harbormint_protocol::{Digest, PaymentEvidence, PaymentRequest, Salt, encode}
 use rusqlite::Result;
 
 use super::{Store, decoded};
-use crate::{Operation, Status};
+use crate::Operation;
 
 impl Store {
     pub fn add_request(&self, request: &PaymentRequest) -> Result<()> {
@@ -48,12 +48,5 @@ impl Store {
         let query = "SELECT operations.operation FROM answers
             JOIN operations ON number = answers.operation WHERE digest = ? ORDER BY number";
         self.read(query, [digest.0], |row| decoded(row, 0))
-    }
-
-    /// The numbers of the operations with this status that answer a request, with no word from a shop.
-    pub fn unacknowledged(&self, status: Status) -> Result<Vec<u64>> {
-        let query = "SELECT number FROM operations JOIN answers ON number = answers.operation
-            WHERE status = ? AND acknowledgement = x'00' ORDER BY number";
-        self.read(query, [encode(&status)], |row| row.get(0))
     }
 }

@@ -16,7 +16,11 @@ CREATE TABLE wallet (
     -- The folder in which the last operation began, unless that was in a copy.
     home BLOB,
     notices_read INTEGER NOT NULL DEFAULT 0,
-    suspicion BLOB NOT NULL DEFAULT x'00'
+    suspicion BLOB NOT NULL DEFAULT x'00',
+    -- How many of the mint's accepted losses the wallet has dealt with.
+    leaps INTEGER NOT NULL DEFAULT 0,
+    -- Of the words and the counters.
+    checksum BLOB NOT NULL DEFAULT x''
 ) STRICT;
 
 CREATE TABLE operations (

@@ -36,6 +36,8 @@ pub struct State {
     pub records: BTreeMap<Tag, Record>,
     pub memos: BTreeMap<Tag, Memo>,
     pub notices: Vec<RestoreNotice>,
+    /// What accepted losses have added to the position.
+    pub leapt: u64,
     /// Every page of those that was asked for.
     pub listed: Vec<NoticePage>,
     /// A route that [lags](Conduct::Lags) shows only checks by guardians that are behind.
@@ -156,7 +158,7 @@ impl World {
                 }
             }
         }
-        let position = Position(state.records.len() as u64 + 1);
+        let position = Position(state.leapt + state.records.len() as u64 + 1);
         let record = Record {
             acceptance: Acceptance { id, position, payout: terms.payout },
             inputs_digest: verified.inputs_digest(),
@@ -202,7 +204,8 @@ impl World {
     }
 
     fn position(&self) -> Position {
-        Position(self.state().records.len() as u64)
+        let state = self.state();
+        Position(state.leapt + state.records.len() as u64)
     }
 
     /// What each of these guardians says.
@@ -338,8 +341,8 @@ impl Mint for Route {
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {
         let Self(world, conduct) = self;
-        let deposit =
-            self.call_as(Call::Attest, world.reserve.deposit(transfer)).await.unwrap().unwrap();
+        let deposit = self.call_as(Call::Attest, world.reserve.deposit(transfer)).await.unwrap();
+        let deposit = deposit.ok_or(Rejection::NoSuchDeposit)?;
         let mut attested = world.certify(deposit, 3);
         match conduct {
             Conduct::Denies => return Err(Rejection::NoSuchDeposit.into()),

@@ -234,3 +234,21 @@ async fn online_a_token_is_short_unless_the_fees_or_the_mint_forbid_it() {
     assert_eq!(notes_for(0, 960, Stalls, false).await, 120);
     assert_eq!(notes_for(0, 960, Honest, true).await, 120);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_token_costs_what_was_quoted_and_no_image_of_the_wallet_has_its_notes() {
+    for (fee, price) in [(0, 1), (0, 9999), (3, 740), (3, 8192)] {
+        let world = World::with_fee(1, fee);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 10_000).await);
+        let (before, mut image) = (alice.holds().spendable, alice.copy());
+        let quote = alice.quote_fresh(Amount(price), None).unwrap();
+        let (_, fresh) = alice.send_fresh(&network, Amount(price)).await.unwrap().saved().unwrap();
+        assert_eq!(alice.holds().spendable.0, before.0 - price - quote.0);
+        assert!(world.state().asked.iter().all(|serials| serials.len() == 1));
+
+        let (_, stale) = image.copy().send(before).unwrap();
+        assert!(fresh.plain_notes().iter().all(|note| !stale.plain_notes().contains(note)));
+        // With a fee, nothing is left to reissue the whole balance with.
+        assert_eq!(image.send_fresh(&network, before).await.err().unwrap().code(), 201);
+    }
+}

@@ -113,3 +113,15 @@ async fn a_wallet_of_a_later_version_is_refused_untouched() {
     let refusal = Wallet::open(folder.path()).err().unwrap().to_string();
     assert!(refusal.contains("newer version") && std::fs::read(&path).unwrap() == before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn words_or_counters_that_have_rotted_are_noticed() {
+    let other_words = format!("words = '{}about'", "abandon ".repeat(11));
+    for damage in [&other_words, "recorded_counter = recorded_counter + 4096"] {
+        let alice = Member::funded(&World::new(1), 100).await;
+        alice.file().execute(&format!("UPDATE wallet SET {damage}"), ()).unwrap();
+        drop(alice.wallet);
+        let error = Wallet::open(alice.folder.path()).err().unwrap();
+        assert!(error.code() == 704 && error.to_string().contains("restore"), "{error}");
+    }
+}

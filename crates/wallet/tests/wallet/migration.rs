@@ -84,3 +84,13 @@ async fn a_migrated_wallet_asks_about_one_note_once_and_finds_a_restore_that_fil
         assert!(is_overtaken || world.state().asked.concat().len() == 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_of_version_6_opens_whole_and_is_no_copy() {
+    let world = World::new(1);
+    let alice = Member::funded(&world, 100).await;
+    let columns = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
+        PRAGMA user_version = 6;";
+    alice.file().execute_batch(columns).unwrap();
+    alice.restart().restart().prove(&world, 100).await;
+}

@@ -1,0 +1,84 @@
+//! Reading what a person types or pastes. What is left unread would go to the shell, and into its history.
+
+use std::io::{self, BufRead, Write};
+
+use harbormint_protocol::limits::PASTED_BYTES_MAX;
+use harbormint_wallet::Error;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    termios::{LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcsetattr},
+};
+
+/// A paste may come in pieces. After so long a silence it is over.
+const PASTE_PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
+
+const CTRL_C: u8 = 3;
+const CTRL_D: u8 = 4;
+const CTRL_H: u8 = 8;
+const CTRL_U: u8 = 21;
+const BACKSPACE: u8 = 127;
+
+/// Reads standard input into `bytes`, until they end with a line and `are_whole`, or Enter comes alone.
+pub fn read(
+    prompt: &str,
+    bytes: &mut Vec<u8>,
+    are_whole: impl Fn(&[u8]) -> bool,
+) -> Result<(), Error> {
+    let usual = tcgetattr(io::stdin()).map_err(io::Error::from)?;
+    // A terminal that edits lines cuts one off after 4,095 bytes, and hides one that has no end yet.
+    // Ctrl-C must not leave it changed.
+    let mut plain = usual.clone();
+    plain.local_modes -= LocalModes::ICANON | LocalModes::ISIG | LocalModes::ECHOCTL;
+    plain.special_codes[SpecialCodeIndex::VMIN] = 1;
+    plain.special_codes[SpecialCodeIndex::VTIME] = 0;
+    tcsetattr(io::stdin(), OptionalActions::Now, &plain).map_err(io::Error::from)?;
+    let _ = write!(io::stderr(), "{prompt}");
+    let ended = read_keys(bytes, are_whole);
+    // The text is in hand, even if the terminal has gone.
+    let _ = tcsetattr(io::stdin(), OptionalActions::Flush, &usual);
+    ended
+}
+
+fn read_keys(bytes: &mut Vec<u8>, are_whole: impl Fn(&[u8]) -> bool) -> Result<(), Error> {
+    let (mut input, mut judged) = (io::stdin().lock(), 0);
+    loop {
+        let keys = input.fill_buf().unwrap_or_default();
+        let (count, is_over) = (keys.len(), keys.is_empty() || keys.contains(&CTRL_D));
+        let is_stopped = keys.contains(&CTRL_C);
+        keys.iter().for_each(|key| edit(bytes, *key));
+        input.consume(count);
+        if is_stopped || is_over && bytes.is_empty() {
+            return Err(Error::Stopped);
+        } else if is_over {
+            return Ok(());
+        }
+        let is_quiet =
+            || poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&PASTE_PAUSE)) == Ok(0);
+        let is_full = bytes.len() > PASTED_BYTES_MAX;
+        if (is_full || bytes.ends_with(b"\n")) && is_quiet() {
+            if is_full || bytes.len() == judged + 1 || are_whole(bytes) {
+                return Ok(());
+            }
+            judged = bytes.len();
+        }
+    }
+}
+
+fn edit(bytes: &mut Vec<u8>, key: u8) {
+    match key {
+        BACKSPACE | CTRL_H | CTRL_U => {
+            while let Some(erased) = bytes.pop_if(|last| *last != b'\n') {
+                // The later bytes of a character take no place of their own.
+                if erased & 0xc0 != 0x80 {
+                    let _ = write!(io::stderr(), "\x08 \x08");
+                    if key != CTRL_U {
+                        break;
+                    }
+                }
+            }
+        }
+        CTRL_D => {}
+        _ if bytes.len() > PASTED_BYTES_MAX => {}
+        _ => bytes.push(key),
+    }
+}

@@ -1,0 +1,118 @@
+//! A person at an interactive shell is asked, and can paste anything.
+
+use std::{
+    ffi::OsStr,
+    fs::File,
+    io::Read,
+    os::unix::ffi::OsStrExt,
+    sync::mpsc::{Receiver, channel},
+};
+
+use rustix::{
+    fs::{Mode, OFlags},
+    pty::{OpenptFlags, openpt, ptsname, unlockpt},
+};
+
+use super::{backups::alice_and_bob, *};
+
+const PROMPT: &str = "ready> ";
+
+/// A shell beside a member's folder, in which `wallet` runs that wallet.
+pub struct Shell {
+    process: Child,
+    keys: File,
+    screen: Receiver<u8>,
+}
+
+impl Shell {
+    pub fn open(member: &Member) -> Self {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keys = File::from(openpt(flags).unwrap());
+        unlockpt(&keys).unwrap();
+        let name = ptsname(&keys, Vec::new()).unwrap();
+        let flags = OFlags::RDWR | OFlags::NOCTTY | OFlags::CLOEXEC;
+        let terminal =
+            || rustix::fs::open(OsStr::from_bytes(name.as_bytes()), flags, Mode::empty()).unwrap();
+        let mut command = Command::new("setsid");
+        command.args(["--ctty", "bash", "--norc", "--noediting", "-i"]);
+        command.env("HARBORMINT_WALLET", &member.0).env("PS1", PROMPT).env("HISTFILE", "");
+        command.stdin(terminal()).stdout(terminal()).stderr(terminal());
+        let process = command.current_dir(member.0.parent().unwrap()).spawn().unwrap();
+        let ((show, screen), output) = (channel(), keys.try_clone().unwrap());
+        let mut bytes = std::io::BufReader::new(output).bytes().map_while(Result::ok);
+        thread::spawn(move || bytes.try_for_each(|byte| show.send(byte)));
+        let mut shell = Self { process, keys, screen };
+        shell.ends();
+        shell.types(&format!("alias wallet=\"'{PROGRAM}' wallet\"\n"));
+        shell.ends();
+        shell
+    }
+
+    pub fn types(&mut self, text: &str) {
+        self.keys.write_all(text.as_bytes()).unwrap();
+    }
+
+    /// What is shown up to `text`. The command must not end before that.
+    pub fn shows(&mut self, text: &str) -> String {
+        let mut shown = String::new();
+        while !shown.ends_with(text) {
+            assert!(!shown.ends_with(PROMPT), "no {text:?} in: {shown}");
+            let byte = self.screen.recv_timeout(Duration::from_secs(120));
+            shown.push(byte.unwrap_or_else(|_| panic!("no {text:?} in: {shown}")).into());
+        }
+        shown
+    }
+
+    pub fn ends(&mut self) -> String {
+        self.shows(PROMPT)
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+#[test]
+fn a_person_whose_request_comes_from_a_file_is_asked_and_a_script_is_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    fs::write(folder.path().join("request"), bob.request(300)).unwrap();
+    let mut shell = Shell::open(&alice);
+    for command in ["wallet pay < request\n", "cat request | wallet pay\n"] {
+        shell.types(command);
+        assert!(shell.shows("Go on?").contains("This pays 300"));
+        shell.types("n\n");
+        shell.ends();
+    }
+    assert_eq!(alice.spendable(), 1000);
+    shell.types(&format!("sh -c \"'{PROGRAM}' wallet --timeout 600 pay < request; true\"\n"));
+    shell.ends();
+    assert_eq!(alice.spendable(), 700);
+}
+
+#[test]
+fn a_paste_is_read_whole_however_long_its_lines_and_whatever_comes_first() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let (token, long) = (alice.token("send 21"), "so much. ".repeat(500));
+    let mut shell = Shell::open(&bob);
+    shell.types("wallet request 21 --wait --timeout 600\n");
+    shell.shows("Paste the token: ");
+    shell.types("\n");
+    shell.shows("The request still waits");
+    shell.shows("Paste the token: ");
+    shell.types(&format!("Here is the money\n\n{long}{token}\nThank you\n"));
+    shell.ends();
+    assert_eq!(bob.spendable(), 21);
+
+    let backup = bob.succeeds("words");
+    let [words, invite] = ["words", "invite"].map(|key| backup[key].as_str().unwrap());
+    shell.types(&format!("wallet --folder heir --timeout 600 restore {invite}\n"));
+    shell.shows("Your 12 words: ");
+    shell.types(&format!("Seed phrase\n{}x\x7f\n", words.replace(' ', "\n")));
+    shell.ends();
+    assert_eq!(Member(folder.path().join("heir")).spendable(), 21);
+}

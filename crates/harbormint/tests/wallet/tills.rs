@@ -1,0 +1,131 @@
+//! A payee that waits for a request loses no sale, and says truly what has come.
+
+use std::{
+    io::{BufRead, BufReader, Lines},
+    process::ChildStdout,
+};
+
+use harbormint_wallet::Wallet;
+
+use super::{backups::alice_and_bob, *};
+
+/// `request --wait`, once it has printed its request.
+struct Till {
+    command: Child,
+    said: Lines<BufReader<ChildStdout>>,
+    request: String,
+}
+
+impl Till {
+    fn open(payee: &Member, arguments: &str) -> Self {
+        let mut command = payee.command(&format!("request {arguments} --wait"));
+        let mut command = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(command.stdout.take().unwrap()).lines();
+        let first: Value = serde_json::from_str(&said.next().unwrap().unwrap()).unwrap();
+        Self { command, said, request: first["request"]["text"].as_str().unwrap().into() }
+    }
+
+    fn give(&mut self, token: &str) {
+        writeln!(self.command.stdin.take().unwrap(), "{token}").unwrap();
+    }
+
+    fn ends(mut self, status: i32) -> Value {
+        let said = serde_json::from_str(&self.said.next().unwrap().unwrap()).unwrap();
+        assert_eq!(self.command.wait().unwrap().code(), Some(status), "{said}");
+        said
+    }
+}
+
+#[test]
+fn a_token_that_is_worth_too_little_is_taken_and_is_no_success() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let mut till = Till::open(&bob, "740 --timeout 600");
+    till.give(&alice.token("send 1"));
+    let said = till.ends(1);
+    assert!(said["error"]["code"] == 735 && said["missing"] == 739, "{said}");
+    assert_eq!(bob.spendable(), 1);
+}
+
+#[test]
+fn a_token_waits_for_as_long_as_another_command_has_the_wallet() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let mut till = Till::open(&bob, "740 --offline --timeout 1");
+    let other = Wallet::open(&bob.0).unwrap();
+    till.give(&alice.token(&format!("pay {}", till.request)));
+    let mut aside = BufReader::new(till.command.stderr.take().unwrap()).lines();
+    assert!(aside.any(|line| line.unwrap().contains("The token waits")));
+    drop(other);
+    assert_eq!(till.ends(0)["final"], true);
+}
+
+#[test]
+fn a_token_is_written_down_before_the_mint_is_asked_anything() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let gateway = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = format!("740 --gateway http://{}", gateway.local_addr().unwrap());
+    let mut till = Till::open(&bob, &options);
+    let token = alice.token(&format!("pay {}", till.request));
+    till.give(&token);
+    let _call = gateway.accept().unwrap();
+    till.command.kill().unwrap();
+    till.command.wait().unwrap();
+    assert_eq!(bob.error(&format!("receive --offline {token}")), 715);
+}
+
+#[test]
+fn a_token_for_the_wallets_own_address_is_taken() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let address = bob.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let mut till = Till::open(&bob, "740 --timeout 600");
+    till.give(&alice.token(&format!("lock 740 --to {address}")));
+    assert_eq!(till.ends(0)["balance"]["spendable"], 740);
+}
+
+#[test]
+fn a_till_that_knows_of_a_restore_elsewhere_calls_no_token_final() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, bob) = alice_and_bob(folder.path());
+    bob.succeeds(&format!("receive {}", alice.token("send 8")));
+    let [mut online, mut offline] =
+        ["100 --timeout 600", "100 --offline"].map(|options| Till::open(&bob, options));
+    let (heir, _) = Member(bob.0.clone()).restore(&local, "--direct");
+    let tokens = [&online, &offline].map(|till| alice.token(&format!("pay {}", till.request)));
+    tokens.iter().for_each(|token| _ = heir.succeeds(&format!("recover {token}")));
+    online.give(&tokens[0]);
+    assert_eq!(online.ends(3)["error"]["code"], 726);
+    bob.succeeds("check");
+    offline.give(&tokens[1]);
+    assert_eq!(offline.ends(1)["error"]["code"], 718);
+}
+
+#[test]
+fn a_sale_names_its_fee() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = charging(folder.path(), 3);
+    let alice = Member::funded(&local, folder.path());
+    let bob = Member::join(&local, folder.path().join("bob"));
+    let mut shell = terminals::Shell::open(&bob);
+    shell.types("wallet request 740 --wait --timeout 600 | tee request\n");
+    shell.shows("Paste the token");
+    let read = |_| {
+        thread::sleep(Duration::from_millis(50));
+        fs::read_to_string(folder.path().join("request")).ok().filter(|it| it.ends_with('\n'))
+    };
+    let request = (0..2000).find_map(read).unwrap();
+    shell.types(&(alice.token(&format!("pay {}", request.trim())) + "\n"));
+    let said = shell.ends();
+    assert!(said.contains(&format!("leaves {}.", bob.spendable())), "{said}");
+}
+
+#[test]
+fn a_request_that_was_paid_offline_says_so_however_little_is_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let pay = format!("pay --offline {}", bob.request(1000));
+    alice.succeeds(&pay);
+    assert_eq!(alice.error(&pay), 731);
+}

@@ -1,0 +1,61 @@
+//! Noticing that the wallet's files are a copy, or a backup that was put back.
+
+use harbormint_client::Mint;
+use harbormint_protocol::Tag;
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{Error, Network, Wallet, counters::Counters, store::State};
+
+impl Wallet {
+    /// Whether these files are known to be a copy. Their notes may have been paid away since, so the
+    /// wallet pays nobody until [`Self::restore`] has reissued them.
+    pub fn is_copy(&self) -> Result<bool, Error> {
+        Ok(self.store.is_marked_copy()? || !self.store.is_anchored()?)
+    }
+
+    /// Fails if they are.
+    pub fn refuse_copy(&self) -> Result<(), Error> {
+        if !self.is_copy()? {
+            return Ok(());
+        }
+        Err(self.store.original()?.map_or(Error::StaleCopy, Error::CopyOf))
+    }
+
+    /// Finds out whether an exact copy, such as a disk image, has gone on without these files.
+    ///
+    /// That one has then used the tag that this wallet would use next. The question names no note.
+    pub async fn look_for_copy(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let next = self.store.count(|counters| Counters::take_own(&mut { *counters }))?;
+        let pending = self.pending()?;
+        let is_ours = pending.iter().flat_map(|op| &op.in_flight).any(|it| it.counter == next);
+        if is_ours || self.is_copy()? || self.store.notes(State::Held)?.is_empty() {
+            return Ok(());
+        }
+        match network.for_questions().has_record(Tag::of(&self.keys.tag(next))).await? {
+            true => self.become_copy(),
+            false => Ok(()),
+        }
+    }
+
+    /// Sees to it that no backup from before this transaction passes for these files.
+    pub(crate) fn outdate_backups(&self) -> Result<(), Error> {
+        self.part_from_original()?;
+        self.store.anchor_anew()
+    }
+
+    /// If the files lack their anchor, remembers that they are a copy.
+    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
+        if self.store.is_anchored()? { Ok(()) } else { self.become_copy() }
+    }
+
+    /// Leaves the address to the original.
+    fn become_copy(&self) -> Result<(), Error> {
+        self.store.transact(|| {
+            self.store.mark_copy(true)?;
+            self.draw_address()
+        })
+    }
+}

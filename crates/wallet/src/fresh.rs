@@ -1,0 +1,83 @@
+//! Making a token with a network: from notes that no copy of the wallet's files can have spent.
+
+use harbormint_client::Mint;
+use harbormint_protocol::{Amount, Note, PaymentRequest, Token};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    Error, Failure, Network, Operation, Wallet, Written,
+    change::select,
+    gather::{Fit, play},
+    plan::{makes_short_token, renew},
+    store::State,
+    wallet::worth,
+};
+
+impl Wallet {
+    /// [`Self::send`], with notes that are reissued first. After an error it has paid nobody.
+    ///
+    /// If the fees or a closed keyset forbid that, it asks the mint whether the notes are spent.
+    pub async fn send_fresh(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+    ) -> Result<Written<(Operation, Token)>, Error> {
+        let notes = self.fresh_notes(network, amount, None).await?;
+        self.put_in_token(&notes, None)
+    }
+
+    /// What [`Self::send_fresh`] would pay the mint, or a payment of this shop's `request`.
+    pub fn quote_fresh(
+        &self,
+        amount: Amount,
+        request: Option<&PaymentRequest>,
+    ) -> Result<Amount, Error> {
+        match self.rehearse_renewal(amount)? {
+            Some(fees) => Ok(fees),
+            None => self.rehearse(amount, Fit::of_token(request)),
+        }
+    }
+
+    pub(crate) async fn fresh_notes(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        request: Option<&PaymentRequest>,
+    ) -> Result<Vec<Note>, Error> {
+        while self.rehearse_renewal(amount)?.is_some()
+            && let Some(plan) = renew(self.spendable(amount)?, amount, self.fee())?
+        {
+            let is_last = makes_short_token(&plan.outputs, amount);
+            let change = match self.prepare(network, plan).await {
+                Err(Error::Preparing(Failure::Closed(_))) => break,
+                made => made?,
+            };
+            let fresh = select(self.store.notes_of(change, State::Held)?, amount);
+            if is_last && fresh.missing == Amount::ZERO {
+                return Ok(fresh.taken);
+            }
+        }
+        let taken = self.gather(network, amount, Fit::of_token(request)).await?;
+        let spent = network.for_questions().spent_of(taken.iter().map(|it| it.serial)).await?;
+        let gone: Vec<_> = taken.iter().filter(|it| spent.contains(&it.serial)).copied().collect();
+        if gone.is_empty() {
+            return Ok(taken);
+        }
+        self.store.transact(|| self.write_off(&gone))?;
+        Err(Error::Preparing(Failure::Spent { lost: worth(&gone)?, kept: Amount::ZERO }))
+    }
+
+    /// The fees for reissuing a token's notes, if the wallet can have that done.
+    fn rehearse_renewal(&self, amount: Amount) -> Result<Option<Amount>, Error> {
+        self.check_outlasts_fees(amount, 1)?;
+        let mut held = self.spendable(amount)?;
+        let (total, is_closed) = (worth(&held)?, self.has_met_closed_keyset()?);
+        while !is_closed && let Some(plan) = renew(held.clone(), amount, self.fee())? {
+            play(&mut held, &plan);
+            if makes_short_token(&plan.outputs, amount) {
+                return Ok(Some(total.try_sub(worth(&held)?)?));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,119 @@
+//! The words find the money after the mint or the reserve has lost a part of its history.
+
+use std::sync::Arc;
+
+use harbormint_protocol::Amount;
+use harbormint_wallet::{Cause, Status};
+
+use crate::{
+    Member,
+    fake::{Call, World},
+    restores::restored,
+    token,
+};
+
+/// Lets `lost` happen, and restarts the mint from the ledger that it had before.
+async fn lose<T>(world: &Arc<World>, lost: impl Future<Output = T>) -> T {
+    let kept = {
+        let state = world.state();
+        (state.spent.clone(), state.records.clone(), state.notices.clone())
+    };
+    let result = lost.await;
+    let state = &mut *world.state();
+    (state.spent, state.records, state.notices) = kept;
+    state.leapt += 1_000_000_000_000;
+    result
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_words_find_all_that_a_wallet_holds_whichever_of_its_requests_were_lost() {
+    for (is_restored, sales, reads_notices) in
+        [(true, 1, false), (true, 1, true), (false, 101, false), (false, 101, true)]
+    {
+        let world = World::new(1);
+        let (network, mut shop) = (world.honest(), Member::new(&world));
+        if is_restored {
+            shop = restored(&world, shop.seed(), None).await;
+        }
+        let sell = async {
+            for _ in 0..sales {
+                shop.receive(&network, &token(&world, &[0])).await.unwrap();
+            }
+        };
+        lose(&world, sell).await;
+        if reads_notices {
+            shop.read_notices(&network).await.unwrap();
+            assert_eq!(shop.holds().spendable, Amount(sales));
+        }
+        shop.receive(&network, &token(&world, &[9])).await.unwrap();
+        shop.resume(&network).await.unwrap();
+        restored(&world, shop.seed(), None).await.prove(&world, sales + 512).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_has_read_lost_notices_does_not_miss_its_own() {
+    let world = World::new(1);
+    let network = world.honest();
+    let (mut old, stranger) = (Member::funded(&world, 100).await, Member::funded(&world, 1).await);
+    let look = async {
+        restored(&world, stranger.seed(), None).await;
+        old.overtaken_by(&network).await
+    };
+    assert_eq!(lose(&world, look).await, 0);
+    let new = restored(&world, old.seed(), None).await;
+    old.read_notices(&network).await.unwrap();
+    assert_eq!(old.holds(), Default::default());
+    new.prove(&world, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_moves_no_money_when_it_learns_of_a_loss() {
+    let world = World::new(1);
+    let alice = Member::funded(&world, 100).await;
+    lose(&world, async {}).await;
+    alice.plain_copy().read_notices(&world.honest()).await.unwrap();
+    alice.prove(&world, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_the_reserve_has_lost_and_refuses_fails_until_the_reserve_has_it_again() {
+    for stuck in [Call::Attest, Call::Submit] {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::new(&world));
+        alice.faucet(&network, Amount(1)).await.unwrap();
+        let old = world.reserve.backup();
+        alice.faucet(&network, Amount(100)).await.unwrap();
+        world.state().stuck = vec![stuck];
+        let number = alice.deposit(&network, Amount(100)).await.unwrap_err().unfinished().unwrap();
+        let newest = world.reserve.backup();
+
+        world.reserve.restore(&old);
+        alice.resume(&network).await.unwrap();
+        alice.revive_deposits(&network).await.unwrap();
+        let status = alice.operation(number).unwrap().unwrap().status;
+        assert!(matches!(status, Status::Failed(Cause::Reserve(_))), "{status:?}");
+
+        world.reserve.restore(&newest);
+        world.state().stuck.clear();
+        alice.revive_deposits(&network).await.unwrap();
+        alice.resume(&network).await.unwrap();
+        alice.prove(&world, 100).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_the_mint_cannot_find_holds_up_no_other() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::new(&world));
+    let old = world.reserve.backup();
+    world.state().stuck = vec![Call::Attest];
+    for amount in [Amount(100), Amount(5)] {
+        world.reserve.restore(&old);
+        alice.faucet(&network, amount).await.unwrap();
+        alice.deposit(&network, amount).await.unwrap_err();
+    }
+    world.state().stuck.clear();
+    alice.resume(&network).await.unwrap();
+    assert_eq!(alice.holds().spendable, Amount(5));
+}
