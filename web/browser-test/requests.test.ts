@@ -53,6 +53,7 @@ test("payment requests", async (suite) => {
     await ada.go("Send");
     await photograph(ada.page, "request-send");
     await ada.go("Send", "Pay a request");
+    await ada.beUnhurried();
     await ada.scan(bo);
     await ada.sees("Pay 12.50 EUR?");
     assert.equal(await ada.fact("The payee wrote"), MEMO);
@@ -130,10 +131,13 @@ test("payment requests", async (suite) => {
     await ada.page.reload();
     await ada.sees(notice);
     await photograph(ada.page, "closing");
-    await ada.go("Deposit");
-    await ada.type("Amount", "1");
-    await ada.press("Deposit");
-    await ada.sees(/^This mint is closing, and takes no more deposits/);
+    assert.equal(await ada.page.getByRole("link", { name: "Deposit", exact: true }).count(), 0);
+    await ada.go("Reserve");
+    await ada.read("Your account");
+    assert.equal(await ada.page.getByRole("button", { name: /Deposit|play money/ }).count(), 0);
+    const library = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    await until(async () => (await library.checkOvertaken(), (await library.overview()).windDown));
+    await assert.rejects(library.deposit(1n), /This mint is closing, and takes no more deposits/);
     await photograph(ada.page, "closing-deposit");
   });
 
