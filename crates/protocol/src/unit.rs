@@ -61,6 +61,8 @@ fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
     let is_grouped = groups.len() == 1
         || (1..=3).contains(&groups[0].len())
             && !groups[0].starts_with('0')
+            // In `1.250 000` the space may part decimals.
+            && [1, groups.len()].contains(&whole.split(group).count())
             && groups[1..].iter().all(|it| it.len() == 3);
     let digits = groups.concat();
     let is_number = digits.chars().chain(part.chars()).all(|c| c.is_ascii_digit())
@@ -122,20 +124,33 @@ mod tests {
         );
         assert_eq!([read("0.125", 3), read("1250.125", 3)], [125, 1_250_125].map(Some));
         let refused = [
-            "1,250", "1.250", "12.505", "12.", "", "-5", "1e3", "12 50", "5 USD", "1,25,0",
+            "1,250",
+            "1.250",
+            "12.505",
+            "12.",
+            "",
+            "-5",
+            "1e3",
+            "12 50",
+            "5 USD",
+            "1,25,0",
             "1,250,50",
+            "1.250 000",
+            "1 250,000",
+            "𞥘𞥗",
         ];
         for text in refused.into_iter().chain(["184467440737095517"]) {
             assert_eq!(read(text, 2), None, "{text}");
         }
-        assert_eq!([read("1,250", 3), read("1.250", 4)], [None, None]);
+        assert_eq!([read("1,250", 3), read("1.250", 4), read("1.250 000", 6)], [None; 3]);
+        assert_eq!(read("1 250,500", 3), Some(1_250_500));
     }
 
     #[test]
     fn a_mint_without_a_unit_takes_whole_numbers() {
         let read = |text| parse_amount(text, None).ok().map(|it| it.0);
         assert_eq!(["1250", "+1250", "1,250", "1 250"].map(read), [Some(1250); 4]);
-        assert_eq!(["12.50", "1.250", "12,50", "1250 EUR"].map(read), [None; 4]);
+        assert_eq!(["12.50", "1.250", "12,50", "1250 EUR", "1 250,000"].map(read), [None; 5]);
     }
 
     #[test]

@@ -95,8 +95,8 @@ pub enum Error {
     #[error("the token is locked to someone else")]
     OtherPayee,
     #[error(
-        "the token is locked to another address of your words, and may have been accepted there. \
-         It can be recovered, but do not take it as a payment"
+        "the token is locked to another address of your words, or to a request that this wallet no \
+         longer waits for. Another device may have accepted it, so it must be recovered"
     )]
     OtherAddress,
     #[error("{party} is not answering ({cause})")]

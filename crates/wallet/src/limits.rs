@@ -8,6 +8,9 @@ pub const AMOUNT_MAX: Amount = harbormint_protocol::limits::PAYMENT_AMOUNT_MAX;
 /// The most that is read of a shop's answer.
 pub const SHOP_ANSWER_BYTES_MAX: usize = 16 << 10;
 
+/// The most payees that a backup lists, so that a restore can read it whole, also as UTF-16.
+pub const BACKUP_PAYEES_MAX: usize = 3_000;
+
 /// A shop refuses a token with more notes.
 pub const DELIVERED_NOTES_MAX: usize = 128;
 

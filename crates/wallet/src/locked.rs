@@ -3,9 +3,13 @@
 //! The mathematics is in `protocol`. What is left is memory. A payer can show one token many times,
 //! so an address is paid only at the device that knows all that it has accepted.
 
+use std::collections::BTreeSet;
+
 use harbormint_client::Mint;
 use harbormint_crypto::bls::EncodedPoint;
-use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms};
+use harbormint_protocol::{
+    Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms, encode,
+};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -14,6 +18,7 @@ use crate::{
     draft::Wanted,
     finish::foreign,
     gather::Fit,
+    limits::BACKUP_PAYEES_MAX,
     store::State,
     wallet::{check_amount, worth},
 };
@@ -127,18 +132,22 @@ impl Wallet {
 
     /// The payees of the locked payments that are not seen claimed.
     ///
-    /// A restore needs them for the locks of releases that wrote no memo.
+    /// A restore needs them for the locks of releases that wrote no memo, which are the oldest.
     pub fn open_payees(&self) -> Result<Vec<Payee>, Error> {
         let open = self.pending()?.into_iter().chain(self.store.operations(Status::Unclaimed)?);
         let payee =
             |op: Operation| if let Kind::Lock(payee) = op.kind { Some(payee) } else { None };
-        Ok(open.filter_map(payee).collect())
+        let mut seen = BTreeSet::new();
+        let distinct = open.filter_map(payee).filter(|payee| seen.insert(encode(payee)));
+        Ok(distinct.take(BACKUP_PAYEES_MAX).collect())
     }
 
-    /// The payments to `payee` that were made, or may yet be.
-    pub(crate) fn locks_to(&self, payee: &Payee) -> Result<Vec<Operation>, Error> {
+    /// The payments of `amount` to `payee` that were made, or may yet be.
+    pub(crate) fn locks_to(&self, payee: &Payee, amount: Amount) -> Result<Vec<Operation>, Error> {
         let mut locks = self.store.operations_with(payee)?;
-        locks.retain(|op| op.kind == Kind::Lock(*payee) && op.failure().is_none());
+        locks.retain(|op| {
+            (op.kind, op.amount) == (Kind::Lock(*payee), amount) && op.failure().is_none()
+        });
         Ok(locks)
     }
 

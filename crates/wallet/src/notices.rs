@@ -44,14 +44,18 @@ impl Wallet {
         // A restore that is over cannot take notes that this wallet is yet to get.
         let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
         let is_ours = |id, mac| self.keys.notice(id) == mac;
-        let (ours, end, reached) = network.notices(read, may_skip, is_ours).await?;
-        if self.meet_leap(reached)? {
-            return Box::pin(self.follow_notices(network)).await;
+        let (mut ours, mut end, reached) = network.notices(read, may_skip, is_ours).await?;
+        let is_past_loss = reached.leaps() > self.store.leaps()?;
+        if is_past_loss {
+            (ours, end, _) = network.notices(0, may_skip, is_ours).await?;
         }
         let mut unexplained = Vec::new();
         for (place, id) in ours {
             if !self.store.is_own_notice(id)? {
                 unexplained.push((place, id));
+            } else if is_past_loss {
+                // Those were the devices before this one.
+                unexplained.clear();
             }
         }
         let is_overtaken = unexplained.iter().any(|(_, id)| !in_flight.contains(id))
@@ -71,17 +75,18 @@ impl Wallet {
             Some((place, _)) => (*place, suspicion),
             None => (end, if is_overtaken { suspicion } else { Suspicion::None }),
         };
-        if spent.is_empty() && now == (read, suspicion) {
+        if spent.is_empty() && now == (read, suspicion) && !is_past_loss {
             return Ok(Vec::new());
         }
         self.store.transact(|| {
-            self.store.set_notices_read(now.0, now.1)?;
             let changed = self.drop_all(&spent, Status::Overtaken)?;
             // A copy that has lost all it had is up to date. To restore it would empty the other device.
             if is_overtaken && in_flight.is_empty() && self.store.notes(State::Held)?.is_empty() {
                 self.part_from_original()?;
                 self.store.mark_copy(false)?;
             }
+            self.meet_leap(reached)?;
+            self.store.set_notices_read(now.0, now.1)?;
             Ok(changed)
         })
     }

@@ -142,7 +142,10 @@ impl Wallet {
             _ => true,
         };
         // A restore finds no request, but it finds the locks to the address that is this one's alone.
-        let known = [self.store.operations_for(request.digest())?, self.locks_to(&terms.payee)?];
+        let known = [
+            self.store.operations_for(request.digest())?,
+            self.locks_to(&terms.payee, terms.amount)?,
+        ];
         if let Some(first) = known.into_iter().flatten().find(stands) {
             return Err(Error::PaidBefore(first.into()));
         }

@@ -53,6 +53,7 @@ impl Proposal {
         amount: Amount,
         wallet: &Wallet,
         proxy: &Proxy,
+        pays_as_offline: impl Fn(Amount) -> bool,
     ) -> Result<Option<Self>, Error> {
         let paying = |what: String, amount: Amount, fee: Amount| {
             let spendable = wallet.balance()?.spendable;
@@ -81,7 +82,7 @@ impl Proposal {
                 let what = format!("This locks {amount} to {to}, and cannot be taken back.");
                 Some(paying(what, amount, wallet.quote_lock(amount)?)?)
             }
-            Action::Send { offline: false, .. } => {
+            Action::Send { offline: false, .. } if !pays_as_offline(amount) => {
                 let what = format!("To send {amount}, the wallet first gets new notes.");
                 paying(what, amount, wallet.quote_fresh(amount, None)?)?.if_it_costs()
             }
@@ -90,7 +91,8 @@ impl Proposal {
                 let terms = request.terms();
                 wallet.check_payable(&request, proxy)?;
                 wallet.refuse_copy()?;
-                let fee = if offline { Amount::ZERO } else { wallet.quote_pay(&request, proxy)? };
+                let is_free = offline || terms.deliver_to.is_some() && pays_as_offline(terms.amount);
+                let fee = if is_free { Amount::ZERO } else { wallet.quote_pay(&request, proxy)? };
                 let what = format!("This pays {}.{}", terms.amount, describe(terms));
                 Some(paying(what, terms.amount, fee)?)
             }

@@ -98,6 +98,7 @@ pub fn error(error: &Error) -> Report {
             report.json["operation"] = operation_json(first)
         }
         Error::Preparing(Failure::Spent { .. }) => report = report.adding(COPY_IN_USE),
+        Error::OtherAddress => report = report.adding("Give it to `harbormint wallet recover`."),
         _ => {}
     }
     report
@@ -220,7 +221,11 @@ pub fn account(
             (json["amount"], json["accounts"]) =
                 (json!(total), rows.clone().map(row_json).collect());
             let rows = rows.map(|(address, amount)| format!("  {address} {amount}"));
-            lines([format!("Your accounts at the reserve hold {total}.")].into_iter().chain(rows))
+            let sum = format!(
+                "Your accounts at the reserve hold {total}. What another device has redeemed counts \
+                 only after a restore here."
+            );
+            lines([sum].into_iter().chain(rows))
         }
         Err(error) => format!("What your accounts hold is not known: {error}."),
     };
@@ -430,4 +435,19 @@ fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: 
         "spendable": spendable, "pending": pending,
         "unconfirmed": unconfirmed, "locked": locked, "unclaimed": unclaimed,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_of_doubles_gets_any_balance_exactly() {
+        let spendable = Amount((1 << 53) + 1);
+        let json = balance_json(Balance { spendable, ..Balance::default() });
+        let read = json["spendable"].as_f64().map(|it| Amount(it as u64));
+        harbormint_known_bug::fails(256, "rounded", || {
+            assert!(read.is_none_or(|it| it == spendable), "rounded");
+        });
+    }
 }

@@ -114,12 +114,13 @@ impl Visit<'_> {
     }
 
     pub async fn pay(&mut self, request: &PaymentRequest, offline: bool) -> Result<Report, Error> {
+        let as_offline = self.pays_as_offline(request.terms().amount);
         let (wallet, terms) = (&mut self.wallet, request.terms());
         let mut report = if !offline && terms.deliver_to.is_none() {
             let progress = wallet.pay_in_person(&self.network, request).await?;
             report::progress(wallet, &progress)
         } else {
-            let written = if offline || self.is_mint_silent && wallet.can_send(terms.amount) {
+            let written = if offline || as_offline {
                 wallet.pay_by_token(request, &self.proxy)?
             } else {
                 wallet.pay_by_fresh_token(&self.network, request, &self.proxy).await?

@@ -171,9 +171,9 @@ impl Visit<'_> {
     }
 
     async fn act(&mut self, action: &Action) -> Result<Report, Error> {
+        let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
+        let mut proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline)?;
         let (wallet, network) = (&mut self.wallet, &self.network);
-        let amount = self.amount;
-        let mut proposal = Proposal::of(action, amount, wallet, &self.proxy)?;
         if let Action::Deposit { .. } = action {
             proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
         }
@@ -239,8 +239,13 @@ impl Visit<'_> {
         })
     }
 
+    /// Whether a token for `amount` is made of the notes at hand, since the mint cannot reissue them.
+    pub fn pays_as_offline(&self, amount: Amount) -> bool {
+        self.is_mint_silent && self.wallet.can_send(amount)
+    }
+
     async fn send(&mut self, amount: Amount, offline: bool) -> Result<Report, Error> {
-        let written = if offline || self.is_mint_silent && self.wallet.can_send(amount) {
+        let written = if offline || self.pays_as_offline(amount) {
             self.wallet.send(amount)?
         } else {
             self.wallet.send_fresh(&self.network, amount).await?

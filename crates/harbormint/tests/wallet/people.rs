@@ -141,3 +141,13 @@ fn more_than_12_words_restore_a_wallet_that_has_a_past_and_make_no_new_one() {
     old.succeeds("deposit 50");
     assert_eq!(new.reads(&restore, &words)["balance"]["spendable"], 50);
 }
+
+#[test]
+fn no_fee_is_announced_for_a_token_that_a_silent_mint_cannot_reissue() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = charging(folder.path(), 1);
+    let alice = Member::funded(&local, folder.path());
+    drop(local);
+    let shown = alice.on_terminal("send 512 --timeout 1", None);
+    assert!(shown.contains("hmtoken1") && !shown.contains("fee is"), "{shown}");
+}

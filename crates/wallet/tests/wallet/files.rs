@@ -125,3 +125,15 @@ async fn words_or_counters_that_have_rotted_are_noticed() {
         assert!(error.code() == 704 && error.to_string().contains("restore"), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_cut_short_is_refused() {
+    let Member { wallet, folder } = Member::funded(&World::new(1), 100).await;
+    drop(wallet);
+    let path = folder.path().join("wallet.sqlite");
+    let whole = std::fs::read(&path).unwrap();
+    for length in [100, 4096, whole.len() / 2, whole.len() - 4096] {
+        std::fs::write(&path, &whole[..length]).unwrap();
+        assert_eq!(Wallet::open(folder.path()).err().map(|it| it.code()), Some(704), "{length}");
+    }
+}

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
 use harbormint_protocol::{
     Amount, Denomination, FederationId, Inputs, Lock, LockedNote, LockedToken, Nonce, Payee,
-    Rejection, Request, Tag, Terms, encode,
+    Rejection, Request, Salt, Tag, Terms, encode, limits::PASTED_BYTES_MAX,
 };
-use harbormint_wallet::{Balance, Status};
+use harbormint_wallet::{Backup, Balance, Kind, Status};
 
 use crate::{Member, fake::World, spendable, token};
 
@@ -174,4 +174,25 @@ async fn locking_takes_any_number_of_notes_and_only_this_mints_addresses() {
     let (_, token) = alice.lock(&world.honest(), Amount(269), payee).await.unwrap();
     alice.accept(&world.honest(), &token).await.unwrap();
     alice.prove(&world, 270).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payrolls_backup_is_short_enough_for_a_restore_to_read() {
+    let world = World::new(1);
+    let mut payroll = Member::funded(&world, 100).await;
+    let first = Member::new(&world).payee().unwrap();
+    let mut lock = payroll.lock(&world.honest(), Amount(8), first).await.unwrap();
+    let mut file = payroll.file();
+    let rows = file.transaction().unwrap();
+    for _ in 0..8_000 {
+        lock.number += 1;
+        lock.kind = Kind::Lock(Payee { salt: Salt(rand::random()), ..first });
+        let insert = "INSERT INTO operations (number, status, operation) VALUES (?, ?, ?)";
+        rows.execute(insert, (lock.number, encode(&lock.status), encode(&lock))).unwrap();
+    }
+    rows.commit().unwrap();
+    let payees: String =
+        payroll.open_payees().unwrap().iter().map(|it| format!("\n{it}")).collect();
+    let backup: Backup = format!("{}{payees}", *payroll.seed().words()).parse().unwrap();
+    assert!(backup.paid.contains(&first) && 2 * payees.len() < PASTED_BYTES_MAX);
 }

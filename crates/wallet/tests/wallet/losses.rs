@@ -62,9 +62,22 @@ async fn a_wallet_that_has_read_lost_notices_does_not_miss_its_own() {
     };
     assert_eq!(lose(&world, look).await, 0);
     let new = restored(&world, old.seed(), None).await;
-    old.read_notices(&network).await.unwrap();
+    assert_eq!(old.overtaken_by(&network).await, 100);
     assert_eq!(old.holds(), Default::default());
     new.prove(&world, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_loss_the_restores_before_this_devices_are_no_news() {
+    let world = World::new(1);
+    let (network, first) = (world.honest(), Member::funded(&world, 100).await);
+    restored(&world, first.seed(), None).await;
+    let mut alice = restored(&world, first.seed(), None).await;
+    let (payment, token) = alice.send(Amount(8)).unwrap();
+    Member::new(&world).receive(&network, &token).await.unwrap();
+    lose(&world, async {}).await;
+    alice.read_notices(&network).await.unwrap();
+    assert_eq!(alice.operation(payment.number).unwrap().unwrap().status, Status::Unclaimed);
 }
 
 #[tokio::test(start_paused = true)]

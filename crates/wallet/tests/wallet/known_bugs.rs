@@ -1,0 +1,54 @@
+//! What the ledger cannot tell a wallet. Each test ends with what should hold, and does not.
+
+use harbormint_known_bug::fails;
+use harbormint_protocol::Amount;
+use harbormint_transport::proxy::Proxy;
+use harbormint_wallet::{Order, Status};
+
+use crate::{Member, fake::World, restores::restored};
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_was_paid_offline_is_not_paid_again_after_a_restore() {
+    let world = World::new(1);
+    let (mut alice, mut bob) = (Member::funded(&world, 100).await, Member::new(&world));
+    let request = bob.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+    let (_, token) = alice.pay_by_token(&request, &Proxy::default()).unwrap().saved().unwrap();
+    bob.receive(&world.honest(), &token).await.unwrap();
+    let heir = restored(&world, alice.seed(), None).await;
+    let again = heir.check_payable(&request, &Proxy::default());
+    fails(255, "payable again", || assert!(again.is_err(), "payable again"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_device_doubts_no_token_that_was_claimed_before() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (payment, token) = alice.send(Amount(8)).unwrap();
+    Member::new(&world).receive(&network, &token).await.unwrap();
+    restored(&world, alice.seed(), None).await;
+    alice.read_notices(&network).await.unwrap();
+    let status = alice.operation(payment.number).unwrap().unwrap().status;
+    fails(255, "Overtaken", || assert_eq!(status, Status::Spent));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_image_does_not_show_what_its_original_has_paid_offline() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let mut image = alice.copy();
+    Member::new(&world).receive(&network, &alice.send(Amount(8)).unwrap().1).await.unwrap();
+    image.read_notices(&network).await.unwrap();
+    image.look_for_copy(&network).await.unwrap();
+    fails(255, "too much", || assert!(image.holds().spendable <= Amount(92), "too much"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_device_knows_the_accounts_that_the_other_has_redeemed_to() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let mut heir = restored(&world, alice.seed(), None).await;
+    heir.redeem(&network, Amount(8), alice.address()).await.unwrap();
+    alice.read_notices(&network).await.unwrap();
+    let known = alice.accounts().unwrap();
+    fails(255, "left out", || assert_eq!(known, heir.accounts().unwrap(), "left out"));
+}
