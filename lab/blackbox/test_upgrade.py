@@ -33,18 +33,18 @@ class Upgrade(unittest.TestCase):
         return mint
 
     def test_a_mint_of_977a911_pays_every_member_exactly_once(self) -> None:
-        self.pay_every_member(self.unpack("977a911"), web_stores=["purses"])
+        self.pay_every_member(self.unpack("977a911"), web_stores=["purses"], are_copies=True)
 
     def test_a_mint_of_c2d3a44_pays_every_member_exactly_once(self) -> None:
         mint = self.unpack("c2d3a44")
         for name in members(mint, "wallets"):
             make_original(mint.folder / "wallets" / name)
-        self.pay_every_member(mint, web_stores=list(WEB_STORES))
+        self.pay_every_member(mint, web_stores=list(WEB_STORES), are_copies=False)
         links = {mint.page(number, "/amendments/1") for number in GUARDIANS}
         self.assertEqual(links, {mint.get(GATEWAY, "/amendments/1")})
         self.assertIn(FORMER_GATEWAY.encode(), links.pop() or b"")
 
-    def pay_every_member(self, mint: Mint, web_stores: list[str]) -> None:
+    def pay_every_member(self, mint: Mint, web_stores: list[str], are_copies: bool) -> None:
         tokens = json.loads((mint.folder / "tokens.json").read_text())
         library = bundle(ROOT / "web", mint.folder)
         wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
@@ -66,6 +66,8 @@ class Upgrade(unittest.TestCase):
         mint.start_gateway("--receipt-file=data/gateway.receipt")
         invite = mint.invite(mint.first_port + GATEWAY)
         together(partial(it, "join", invite) for it in [*wallets.values(), *every_purse])
+        if are_copies:
+            together(partial(wallet, "restore") for wallet in wallets.values())
         together(partial(finish, wallet) for wallet in wallets.values())
         together(partial(finish_in_web, purse) for purse in every_purse)
         stranger = Wallet.command_line(mint, "stranger")

@@ -181,7 +181,7 @@ async fn a_payrolls_backup_is_short_enough_for_a_restore_to_read() {
     let world = World::new(1);
     let mut payroll = Member::funded(&world, 100).await;
     let first = Member::new(&world).payee().unwrap();
-    let mut lock = payroll.lock(&world.honest(), Amount(8), first).await.unwrap();
+    let (mut lock, _) = payroll.lock(&world.honest(), Amount(8), first).await.unwrap();
     let mut file = payroll.file();
     let rows = file.transaction().unwrap();
     for _ in 0..8_000 {
