@@ -10,7 +10,7 @@ The request lives only in the command, which gave up like any other. Its report 
 
 ## The fix
 
-With a token in hand it waits for the folder without a deadline, and writes the token down before any question. At a terminal a wrong paste leaves the request waiting. Any other token is taken as `receive` does. Too little is error 735. The wallet remembers the place of the last notice of another device, since a restore that takes nothing from an empty till leaves no line in its history.
+With a token in hand it waits for the folder without a deadline, and writes the token down before any question. At a terminal a wrong paste leaves the request waiting. Any other token is taken as `receive` does. Too little is error 735. The wallet remembers the last notice of another device, since a restore that takes nothing from an empty till leaves no line in its history.
 
 ## The cost
 

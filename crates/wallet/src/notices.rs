@@ -58,7 +58,11 @@ impl Wallet {
                 unexplained.clear();
             }
         }
-        let is_overtaken = unexplained.iter().any(|(_, id)| !in_flight.contains(id))
+        let others = unexplained.iter().map(|(_, id)| *id).rfind(|id| !in_flight.contains(id));
+        if let Some(id) = others {
+            self.store.set_others_notice(id)?;
+        }
+        let is_overtaken = others.is_some()
             || match suspicion {
                 Suspicion::None => false,
                 Suspicion::IfSpent(oldest) => network.check(&[oldest]).await? == [true],

@@ -1,7 +1,8 @@
 //! Asking for a payment, and taking the token that answers. `docs/payments.md` has the rules.
 
 use harbormint_protocol::{
-    Amount, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
+    Amount, LockedToken, NoticeId, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms,
+    Salt,
 };
 
 use crate::{Error, Kind, Wallet, Written};
@@ -22,6 +23,8 @@ pub struct Waiting {
     request: Option<PaymentRequest>,
     /// The last operation from before it.
     after: u64,
+    /// The last restore elsewhere that the wallet knew of then.
+    others_notice: Option<NoticeId>,
 }
 
 impl Waiting {
@@ -45,7 +48,11 @@ impl Wallet {
     ///
     /// If the result is dropped, only [`Self::recover`] takes such a token.
     pub fn request_and_wait(&self, order: Order) -> Result<Waiting, Error> {
-        Ok(Waiting { request: Some(self.sign_request(order)?), after: self.last_number()? })
+        Ok(Waiting {
+            request: Some(self.sign_request(order)?),
+            after: self.last_number()?,
+            others_notice: self.store.others_notice()?,
+        })
     }
 
     /// Takes the one token that `waiting` is for, whatever it is worth. After an error it waits on.
@@ -57,7 +64,8 @@ impl Wallet {
         token: &LockedToken,
     ) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
-        let is_overtaken = self.since(waiting.after)?.iter().any(|op| op.kind == Kind::Overtaken);
+        let is_overtaken = self.since(waiting.after)?.iter().any(|op| op.kind == Kind::Overtaken)
+            || self.store.others_notice()? != waiting.others_notice;
         let request =
             waiting.request().filter(|it| it.terms().payee == token.payee && !is_overtaken);
         let written =

@@ -103,6 +103,20 @@ fn a_till_that_knows_of_a_restore_elsewhere_calls_no_token_final() {
 }
 
 #[test]
+fn nor_does_a_till_from_which_that_restore_took_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, bob) = alice_and_bob(folder.path());
+    let mut till = Till::open(&bob, "100 --offline");
+    let (heir, _) = Member(bob.0.clone()).restore(&local, "--direct");
+    let token = alice.token(&format!("pay {}", till.request));
+    heir.succeeds(&format!("recover {token}"));
+    heir.succeeds("restore");
+    bob.succeeds("check");
+    till.give(&token);
+    assert_eq!(till.ends(1)["error"]["code"], 718);
+}
+
+#[test]
 fn a_sale_names_its_fee() {
     let folder = tempfile::tempdir().unwrap();
     let local = charging(folder.path(), 3);

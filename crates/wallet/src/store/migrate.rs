@@ -34,6 +34,7 @@ const COPY_FROM_5: &str = "
 ";
 const FROM_6_TO_7: &str = "
     ALTER TABLE wallet ADD COLUMN leaps INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE wallet ADD COLUMN others_notice BLOB;
     ALTER TABLE wallet ADD COLUMN checksum BLOB NOT NULL DEFAULT x'';
 ";
 /// Of the balance, or failing that of an unclaimed token.

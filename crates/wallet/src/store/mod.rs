@@ -189,6 +189,15 @@ impl Store {
         self.write("UPDATE wallet SET leaps = ?", [leaps])
     }
 
+    pub fn others_notice(&self) -> Result<Option<NoticeId>> {
+        let query = "SELECT others_notice FROM wallet";
+        self.connection.query_row(query, (), |row| Ok(row.get::<_, Option<_>>(0)?.map(NoticeId)))
+    }
+
+    pub fn set_others_notice(&self, id: NoticeId) -> Result<()> {
+        self.write("UPDATE wallet SET others_notice = ?", [id.0])
+    }
+
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
         self.connection.prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?.exists([id.0])
     }

@@ -19,6 +19,8 @@ CREATE TABLE wallet (
     suspicion BLOB NOT NULL DEFAULT x'00',
     -- How many of the mint's accepted losses the wallet has dealt with.
     leaps INTEGER NOT NULL DEFAULT 0,
+    -- The id of the last restore notice that another device with these words has filed.
+    others_notice BLOB,
     -- Of the words and the counters.
     checksum BLOB NOT NULL DEFAULT x''
 ) STRICT;

@@ -90,7 +90,7 @@ async fn a_wallet_of_version_6_opens_whole_and_is_no_copy() {
     let world = World::new(1);
     let alice = Member::funded(&world, 100).await;
     let columns = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
-        PRAGMA user_version = 6;";
+        ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
     alice.file().execute_batch(columns).unwrap();
     alice.restart().restart().prove(&world, 100).await;
 }
