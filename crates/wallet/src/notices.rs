@@ -18,8 +18,21 @@ impl Wallet {
     /// Reads the new restore notices, and drops whatever another device has taken.
     ///
     /// Call it after [`Self::resume`], and before a balance is shown or spent. It returns the
-    /// operations that it has added or changed.
+    /// operations that it has added or changed. If the mint has lost receipts, it reissues the balance.
     pub async fn read_notices(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Vec<Operation>, Error> {
+        let leaps = self.store.leaps()?;
+        let mut changed = self.follow_notices(network).await?;
+        if self.store.leaps()? > leaps {
+            changed.extend(self.resume(network).await?);
+        }
+        Ok(changed)
+    }
+
+    /// [`Self::read_notices`], which leaves any reissue pending.
+    pub(crate) async fn follow_notices(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
@@ -31,14 +44,25 @@ impl Wallet {
         // A restore that is over cannot take notes that this wallet is yet to get.
         let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
         let is_ours = |id, mac| self.keys.notice(id) == mac;
-        let (ours, end) = network.notices(read, may_skip, is_ours).await?;
+        let (mut ours, mut end, reached) = network.notices(read, may_skip, is_ours).await?;
+        let is_past_loss = reached.leaps() > self.store.leaps()?;
+        if is_past_loss {
+            (ours, end, _) = network.notices(0, may_skip, is_ours).await?;
+        }
         let mut unexplained = Vec::new();
         for (place, id) in ours {
             if !self.store.is_own_notice(id)? {
                 unexplained.push((place, id));
+            } else if is_past_loss {
+                // Those were the devices before this one.
+                unexplained.clear();
             }
         }
-        let is_overtaken = unexplained.iter().any(|(_, id)| !in_flight.contains(id))
+        let others = unexplained.iter().map(|(_, id)| *id).rfind(|id| !in_flight.contains(id));
+        if let Some(id) = others {
+            self.store.set_others_notice(id)?;
+        }
+        let is_overtaken = others.is_some()
             || match suspicion {
                 Suspicion::None => false,
                 Suspicion::IfSpent(oldest) => network.check(&[oldest]).await? == [true],
@@ -55,17 +79,18 @@ impl Wallet {
             Some((place, _)) => (*place, suspicion),
             None => (end, if is_overtaken { suspicion } else { Suspicion::None }),
         };
-        if spent.is_empty() && now == (read, suspicion) {
+        if spent.is_empty() && now == (read, suspicion) && !is_past_loss {
             return Ok(Vec::new());
         }
         self.store.transact(|| {
-            self.store.set_notices_read(now.0, now.1)?;
             let changed = self.drop_all(&spent, Status::Overtaken)?;
             // A copy that has lost all it had is up to date. To restore it would empty the other device.
             if is_overtaken && in_flight.is_empty() && self.store.notes(State::Held)?.is_empty() {
                 self.part_from_original()?;
                 self.store.mark_copy(false)?;
             }
+            self.meet_leap(reached)?;
+            self.store.set_notices_read(now.0, now.1)?;
             Ok(changed)
         })
     }

@@ -1,7 +1,8 @@
 //! Asking for a payment, and taking the token that answers. `docs/payments.md` has the rules.
 
 use harbormint_protocol::{
-    Amount, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
+    Amount, LockedToken, NoticeId, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms,
+    Salt,
 };
 
 use crate::{Error, Kind, Wallet, Written};
@@ -18,12 +19,18 @@ pub struct Order {
 
 /// A request that only this value can take a payment for. No copy of the wallet's files knows it.
 #[derive(Debug)]
-pub struct Waiting(Option<PaymentRequest>);
+pub struct Waiting {
+    request: Option<PaymentRequest>,
+    /// The last operation from before it.
+    after: u64,
+    /// The last restore elsewhere that the wallet knew of then.
+    others_notice: Option<NoticeId>,
+}
 
 impl Waiting {
     /// The request, until it is paid.
     pub fn request(&self) -> Option<&PaymentRequest> {
-        self.0.as_ref()
+        self.request.as_ref()
     }
 }
 
@@ -41,20 +48,29 @@ impl Wallet {
     ///
     /// If the result is dropped, only [`Self::recover`] takes such a token.
     pub fn request_and_wait(&self, order: Order) -> Result<Waiting, Error> {
-        Ok(Waiting(Some(self.sign_request(order)?)))
+        Ok(Waiting {
+            request: Some(self.sign_request(order)?),
+            after: self.last_number()?,
+            others_notice: self.store.others_notice()?,
+        })
     }
 
     /// Takes the one token that `waiting` is for, whatever it is worth. After an error it waits on.
+    ///
+    /// Once the wallet has found itself overtaken, the other device may have recovered that token.
     pub fn accept_awaited(
         &mut self,
         waiting: &mut Waiting,
         token: &LockedToken,
     ) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
-        let request = waiting.request().filter(|it| it.terms().payee == token.payee);
+        let is_overtaken = self.since(waiting.after)?.iter().any(|op| op.kind == Kind::Overtaken)
+            || self.store.others_notice()? != waiting.others_notice;
+        let request =
+            waiting.request().filter(|it| it.terms().payee == token.payee && !is_overtaken);
         let written =
             self.take_locked(token, Kind::Accept, Some(request.ok_or(Error::OtherAddress)?))?;
-        waiting.0 = None;
+        waiting.request = None;
         Ok(written)
     }
 

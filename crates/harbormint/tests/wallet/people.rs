@@ -21,7 +21,7 @@ use crate::{Member, PROGRAM, charging, federation};
 
 impl Member {
     /// What a terminal shows. With `keys` a person has typed the command, and otherwise a script runs it.
-    fn on_terminal(&self, arguments: &str, keys: Option<&str>) -> String {
+    pub fn on_terminal(&self, arguments: &str, keys: Option<&str>) -> String {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let mut screen = File::from(openpt(flags).unwrap());
         unlockpt(&screen).unwrap();
@@ -49,13 +49,13 @@ impl Member {
         String::from_utf8(shown).unwrap()
     }
 
-    fn reads(&self, arguments: &str, input: impl AsRef<[u8]>) -> Value {
+    pub fn reads(&self, arguments: &str, input: impl AsRef<[u8]>) -> Value {
         let mut command = self.start(&format!("{arguments} --timeout 600"));
         _ = command.stdin.take().unwrap().write_all(input.as_ref());
         serde_json::from_slice(&command.wait_with_output().unwrap().stdout).unwrap()
     }
 
-    fn spendable(&self) -> u64 {
+    pub fn spendable(&self) -> u64 {
         self.succeeds("balance --offline")["balance"]["spendable"].as_u64().unwrap()
     }
 }
@@ -140,4 +140,14 @@ fn more_than_12_words_restore_a_wallet_that_has_a_past_and_make_no_new_one() {
     old.succeeds("faucet 50");
     old.succeeds("deposit 50");
     assert_eq!(new.reads(&restore, &words)["balance"]["spendable"], 50);
+}
+
+#[test]
+fn no_fee_is_announced_for_a_token_that_a_silent_mint_cannot_reissue() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = charging(folder.path(), 1);
+    let alice = Member::funded(&local, folder.path());
+    drop(local);
+    let shown = alice.on_terminal("send 512 --timeout 1", None);
+    assert!(shown.contains("hmtoken1") && !shown.contains("fee is"), "{shown}");
 }
