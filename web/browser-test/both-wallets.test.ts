@@ -1,6 +1,7 @@
 // Either wallet restores what the other made, and notices the other's restore.
 
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { after, before, describe, test } from "node:test";
 import { MemoryStore, missing, verifyProof, Wallet } from "../core/index.ts";
 import { LocalFederation, PATIENCE_MS } from "./federation.ts";
@@ -12,6 +13,57 @@ const commandLine =
   (member: string) =>
   async (...command: string[]) =>
     JSON.parse(await mint.wallet(member, "--json", ...command));
+
+/** What a scenario asks of either wallet. A call that is refused throws its `code`. */
+interface Member {
+  deposit(amount: bigint): Promise<unknown>;
+  send(amount: bigint): Promise<string>;
+  pay(request: string): Promise<string>;
+  receive(token: string): Promise<unknown>;
+  spendable(): Promise<bigint>;
+  statusesOf(kind: string): Promise<string[]>;
+  words(): Promise<string>;
+}
+
+async function inBrowser(words?: string): Promise<Member> {
+  const wallet = await join(words);
+  await wallet.resume();
+  return {
+    deposit: (amount) => wallet.faucet(amount).then(() => wallet.deposit(amount)),
+    send: async (amount) => (await wallet.send(amount)).token!,
+    pay: async (request) => (await wallet.pay(request)).token!,
+    receive: (token) => wallet.receive(token),
+    spendable: async () => (await wallet.overview()).balance.spendable,
+    statusesOf: async (kind) => statuses(await wallet.history(), kind),
+    words: () => wallet.words(),
+  };
+}
+
+async function onCommandLine(words?: string): Promise<Member> {
+  const name = randomUUID();
+  const cli = (...command: string[]) =>
+    commandLine(name)(...command).catch((error) => Promise.reject(JSON.parse(error.stdout).error));
+  await (words ? mint.restore(name, words) : cli("join", mint.invite));
+  return {
+    deposit: (amount) => cli("faucet", `${amount}`).then(() => cli("deposit", `${amount}`)),
+    send: async (amount) => (await cli("send", `${amount}`)).token,
+    pay: async (request) => (await cli("pay", request)).token,
+    receive: (token) => cli("receive", token),
+    spendable: async () => BigInt((await cli("balance")).balance.spendable),
+    statusesOf: async (kind) => statuses((await cli("history")).operations, kind),
+    words: async () => (await cli("words")).words,
+  };
+}
+
+async function funded(open: () => Promise<Member>): Promise<Member> {
+  const member = await open();
+  await member.deposit(1000n);
+  return member;
+}
+
+function statuses(operations: { kind: string; status: string }[], kind: string): string[] {
+  return operations.filter((it) => it.kind === kind).map(({ status }) => status);
+}
 
 describe("both wallets", { concurrency: true }, () => {
   before(() => mint.start());
@@ -70,4 +122,28 @@ describe("both wallets", { concurrency: true }, () => {
     await cli("check");
     assert.equal((await cli("balance")).balance.spendable, 0);
   });
+
+  for (const [first, second] of [
+    [inBrowser, onCommandLine],
+    [onCommandLine, inBrowser],
+  ] as const) {
+    test(`a request that was paid ${first.name} is not paid again ${second.name}`, async () => {
+      const [payer, stall] = [await funded(first), await join()];
+      const requests = [100n, 200n].map((amount) => stall.request({ amount }));
+      await stall.receive(await payer.pay(requests[0]!));
+      await payer.pay(requests[1]!);
+      const heir = await second(await payer.words());
+      for (const request of requests) await assert.rejects(heir.pay(request), { code: 731 });
+      assert.equal(await heir.spendable(), 700n);
+    });
+
+    test(`an own token that was collected is not called returned ${first.name}`, async () => {
+      const [payer, payee] = [await funded(first), await second()];
+      const token = await payer.send(100n);
+      await payee.receive(token);
+      await payer.receive(token).catch(() => {});
+      assert.match((await payer.statusesOf("send")).join(), /^(done|spent)$/);
+      assert.deepEqual([await payer.spendable(), await payee.spendable()], [900n, 100n]);
+    });
+  }
 });
