@@ -3,6 +3,7 @@
 mod amendments;
 mod auditors;
 mod config;
+mod confirm;
 pub mod dashboard;
 mod http;
 pub mod secrets;
@@ -30,6 +31,7 @@ use tokio::{
 };
 
 pub use config::Config;
+pub use confirm::confirm_copy;
 use dashboard::Headroom;
 use space::Space;
 
@@ -121,6 +123,7 @@ impl Config {
             );
             let monitor = setup.monitor.clone();
             front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
+            amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
             let (clock, monitor) = (front.child("space"), setup.monitor.clone());
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {

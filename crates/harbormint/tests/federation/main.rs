@@ -5,10 +5,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod amended;
 mod audit;
 mod backups;
 mod bad_input;
 mod bursts;
+mod copies;
 mod crashes;
 mod crowds;
 mod dashboard;
@@ -29,6 +31,7 @@ mod races;
 mod rates;
 mod readiness;
 mod relay;
+mod reserve_copies;
 mod reserve_files;
 mod restart;
 mod setup;
