@@ -38,6 +38,12 @@ test("decimals follow either mark, and thousands only the locale's", () => {
     ["en", KWD, "1,250", undefined],
     ["de", KWD, "1.250", undefined],
     ["ar-EG", EUR, "١٢٫٥٠", 1250n],
+    ["ar-EG", EUR, "12\u060c50", 1250n],
+    ["ar-KW", KWD, "12\u066b500", 12_500n],
+    ["ar-KW", KWD, "12\u060c500", undefined],
+    ["ar-KW", KWD, "12\u066c500", undefined],
+    ["ar-KW", undefined, "12\u066c500", 12_500n],
+    ["es", KWD, "12'500", undefined],
   ] as const) {
     const parse = () => parseAmount(typed, unit, locale);
     if (amount) assert.equal(parse(), amount, `${typed} in ${locale}`);
@@ -63,7 +69,7 @@ const LOCALES = Intl.NumberFormat.supportedLocalesOf([
 
 test("one zero too many is never a thousand times the amount", () => {
   for (const locale of LOCALES)
-    for (const typed of ["12.500", "7,250"])
+    for (const typed of ["12.500", "7,250", "7'250", "7\u060c250", "7\u066c250"])
       assert.throws(() => parseAmount(typed, EUR, locale), { code: 711 }, locale);
   for (const typed of ["12.500", "7,250", "1.250.000"])
     assert.throws(() => parseAmount(typed, undefined, "fr"), { code: 711 }, typed);

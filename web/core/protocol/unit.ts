@@ -30,12 +30,12 @@ export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint
   const [point, group] = ["decimal", "group"].map((type) =>
     inAscii(parts.find((it) => it.type === type)?.value ?? "", locale),
   );
-  const doubtful = /^[1-9]\d{0,2}([.,])\d{3}$/.exec(text)?.[1];
-  const isAsShown = (decimals === 3 && doubtful === point) || (!decimals && doubtful === group);
+  const doubtful = /^[1-9]\d{0,2}([.,'])\d{3}$/.exec(text)?.[1];
+  const isClear = decimals ? decimals === 3 && doubtful === point : [group, "'"].includes(doubtful);
   const amount = [point!, point === "." ? "," : "."]
     .map((mark) => read(text, decimals, mark, group!))
     .find((it) => it !== undefined);
-  if (amount !== undefined && (!doubtful || isAsShown)) return amount;
+  if (amount !== undefined && (!doubtful || isClear)) return amount;
   const example = formatOf(locale, decimals).format(12.5);
   throw new Problem(
     Code.badAmount,
@@ -71,7 +71,8 @@ function inAscii(text: string, locale: string | undefined): string {
     .replace(/\p{Cf}/gu, "")
     .replace(/\P{ASCII}/gu, (it) => (digits.includes(it) ? `${digits.indexOf(it)}` : it))
     .replaceAll("\u066b", ".")
-    .replace(/[\u2019\u060c\u066c\u2e41]/g, "'");
+    .replace(/[\u060c\u2e41]/g, ",")
+    .replace(/[\u2019\u066c]/g, "'");
 }
 
 function formatOf(locale: string | undefined, decimals: number): Intl.NumberFormat {
