@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { ask } from "../core/net/http.ts";
+import { connectionTo } from "../core/net/routes.ts";
 import { wordingOf } from "../app/outcomes.ts";
 import { AccountText, Wallet } from "../core/index.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
@@ -88,3 +90,15 @@ async function withPayouts(world: Simulation, ...amounts: bigint[]): Promise<Dev
   for (const amount of amounts) await world.run(member.wallet.redeem(amount));
   return member;
 }
+
+test("a page under HTTPS says why it cannot call a reserve that has none", async (t) => {
+  const world = new Simulation(t);
+  const connection = connectionTo([], { fetch: () => Promise.reject(new TypeError("blocked")) });
+  const call = (url: string) =>
+    world.run(ask(connection, [url], { party: "reserve", path: "/terms", verify: String }));
+  await assert.rejects(call("http://reserve.example"), /reserve is not answering/);
+  Object.assign(globalThis, { location: new URL("https://wallet.example") });
+  t.after(() => Reflect.deleteProperty(globalThis, "location"));
+  await assert.rejects(call("http://reserve.example"), /reserve has no https:/);
+  await assert.rejects(call("http://127.0.0.1"), /reserve is not answering/);
+});

@@ -3,6 +3,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
 import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
+import { isBarred } from "./routes.ts";
 
 export interface Connection {
   fetch: typeof fetch;
@@ -111,9 +112,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   } catch {
     const [delay] = delayed.values();
     if (delay) throw new Delay(delay);
+    const flaw = urls.every(isBarred)
+      ? "has no https:// address, so this page cannot call it. Tell the mint's operators"
+      : "is not answering";
     const cause = connection.isOffline()
       ? "You are offline"
-      : `The ${call.party ?? "mint"} is not answering`;
+      : `The ${call.party ?? "mint"} ${flaw}`;
     throw new Problem(Code.noAnswer, `${cause}. No money has moved. Try again later.`);
   } finally {
     clearTimeout(timer);
