@@ -8,7 +8,7 @@ import {
   Wallet,
   type Overview,
 } from "../core/index.ts";
-import { useInterval, usePersistence, useRegularly, useRoute } from "./hooks.ts";
+import { useInterval, usePersistence, useRegularly, useRepeatedly, useRoute } from "./hooks.ts";
 import { nextNumber } from "./lines.ts";
 import { Ask, AskForRest, Asking } from "./screens/ask.tsx";
 import { Line } from "./screens/details.tsx";
@@ -51,6 +51,8 @@ export function App({ store }: { store: WatchedStore }) {
     return store.watch(open);
   }, [wallet]);
   useInterval(open, RESUME_INTERVAL_MS, wallet === undefined && !!unopened);
+  // One lost download undoes a registration. A page that came over plain HTTP from another machine can have none.
+  useRepeatedly(async () => navigator.serviceWorker?.register("worker.js"), RESUME_INTERVAL_MS, []);
 
   const [hasJustJoined, setHasJustJoined] = useState(false);
   const join: Join = async (invite, words) => {

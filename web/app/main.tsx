@@ -5,7 +5,4 @@ import { BrowserStore } from "../core/index.ts";
 import { App } from "./app.tsx";
 import { WatchedStore } from "./watched-store.ts";
 
-// There is no service worker on a page that came over plain HTTP from another machine.
-void navigator.serviceWorker?.register("worker.js").catch(() => {});
-
 render(<App store={new WatchedStore(new BrowserStore())} />, document.body);

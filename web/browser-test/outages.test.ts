@@ -3,14 +3,15 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { PATIENCE_MS as WALLETS_PATIENCE_MS } from "../core/limits.ts";
-import { until } from "./federation.ts";
+import { PATIENCE_MS, until } from "./federation.ts";
 import { photograph, type Phone } from "./phone.ts";
+import { serveWallet } from "./site.ts";
 import { townWith } from "./suite.ts";
 
 const MINT = /\/(notices|check|find|submit|amendments\/\d+)$/;
 
 describe("in an outage", () => {
-  const { member, mint } = townWith();
+  const { member, mint, newPage } = townWith();
 
   test("a reload shows the deposit or redemption that had begun", async () => {
     const ada = await member("1,000");
@@ -67,6 +68,22 @@ describe("in an outage", () => {
     await ada.beUnhurried(WALLETS_PATIENCE_MS);
     await ada.go("Deposit");
     await ada.sees("9,000");
+  });
+
+  test("a first visit that loses a download still leaves a wallet that opens offline", async (t) => {
+    let lost = 0;
+    const site = await serveWallet((name) => name === "crew.js" && lost++ === 0);
+    t.after(() => site.close());
+    const page = await newPage();
+    page.setDefaultTimeout(PATIENCE_MS);
+    await page.goto(site.url);
+    await until(() =>
+      page.evaluate(async () => !!(await navigator.serviceWorker.getRegistration())?.active),
+    );
+    assert(lost > 1);
+    site.close();
+    await page.reload();
+    await page.getByLabel("Invite code").waitFor();
   });
 
   test("no screen is silent until the wallet gives up", async () => {

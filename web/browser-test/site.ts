@@ -11,9 +11,10 @@ export interface Site {
   close(): void;
 }
 
-export async function serveWallet(): Promise<Site> {
+export async function serveWallet(isLost = (_name: string) => false): Promise<Site> {
   const server = createServer((request, response) => {
     const name = basename(request.url!) || "index.html";
+    if (isLost(name)) return void response.writeHead(503).end();
     const headers = { "Content-Type": TYPES[extname(name)] ?? "text/plain" };
     readFile(`dist/${name}`).then(
       (bytes) => response.writeHead(200, headers).end(bytes),

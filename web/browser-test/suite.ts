@@ -27,6 +27,7 @@ export function townWith(...options: string[]) {
       const program = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
       await promisify(execFile)(program, ["reserve", ...command, ...place], { cwd: mint.folder });
     },
+    newPage: () => browser.newPage(),
     newPhone: () => Phone.open(browser, mint.walletUrl),
     member: (deposit?: string) =>
       deposit && options.includes("--note-fee")
