@@ -12,6 +12,7 @@ process.chdir(import.meta.dirname);
 if (process.argv.includes("--tests")) {
   rmSync(".build", { recursive: true, force: true });
   const entryPoints = [
+    "core/node.ts",
     "test/*.test.ts",
     "browser-test/*.test.ts",
     "browser-test/restoring.ts",

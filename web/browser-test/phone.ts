@@ -71,15 +71,20 @@ export class Phone {
     return phone;
   }
 
-  /** Stores a whole purse where earlier releases did, and opens the wallet again. */
-  async keep(purse: Purse): Promise<void> {
+  /** Stores these records, and opens the wallet again. */
+  async keep(records: Map<string, unknown>): Promise<void> {
     await this.page.getByLabel("Invite code").waitFor();
-    const given = { ...purse, seen: [...purse.seen] };
-    await this.page.evaluate(async ({ seen, ...fields }) => {
+    // A set cannot be handed to a page.
+    const { seen } = records.get("purse") as Partial<Purse>;
+    const given = { entries: [...records], seen: seen && [...seen] };
+    await this.page.evaluate(async ({ entries, seen }) => {
       const opening = indexedDB.open("harbormint");
       await new Promise((resolve) => (opening.onsuccess = resolve));
       const transaction = opening.result.transaction("wallet", "readwrite");
-      transaction.objectStore("wallet").put({ ...fields, seen: new Set(seen) }, "purse");
+      for (const [key, value] of entries)
+        transaction
+          .objectStore("wallet")
+          .put(seen ? { ...(value as Purse), seen: new Set(seen) } : value, key);
       await new Promise((resolve) => (transaction.oncomplete = resolve));
     }, given);
     await this.page.reload();
