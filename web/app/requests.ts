@@ -18,13 +18,18 @@ export function requestStory(
 /** The badge is the whole sale's, since the goods are handed over on it. */
 function payeesStory(operation: Operation, usual: Story, sale: Sale): Partial<Story> {
   if (operation.problem) return {};
-  const { asked, got, unsettled } = sale;
+  const { asked, got, unsettled, earlier } = sale;
   const own = operation.amount - operation.lost;
   const story: Story = isFinalOffline(operation)
     ? { ...usual, title: "Received", tone: "good", explanation: FINAL }
     : usual;
   const say = (...sentences: (string | false)[]) =>
-    [sale.isSecond && SECOND, ...sentences].filter(Boolean).join(" ");
+    [
+      earlier && (earlier.got - earlier.unsettled < earlier.asked ? PERHAPS_SECOND : SECOND),
+      ...sentences,
+    ]
+      .filter(Boolean)
+      .join(" ");
   const part = `This part, of ${figure(own)}, is ${isFinal(operation) ? "" : "not "}final.`;
   if (sale.isCut) return { ...story, badge: "Part of a sale", tone: "plain", explanation: part };
   if (got < asked) {
@@ -45,6 +50,9 @@ function payeesStory(operation: Operation, usual: Story, sale: Sale): Partial<St
   const explanation = say(
     got > own && `You asked for ${figure(asked)}, and ${figure(got)} has come in parts.`,
     got > asked && `That is ${figure(got - asked)} more than you asked for.`,
+    got > own &&
+      unsettled > 0n &&
+      `But ${figure(unsettled)} of it is not final, so give nothing back for that yet.`,
     story.explanation,
   );
   const isPaid = isFinal(operation) && story.tone === "good";
@@ -78,6 +86,8 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
 }
 
 const SECOND = "This request had been paid already, so this is a second payment.";
+const PERHAPS_SECOND =
+  "An earlier payment for this request is not final, so give nothing back for that yet.";
 const FINAL = "The payment is final. You can spend it once your wallet has reached the mint.";
 
 const REFUSALS: Record<Refusal, string> = {

@@ -1,6 +1,6 @@
 // A sale is a request, the requests for its rest, and all that was paid for them.
 
-import type { Operation, Terms } from "../core/index.ts";
+import { saleIn, type Operation, type Terms } from "../core/index.ts";
 
 export interface Sale {
   asked: bigint;
@@ -8,8 +8,8 @@ export interface Sale {
   got: bigint;
   /** The part of that which is not final. */
   unsettled: bigint;
-  /** It had been paid in full, and this is what came after that. */
-  isSecond: boolean;
+  /** What had paid it in full, if this came after that. */
+  earlier: Sale | undefined;
   /** Its first payment is older than the history that was given, so none of these sums is the whole. */
   isCut: boolean;
 }
@@ -18,15 +18,16 @@ export interface Sale {
 export function saleOf(operation: Operation, history: Operation[]): Sale {
   const id = restId(operation.asked!);
   const parts = history
-    .filter((it) => it.number !== operation.number && it.asked && restId(it.asked) === id)
+    .filter((it) => it.number !== operation.number && restIdOf(it) === id)
     .concat(operation)
     .sort((a, b) => a.number - b.number);
-  const isCut = parts[0]!.asked!.id === id;
+  const isCut = parts[0]!.asked?.id === id;
   let sale: Sale | undefined;
   for (const part of parts) {
     if (!sale || sale.got >= sale.asked) {
       if (part.number > operation.number) break;
-      sale = { asked: part.asked!.amount, got: 0n, unsettled: 0n, isSecond: !!sale, isCut };
+      const asked = (part.asked ?? operation.asked!).amount;
+      sale = { asked, got: 0n, unsettled: 0n, earlier: sale, isCut };
     }
     const worth = part.problem ? 0n : part.amount - part.lost;
     sale.got += worth;
@@ -44,7 +45,12 @@ export function missingOf(operation: Operation, history: Operation[]): bigint {
 
 /** The id of each request for the rest of this one. */
 export function restId({ id, payee }: Terms): string {
-  return id.startsWith(REST) ? id : REST + payee.salt.slice(0, 12);
+  return id.startsWith(REST) ? id : REST + saleIn(payee.salt);
+}
+
+/** A token that was recovered knows no request, and pays its sale all the same. */
+function restIdOf({ asked, lockedTo }: Operation): string | undefined {
+  return asked ? restId(asked) : lockedTo && REST + saleIn(lockedTo);
 }
 
 export function isFinal(operation: Operation): boolean {

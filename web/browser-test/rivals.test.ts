@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { TOKEN_CHECK_WAIT_MS } from "../core/limits.ts";
+import { PATIENCE_MS as WALLETS_PATIENCE_MS, TOKEN_CHECK_WAIT_MS } from "../core/limits.ts";
 import { until } from "./federation.ts";
 import { photograph, type Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";
@@ -61,6 +61,30 @@ describe("at a mint with a fee", () => {
     await cy.receive(token, /already spent|^Receive 64\?/);
     for (const { page } of [bo, cy]) assert.equal(await page.getByLabel("Confirmation").count(), 0);
     await photograph(cy.page, "spent-at-fee");
+  });
+
+  test("a payment that was free when it began asks before it takes a fee", async () => {
+    const [ada, bo] = await Promise.all([member("5000"), member("5000")]);
+    await ada.go();
+    const all = /[\d,]+/.exec(await ada.page.getByLabel("Balance").innerText())![0];
+    const tab = await ada.newTab();
+    await ada.go("Send");
+    await ada.type("Amount", all);
+    await ada.beUnhurried();
+    await ada.beUnhurried(WALLETS_PATIENCE_MS);
+    await ada.page.route("**/notices", (route) => route.abort());
+    await ada.press("Show the payment");
+    await ada.sees(/^No answer has come yet/);
+    await tab.receive(await bo.send("3000"), "Receive 3,000?");
+    await tab.press("Receive it");
+    await tab.sees("Done");
+    await ada.page.unrouteAll();
+    const token = ada.page.getByLabel("Token");
+    await token.or(ada.page.getByLabel("Confirmation")).waitFor();
+    assert.equal(await token.count(), 0);
+    assert.match(await ada.fact("Fee"), /\d/);
+    await ada.press("Send it");
+    await token.waitFor();
   });
 
   test("a restore from the settings names one fee, and leaves the history's tokens good", async () => {

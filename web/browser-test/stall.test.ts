@@ -46,6 +46,31 @@ describe("a stall", () => {
     assert.equal(await stall.page.getByText(/missing/).count(), 0);
   });
 
+  for (const first of ["700", "740"])
+    test(`gives nothing back for ${first} that is not final`, async () => {
+      const [ada, stall] = await Promise.all([member("2,000"), member()]);
+      await stall.setOffline(true);
+      const link = await stall.ask("740");
+      await stall.take(await ada.send(first));
+      await stall.outcome();
+      await stall.receive(await ada.pay(link), "Paid");
+      assert.match(await stall.page.locator(".outcome p").innerText(), /is not final/);
+    });
+
+  test("that was closed before the rest came misses nothing once that is recovered", async () => {
+    const [ada, closed] = await Promise.all([member("2,000"), member()]);
+    await closed.ask("740");
+    await closed.take(await ada.send("400"));
+    const token = await ada.pay(await askForRest(closed));
+    const stall = await closed.newTab();
+    await closed.page.close();
+    await stall.receive(token, "Recover it");
+    await stall.press("Recover it");
+    await stall.sees("Done");
+    await stall.holds("740");
+    assert.deepEqual(await stall.page.locator(".history .badge").allInnerTexts(), ["Paid"]);
+  });
+
   test("is paid by each of two who pay one request", async () => {
     const [ada, bo, stall] = await Promise.all([member("1,000"), member("1,000"), member()]);
     await stall.setOffline(true);

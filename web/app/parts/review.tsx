@@ -2,6 +2,7 @@
 
 import type { ComponentChildren, VNode } from "preact";
 import { useState } from "preact/hooks";
+import { FeeGrown } from "../../core/index.ts";
 import { useIsRead, useTask, type Task } from "../hooks.ts";
 import { Form } from "./layout.tsx";
 
@@ -37,7 +38,11 @@ export function useReview(): Review {
     // Another tab may have changed the fee or the balance since the member was asked.
     if (question && JSON.stringify(question) !== JSON.stringify(agreed))
       return setAsked({ question, propose });
-    await carryOut(signal);
+    await carryOut(signal).catch(async (error: unknown) => {
+      const dearer = error instanceof FeeGrown && (await propose()).question;
+      if (!dearer) throw error;
+      setAsked({ question: dearer, propose });
+    });
   };
   return {
     task,

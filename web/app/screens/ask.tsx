@@ -47,7 +47,7 @@ export function AskForRest({ number, ...props }: Props & { number: number }): nu
     if (!line) return;
     const [{ asked }, amount] = [line.operation, missingOf(line.operation, line.history)];
     if (!asked || amount <= wallet.mint.noteFee) return go(`history/${number}`, "replace");
-    ask(wallet, { amount, id: restId(asked), memo: asked.memo });
+    ask(wallet, { amount, id: restId(asked), memo: asked.memo, restOf: asked });
   }, [!line]);
   return null;
 }

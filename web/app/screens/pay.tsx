@@ -47,7 +47,10 @@ export function Pay({ wallet, request }: Props & { request: string }): VNode {
       },
       async carryOut(signal) {
         try {
-          task.go(`history/${(await wallet.pay(request, signal, isLocked)).number}`, "replace");
+          task.go(
+            `history/${(await wallet.pay(request, signal, isLocked, quote.fee)).number}`,
+            "replace",
+          );
         } catch (error) {
           if (!(isLocked && error instanceof Problem && error.code === Code.noAnswer)) throw error;
           mayLock.current = false;

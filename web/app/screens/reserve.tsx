@@ -78,14 +78,15 @@ export function Redeem(props: Props) {
     const isOwn = !to || to === wallet.account;
     const own = to ? "Your account at the reserve" : "A new account of yours at the reserve";
     const payee = { name: "To", value: isOwn ? own : to, isCode: !isOwn };
+    const quote = await wallet.quote("redeem", amount);
     return {
       question: {
         title: isOwn ? `Redeem ${figure(amount)}?` : `Pay ${figure(amount)} to another account?`,
-        facts: [payee, ...costs(await wallet.quote("redeem", amount))],
+        facts: [payee, ...costs(quote)],
         caution: isOwn ? undefined : "You cannot take it back.",
         yes: "Redeem it",
       },
-      carryOut: (signal) => follow(review.task, () => wallet.redeem(amount, to, signal)),
+      carryOut: (signal) => follow(review.task, () => wallet.redeem(amount, to, signal, quote.fee)),
     };
   };
   return (

@@ -23,7 +23,7 @@ export function Send(props: Props) {
     const question = { title: `Send ${figure(amount)}?`, facts: costs(quote), yes: "Send it" };
     return {
       question: quote.fee > 0n ? question : undefined,
-      carryOut: (signal) => follow(review.task, () => wallet.send(amount, signal)),
+      carryOut: (signal) => follow(review.task, () => wallet.send(amount, signal, quote.fee)),
     };
   };
   const lock = async (): Promise<Proposal> => {
@@ -36,7 +36,8 @@ export function Send(props: Props) {
         caution: "You cannot take it back.",
         yes: "Send it",
       },
-      carryOut: (signal) => follow(review.task, () => wallet.lock(amount, payee, signal)),
+      carryOut: (signal) =>
+        follow(review.task, () => wallet.lock(amount, payee, signal, quote.fee)),
     };
   };
   return (

@@ -10,6 +10,7 @@ import type { Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
 import { nextNumber, operationsBetween } from "./past.ts";
 import { at, begin, type Purse } from "./purse.ts";
+import { quoteDeposit } from "./quotes.ts";
 import type { Secrets } from "./secrets.ts";
 
 /** The wallet's calls give the account in its text form. */
@@ -115,8 +116,9 @@ export async function prepareDeposit(
   return (purse) => {
     // An empty account gets no verdict, so a transfer from it would wait until money arrives.
     const meanwhile = drawnFrom(from, operationsBetween(purse, nextNumber(before)));
+    const feeQuoted = quoteDeposit(amount, purse, mint.noteFee).fee;
     if (funding && meanwhile <= funding.spare)
-      return begin(purse, { ...deposit, ...at("transferring") });
+      return begin(purse, { ...deposit, ...at("transferring"), feeQuoted });
     const { code, message } = tooLittleAtReserve();
     return begin(purse, { ...deposit, status: "failed", problem: { code, message } });
   };

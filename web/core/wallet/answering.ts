@@ -78,7 +78,7 @@ export async function deliverPayment(
     if (isSpent && number < purse.notices.operationsOvertaken)
       return closePayment(payment, "overtaken");
     payment.refusal = answer.status;
-    beginReturning(payment);
+    beginReturning(purse, payment);
   });
 }
 

@@ -29,6 +29,13 @@ export interface Wish {
   expires?: Date;
   /** The URL to which the payer posts its token. Without one, the payer shows it. */
   deliverTo?: string;
+  /** The request whose rest it asks for, in person. The two have one `saleIn` their salts. */
+  restOf?: Terms;
+}
+
+/** A locked token has only its request's salt, so that must tell which sale it is for. */
+export function saleIn(salt: Hex): Hex {
+  return salt.slice(0, 12);
 }
 
 export interface Delivery {
@@ -75,7 +82,10 @@ export class Till {
     const { mint, secrets } = this.context;
     checkAmount("send", wish.amount, mint);
     const fields = checked(wish);
-    const salt = fields.deliverTo ? markedSalt(secrets, this.purse.last()) : newSalt();
+    const sale = wish.restOf ? saleIn(wish.restOf.payee.salt) : "";
+    const salt = fields.deliverTo
+      ? markedSalt(secrets, this.purse.last())
+      : sale + newSalt().slice(sale.length);
     const terms = { payee: secrets.address(salt), ...fields };
     const request = RequestText.format(signRequest(terms, secrets.payee(salt)));
     const awaited = {

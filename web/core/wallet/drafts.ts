@@ -12,7 +12,7 @@ import { takeAfter, takeContested, takeOwn } from "./counters.ts";
 import { couldBeLocked, memoOf } from "./memos.ts";
 import { isPayment, paidOut, type Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
-import { outputsFor } from "./plan.ts";
+import { outputsWithin } from "./plan.ts";
 import { begin, newSalt, type Beginning, type Held, type Purse } from "./purse.ts";
 
 /** With the words, this fixes every byte of a request. */
@@ -50,10 +50,12 @@ export function nextDraft(
   const owed = owedOf(operation, total);
   // Where change is free, a redemption shows nothing of what the wallet holds.
   const kept = operation.payout && noteFee === 0n ? [] : purse.notes;
+  const feeLeft =
+    operation.feeQuoted && operation.feeQuoted - operation.fee - (deposit ? noteFee : 0n);
   // A request that locks notes has no other outputs, since a restore could not tell which are which.
   const denominations = operation.payee
     ? fewest(operation.amount)
-    : (operation.wanted ?? outputsFor(total - owed, noteFee, kept));
+    : (operation.wanted ?? outputsWithin(total - owed, noteFee, kept, feeLeft));
   // Notes that are too few to buy a new one can still be paid out, which costs no fee.
   const paid = denominations.length === 0 && operation.step !== "spending" ? total : owed;
   const recipe = { keyset, source, denominations, paid };

@@ -70,6 +70,8 @@ interface Kinds {
     subject: {
       /** Of the token that it recovers. */
       tokenId?: Hex;
+      /** The salt of the address that this token was locked to. */
+      lockedTo?: Hex;
       /** The shared operation whose notes it reissues. */
       sequelOf?: number;
       /** It reissues the balance because the mint has accepted a loss. */
@@ -131,6 +133,8 @@ export interface Line {
   timeMs: number;
   amount: bigint;
   fee: bigint;
+  /** Of money that comes in: the fee that it would have cost when it began. */
+  feeQuoted?: bigint;
   /** The worth of those of its notes that turned out to be spent. */
   lost: bigint;
   receipts: Receipt[];

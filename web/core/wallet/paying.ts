@@ -11,6 +11,7 @@ import { settleDoubt } from "./overtaken.ts";
 import { gather } from "./pile.ts";
 import { toTidy } from "./plan.ts";
 import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
+import { quoteNeed } from "./quotes.ts";
 import type { Runner } from "./runner.ts";
 
 export interface Payment {
@@ -20,8 +21,17 @@ export interface Payment {
   isOnline: boolean;
   /** Ends it, when the member no longer waits. */
   signal: AbortSignal | undefined;
+  /** All that the member has agreed to pay the mint for it. */
+  feeMax: bigint | undefined;
   /** Writes it down, with notes that have left the balance. */
   begin(purse: Purse, notes: Held[]): Operation;
+}
+
+/** Error 724 for a payment that would now cost more than its `feeMax`. */
+export class FeeGrown extends Problem {
+  constructor() {
+    super(Code.changeUnfinished, "The fee has grown meanwhile, so nothing was paid. Try again.");
+  }
 }
 
 /** Begins the payment, after making change or merging notes if it must. If it throws, it has not begun. */
@@ -55,14 +65,20 @@ const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNote
 async function withNotes(
   context: Context,
   runner: Runner,
-  { kind, signal, begin }: Payment,
+  { kind, amount, signal, feeMax, begin }: Payment,
   need: Need,
 ): Promise<Operation> {
   // No part of a redemption is paid if a later one is bound to fail. The payouts link these notes anyway.
   const chosen =
     kind === "redeem" ? choose((await context.store.readAll()).notes, need) : undefined;
   if (chosen && chosen.length > INPUT_NOTES_MAX) await dropSpent(context, chosen);
-  let mayWait = true;
+  const { noteFee } = context.mint;
+  const refuseDearer = ({ notes }: Purse) => {
+    if (feeMax === undefined || noteFee === 0n) return;
+    if ((quoteNeed(amount, need, notes, noteFee)?.fee ?? 0n) > feeMax - feePaid)
+      throw new FeeGrown();
+  };
+  let [mayWait, feePaid] = [true, 0n];
   for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
     const operation = await runner.record((purse) => {
       signal?.throwIfAborted();
@@ -70,6 +86,7 @@ async function withNotes(
       const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
       if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
       const notes = mayBeSpent(purse) ? undefined : choose(purse.notes, need);
+      if (notes) refuseDearer(purse);
       return notes && begin(purse, withdraw(purse, notes));
     });
     if (operation) return operation;
@@ -87,15 +104,16 @@ async function withNotes(
       signal?.throwIfAborted();
       gather(purse);
       const shouldWait = mayWait && purse.operations.some(isAwaited);
-      return shouldWait || choose(purse.notes, need)
-        ? undefined
-        : changeFor(purse, need, context.mint.noteFee);
+      if (shouldWait || choose(purse.notes, need)) return undefined;
+      refuseDearer(purse);
+      return changeFor(purse, need, noteFee);
     });
     if (!change) {
       mayWait &&= await runner.finishAll(isAwaited);
       continue;
     }
-    const { status, problem } = await runner.finish(change).catch(() => change);
+    const { status, problem, fee } = await runner.finish(change).catch(() => change);
+    feePaid += fee;
     // The next round drops what another device has spent, and pays a token from the rest.
     if (problem?.code === Code.spent && need.freshFrom !== undefined) continue;
     if (problem) throw new Problem(problem.code, problem.message);

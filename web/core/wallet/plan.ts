@@ -36,6 +36,17 @@ export function outputsFor(budget: bigint, fee: bigint, held: Coin[]): number[] 
   return small.some(isLow) ? stock(budget, fee) : fewest(budget, fee);
 }
 
+/** The same for no more than `feeMax`, if either choice allows that. `held` may have changed since that was quoted. */
+export function outputsWithin(
+  budget: bigint,
+  fee: bigint,
+  held: Coin[],
+  feeMax = budget,
+): number[] {
+  const choices = [outputsFor(budget, fee, held), fewest(budget, fee), stock(budget, fee)];
+  return choices.find((outputs) => budget - worth(coins(outputs)) <= feeMax) ?? choices[1]!;
+}
+
 /** Makes the `missing` part of a payment of `amount` out of `notes`, if they cover its fees. */
 export function split<T extends Coin>(
   notes: T[],
@@ -79,6 +90,24 @@ export function paddingFor<T extends Coin>(locked: Coin[], held: T[], fee: bigin
   return ALL.filter((it) => it < Math.max(...present) && !present.has(it))
     .flatMap((absent) => held.findLast(({ denomination }) => denomination === absent) ?? [])
     .slice(0, affordable(worth(locked), fee));
+}
+
+/** As much of it as `feeMax` allows. */
+export function paddingWithin<T extends Coin>(
+  locked: Coin[],
+  held: T[],
+  fee: bigint,
+  feeMax?: bigint,
+): T[] {
+  const padding = paddingFor(locked, held, fee);
+  const cost = (budget: bigint) => budget - worth(coins(outputsWithin(budget, fee, [], feeMax)));
+  while (
+    feeMax !== undefined &&
+    padding.length > 0 &&
+    cost(worth([...locked, ...padding])) > feeMax
+  )
+    padding.pop();
+  return padding;
 }
 
 function stock(budget: bigint, fee: bigint): number[] {

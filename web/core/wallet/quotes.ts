@@ -7,7 +7,7 @@ import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
-import type { PaymentKind, Purpose } from "./needs.ts";
+import type { Need, PaymentKind, Purpose } from "./needs.ts";
 import { worthOfPile } from "./pile.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
 import { balanceOf, figure, type Purse } from "./purse.ts";
@@ -58,16 +58,27 @@ export function quotePayment(
   const makesNoChange = isOffline && (kind === "send" || kind === "delivery");
   if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
   for (const need of makesNoChange ? [least] : [best, least]) {
-    const held = afterChange(notes, need, noteFee);
-    if (!held) continue;
-    const paid = choose(held, need)!;
-    const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
-    const isInParts = paid.length > INPUT_NOTES_MAX;
-    const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
-    const spendable = worth(kept) + worth(coins(change));
-    return { amount, fee: worth(notes) - amount - spendable, spendable };
+    const quote = quoteNeed(amount, need, notes, noteFee);
+    if (quote) return quote;
   }
   throw noneLeftForFee();
+}
+
+/** Of paying from these notes, if they cover the fees. */
+export function quoteNeed(
+  amount: bigint,
+  need: Need,
+  notes: Coin[],
+  noteFee: bigint,
+): Quote | undefined {
+  const held = afterChange(notes, need, noteFee);
+  if (!held) return undefined;
+  const paid = choose(held, need)!;
+  const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
+  const isInParts = paid.length > INPUT_NOTES_MAX;
+  const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
+  const spendable = worth(kept) + worth(coins(change));
+  return { amount, fee: worth(notes) - amount - spendable, spendable };
 }
 
 export function quoteDeposit(amount: bigint, purse: Purse, noteFee: bigint): Quote {

@@ -7,6 +7,7 @@ import { tokenId, type Terms } from "../protocol/payments.ts";
 import { moveTo, type Operation } from "./operation.ts";
 import { NAME, operationAt, operationsNamed, unseen } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
+import { quoteReissue } from "./quotes.ts";
 import { refuseRepeat } from "./repeats.ts";
 
 /** A locked token has the salt of the address that it is for. It `isFinal` if the wallet waits for that. */
@@ -24,9 +25,9 @@ export function beginReceiving(
   const own = ownPayment(purse, notes);
   if (!own) admitToken(purse, notes, noteFee);
   const kind = salt ? "receiveLocked" : "receive";
-  const receiving = begin(purse, { kind, ...reissuing(notes), asked, isFinal });
+  const receiving = begin(purse, { kind, ...reissuing(purse, notes, !!salt), asked, isFinal });
   if (own) {
-    Object.assign(beginReturning(own), { notes: [], receivedIn: receiving.number });
+    Object.assign(beginReturning(purse, own), { notes: [], receivedIn: receiving.number });
     Object.assign(receiving, { returns: own.number });
   }
   return receiving;
@@ -50,23 +51,28 @@ export function refuseKnown(purse: Purse, notes: Held[], noteFee: bigint): void 
   if (!ownPayment(purse, notes)) refuseUnlessNew(purse, notes, noteFee);
 }
 
-export function beginRecovering(purse: Purse, notes: Held[], noteFee: bigint): Operation {
+export function beginRecovering(
+  purse: Purse,
+  { notes, salt }: { notes: Held[]; salt?: Hex },
+  noteFee: bigint,
+): Operation {
   refuseRepeat(purse, notes);
   admitToken(purse, notes, noteFee);
-  return begin(purse, { kind: "restore", ...reissuing(notes) });
+  return begin(purse, { kind: "restore", ...reissuing(purse, notes), lockedTo: salt });
 }
 
 export function canTakeBack(operation: Operation): boolean {
   return operation.kind === "send" && operation.status === "unclaimed";
 }
 
-export function beginReturning(operation: Operation): Operation {
+export function beginReturning(purse: Purse, operation: Operation): Operation {
   if (!canTakeBack(operation))
     throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
   const { token, notes, isUndelivered, refusal } = operation;
   const isOpen = isUndelivered && !refusal;
   const unanswered = isOpen ? { token: token!, tokenId: tokenId(notes) } : undefined;
   moveTo(operation, { ...at("returning"), unanswered });
+  operation.feeQuoted = quoteReissue(notes, purse, purse.file.charter.note_fee).fee;
   return operation;
 }
 
@@ -93,6 +99,7 @@ function refuseUnlessNew(purse: Purse, notes: Held[], noteFee: bigint): void {
 
 const serialsOf = (notes: Held[]) => notes.map(({ serial }) => serial);
 
-function reissuing(notes: Held[]) {
-  return { ...at("reissuing"), amount: worth(notes), notes, tokenId: tokenId(notes) };
+function reissuing(purse: Purse, notes: Held[], isPadded = false) {
+  const { amount, fee } = quoteReissue(notes, purse, purse.file.charter.note_fee, isPadded);
+  return { ...at("reissuing"), amount, feeQuoted: fee, notes, tokenId: tokenId(notes) };
 }

@@ -18,7 +18,7 @@ import { at, balanceOf, begin, type Purse } from "./purse.ts";
 import type { Runner } from "./runner.ts";
 import { handOver } from "./tokens.ts";
 
-interface Order extends Pick<Payment, "amount" | "isOnline" | "signal"> {
+interface Order extends Pick<Payment, "amount" | "isOnline" | "signal" | "feeMax"> {
   request?: PaymentRequest;
 }
 
@@ -59,7 +59,7 @@ export async function beginAnswer(
   context: Context,
   runner: Runner,
   request: PaymentRequest,
-  signal: AbortSignal | undefined,
+  limits: Pick<Payment, "signal" | "feeMax">,
   isLocked: boolean | undefined,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
@@ -67,7 +67,7 @@ export async function beginAnswer(
   const isOnline = await catchUpBriefly(context, async (it) => (copied = await counterOfCopy(it)));
   // The copy may have paid this request, so nothing is paid before that is known, however long it takes.
   await catchUpWithCopy(context, copied);
-  const order = { amount, request, signal, isOnline };
+  const order = { amount, request, isOnline, ...limits };
   await context.store.look((purse) => refuseUnlessDue(purse, request));
   if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")
     return beginLock(context, runner, { ...order, payee });

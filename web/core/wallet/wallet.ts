@@ -67,6 +67,7 @@ export interface Overview {
  *
  * A payment may wait for the network before it is written down, and no history shows it until then. Abort
  * its `signal` when the member stops waiting: it then throws the signal's reason, unless it is written.
+ * The notes may change meanwhile, and so may the fee. Give it its quote's as `feeMax`, and it takes no more.
  */
 export class Wallet {
   readonly mint: Federation;
@@ -267,16 +268,23 @@ export class Wallet {
    * Makes a token that anyone can claim. Online it first reissues the notes, since the store may be a copy
    * whose original has spent them. Offline it needs the exact notes, and the token `isUnchecked`.
    */
-  async send(amount: bigint, signal?: AbortSignal): Promise<Started> {
+  async send(amount: bigint, signal?: AbortSignal, feeMax?: bigint): Promise<Started> {
     checkAmount("send", amount, this.mint);
     const isOnline = await catchUpBriefly(this.#context);
-    return started(await beginSend(this.#context, this.#runner, { amount, isOnline, signal }));
+    return started(
+      await beginSend(this.#context, this.#runner, { amount, isOnline, signal, feeMax }),
+    );
   }
 
   /** Makes a token that only the payee can claim, and that cannot be taken back. */
-  async lock(amount: bigint, address: string, signal?: AbortSignal): Promise<Started> {
+  async lock(
+    amount: bigint,
+    address: string,
+    signal?: AbortSignal,
+    feeMax?: bigint,
+  ): Promise<Started> {
     checkAmount("lock", amount, this.mint);
-    const order = { amount, payee: parsePayee(this.mint, address), isOnline: true, signal };
+    const order = { amount, payee: parsePayee(this.mint, address), isOnline: true, signal, feeMax };
     await this.#upkeep.catchUp();
     return this.finish(await beginLock(this.#context, this.#runner, order));
   }
@@ -287,11 +295,18 @@ export class Wallet {
    * paid before throws `AlreadyPaid`, so this may be repeated after a crash.
    * With the `isLocked` of its quote it makes that kind of token, and throws 721 if the mint cannot lock it.
    */
-  async pay(request: string, signal?: AbortSignal, isLocked?: boolean): Promise<Started> {
+  async pay(
+    request: string,
+    signal?: AbortSignal,
+    isLocked?: boolean,
+    feeMax?: bigint,
+  ): Promise<Started> {
     await this.#runner.sync();
     const opened = await openRequest(this.#context, request);
     checkAmount("send", opened.terms.amount, this.mint);
-    return this.finish(await beginAnswer(this.#context, this.#runner, opened, signal, isLocked));
+    return this.finish(
+      await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, isLocked),
+    );
   }
 
   /** Makes a payment request, with no network and no write. Without `deliverTo`, this object waits for it. */
@@ -312,7 +327,12 @@ export class Wallet {
    * member's own. Where merging would cost a fee or is refused, notes that fill several requests are paid
    * out in parts, and another device could spend some in between (723).
    */
-  async redeem(amount: bigint, to?: string, signal?: AbortSignal): Promise<Started> {
+  async redeem(
+    amount: bigint,
+    to?: string,
+    signal?: AbortSignal,
+    feeMax?: bigint,
+  ): Promise<Started> {
     checkAmount("redeem", amount, this.mint);
     const kind = "redeem";
     const payout = { account: to === undefined ? null : AccountText.parse(to), amount };
@@ -324,7 +344,7 @@ export class Wallet {
       const notes = ascending(chosen);
       return beginPayment(this.#context, purse, { kind, ...at("spending"), amount, payout, notes });
     };
-    const payment = { kind, amount, isOnline: true, signal, begin } as const;
+    const payment = { kind, amount, isOnline: true, signal, feeMax, begin } as const;
     return this.finish(await pay(this.#context, this.#runner, payment));
   }
 
@@ -347,15 +367,15 @@ export class Wallet {
 
   /** Reissues a token that `accept` refuses with error 718. Another device may have counted on it. */
   async recover(token: string): Promise<Started> {
-    const { notes } = openToken(this.mint, this.#context.secrets, token);
+    const opened = openToken(this.mint, this.#context.secrets, token);
     await this.#upkeep.catchUp();
-    return this.#run((purse) => beginRecovering(purse, notes, this.mint.noteFee));
+    return this.#run((purse) => beginRecovering(purse, opened, this.mint.noteFee));
   }
 
   /** Ends as `takenBack`, or as `done` if the token was spent first. Its `progress` is then `failed`. */
   async takeBack(payment: Operation, signal?: AbortSignal): Promise<Started> {
     await this.#upkeep.catchUp();
-    const ended = await this.#run((purse) => beginReturning(lookUp(purse, payment)), signal);
+    const ended = await this.#run((purse) => beginReturning(purse, lookUp(purse, payment)), signal);
     if (ended.status !== "done" || !ended.unanswered) return takenBack(ended);
     await carry(this.#context, this.#runner, ended).catch(() => {});
     return takenBack(await this.finish(ended));

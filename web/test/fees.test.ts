@@ -1,0 +1,64 @@
+// No fee is higher than its quote, whatever the wallet pays or gets before the mint answers.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { FeeGrown, worth } from "../core/index.ts";
+import { Simulation, SOUND, without } from "./simulation.ts";
+
+for (const how of ["a token", "a locked token", "a deposit"])
+  test(`${how} costs no more after the small notes were paid away`, async (t) => {
+    const world = new Simulation(t, { noteFee: 2n });
+    const [ada, bo] = [await world.member(50_000n), await world.member(500_000n)];
+    const { address } = await ada.wallet.overview();
+    const paying = how === "a token" ? bo.wallet.send(65_600n) : bo.wallet.lock(65_600n, address);
+    const token = (await world.run(paying)).token!;
+    await world.run(ada.wallet.faucet(65_600n));
+    const isDeposit = how === "a deposit";
+    const quote = await world.run(
+      isDeposit ? ada.wallet.quote("deposit", 65_600n) : ada.wallet.quoteToken(token),
+    );
+    ada.network = without(/attest/);
+    const begun = await world.run(
+      isDeposit ? ada.wallet.deposit(65_600n) : ada.wallet.accept(token),
+    );
+    ada.network = without(/./);
+    const small = (await ada.purse()).notes.filter(({ denomination }) => denomination < 8);
+    await world.run(ada.wallet.send(worth(small)));
+    ada.network = SOUND;
+    const { status, fee } = await world.run(ada.wallet.finish(begun));
+    assert(status === "done" && fee <= quote.fee, `${fee} was taken, and ${quote.fee} quoted`);
+  });
+
+test("no locked token costs more because the notes to pad it with have changed", async (t) => {
+  const world = new Simulation(t, { noteFee: 2n });
+  const [stall, bo] = [await world.member(), await world.member(500_000n)];
+  const { address } = await stall.wallet.overview();
+  const sales = [];
+  for (let count = 0; count < 8; count++) {
+    const { token } = await world.run(bo.wallet.lock(BigInt(300 + world.below(9000)), address));
+    sales.push([await stall.wallet.quoteToken(token!), await stall.wallet.accept(token!)] as const);
+  }
+  for (const [quote, sale] of sales) {
+    const { status, fee } = await world.run(stall.wallet.finish(sale));
+    assert(status === "done" && fee <= quote.fee, `${fee} was taken, and ${quote.fee} quoted`);
+  }
+});
+
+test("a payment takes the fee of its quote, and nothing if it is allowed less", async (t) => {
+  const world = new Simulation(t, { noteFee: 2n });
+  const [ada, bo] = [await world.member(50_000n), await world.member()];
+  const [{ wallet }, { address }, amount] = [ada, await bo.wallet.overview(), 9001n];
+  const request = bo.wallet.request({ amount });
+  for (const [kind, pay] of [
+    ["redeem", (feeMax: bigint) => wallet.redeem(amount, undefined, undefined, feeMax)],
+    ["send", (feeMax: bigint) => wallet.send(amount, undefined, feeMax)],
+    ["lock", (feeMax: bigint) => wallet.lock(amount, address, undefined, feeMax)],
+    ["lock", (feeMax: bigint) => wallet.pay(request, undefined, true, feeMax)],
+  ] as const) {
+    const [{ fee, spendable }, before] = [await wallet.quote(kind, amount), await ada.spendable()];
+    await assert.rejects(world.run(pay(fee - 1n)), FeeGrown);
+    assert.equal(await ada.spendable(), before);
+    await world.run(pay(fee));
+    assert.equal(await ada.spendable(), spendable);
+  }
+});
