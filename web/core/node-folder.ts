@@ -3,37 +3,72 @@
 import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
 import { createRequire } from "node:module";
-import { dirname, join, resolve } from "node:path";
+import { dirname, join } from "node:path";
+import { waitForLockSync } from "fs-native-extensions";
 import { open, type RootDatabase } from "lmdb";
+import { Code, Problem } from "./errors.ts";
 import { damaged, unwritable } from "./wallet/store.ts";
 
 export type Database = RootDatabase<Buffer, string>;
 type Pages = { lastPageNumber: number; pageSize: number };
 
-export function openDatabase(folder: string): Database {
+/** Makes the folder if it must, and throws unless its database can be opened. */
+export function prepareFolder(folder: string): void {
   fs.mkdirSync(folder, { recursive: true });
   fs.chmodSync(folder, 0o700);
   const file = join(folder, DATA);
   const { bavail, bsize } = fs.statfsSync(folder);
   const isNew = [file, join(folder, LOCK)].some((it) => !fs.existsSync(it));
   if (isNew && bavail * bsize < NEW_FILES_BYTES) throw unwritable();
-  if (!fs.existsSync(file)) create(folder);
-  // LMDB would take an empty file for a new one.
-  if (fs.statSync(file).size < FIRST_PAGES_BYTES) throw damaged();
-  const database: Database = open(optionsFor(folder));
-  try {
-    becomeReader(database);
-    const { lastPageNumber, pageSize } = database.getStats() as Pages;
+  inTurn(folder, () => {
+    if (!fs.existsSync(file)) create(folder);
+    // LMDB would take an empty file for a new one.
     const { size } = fs.statSync(file);
+    if (size < FIRST_PAGES_BYTES) throw damaged();
+    const { lastPageNumber, pageSize } = whileOpen(folder, (it) => it.getStats() as Pages);
     const isShort = size < (lastPageNumber + 1) * pageSize;
     if (isShort && (size % pageSize > 0 || !survivesReading(folder, size))) throw damaged();
-    // LMDB syncs its files, and not their names.
-    if (process.platform !== "win32") [folder, dirname(resolve(folder))].forEach(sync);
+  });
+  // LMDB syncs its files, and not their names.
+  if (process.platform !== "win32") [folder, dirname(folder)].forEach(sync);
+}
+
+/**
+ * No two processes have the database open at once, since LMDB's own locks do not suffice: opening it can undo
+ * another's commit, closing it can destroy a mutex that another is about to use, and containers share process ids.
+ */
+export function withDatabase<T>(folder: string, work: (database: Database) => T): T {
+  return inTurn(folder, () => whileOpen(folder, work));
+}
+
+export function orStorageError<T>(verb: string, work: () => T): T {
+  try {
+    return work();
   } catch (error) {
-    void database.close();
-    throw error;
+    if (error instanceof Problem) throw error;
+    const cause = (error as Error).message;
+    throw new Problem(Code.storage, `The wallet's folder cannot be ${verb}: ${cause}`);
   }
-  return database;
+}
+
+function inTurn<T>(folder: string, work: () => T): T {
+  const turn = orStorageError("opened", () => fs.openSync(join(folder, "turn"), "a"));
+  try {
+    orStorageError("locked", () => waitForLockSync(turn));
+    return work();
+  } finally {
+    fs.closeSync(turn);
+  }
+}
+
+function whileOpen<T>(folder: string, work: (database: Database) => T): T {
+  const database: Database = orStorageError("opened", () => open(optionsFor(folder)));
+  try {
+    return work(database);
+  } finally {
+    // With nothing under way, it closes before it returns.
+    void database.close();
+  }
 }
 
 const [DATA, LOCK] = ["data.mdb", "lock.mdb"];
@@ -45,11 +80,11 @@ function optionsFor(path: string) {
   return { path, noSubdir: false, encoding: "binary", overlappingSync: false } as const;
 }
 
-/** The file gets its name only when it is whole, so neither a kill nor a second process sees it empty. */
+/** The file gets its name only when it is whole, so no kill leaves it empty. */
 function create(folder: string): void {
   const draft = fs.mkdtempSync(join(folder, "new-"));
   try {
-    void open(optionsFor(draft)).close();
+    whileOpen(draft, () => {});
     sync(join(draft, DATA));
     fs.linkSync(join(draft, DATA), join(folder, DATA));
   } catch (error) {
@@ -77,17 +112,6 @@ function survivesReading(folder: string, bytes: number): boolean {
   const { status, error } = spawnSync(process.execPath, ["-e", script, JSON.stringify(given)]);
   if (error) throw error;
   return status === 0;
-}
-
-/** LMDB tells its readers apart by their process ids, which two containers may share. */
-function becomeReader(database: Database): void {
-  try {
-    database.useReadTransaction().done();
-  } catch {
-    throw new Error(
-      "it has no room for this reader. Processes that share it must be in one PID namespace.",
-    );
-  }
 }
 
 function sync(path: string): void {

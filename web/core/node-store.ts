@@ -1,48 +1,51 @@
 // A wallet's records in a folder, for Node. See "The web wallet's records" in `docs/formats.md`.
 
+import { resolve } from "node:path";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
-import { Code, Problem } from "./errors.ts";
-import { openDatabase, type Database } from "./node-folder.ts";
+import { orStorageError, prepareFolder, withDatabase, type Database } from "./node-folder.ts";
 import { HEAD } from "./wallet/past.ts";
 import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
 
 /** It is an LMDB database, so any number of processes may share it. Keep it on a local disk. */
 export class NodeStore implements RecordStore {
-  readonly #database: Database;
-  readonly #get: Get = (keys) =>
-    orStorageError("read", () => keys.map((key) => read(this.#database, key)));
+  readonly #folder: string;
 
   /** Makes the folder if it must. Only its owner can then read it. */
   constructor(folder: string) {
-    this.#database = orStorageError("opened", () => openDatabase(folder));
+    this.#folder = resolve(folder);
+    orStorageError("opened", () => prepareFolder(this.#folder));
   }
 
   async look<T>(work: (get: Get) => T): Promise<T> {
-    // Another process may have written since the last look.
-    this.#database.resetReadTxn();
-    return work(this.#get);
+    return withDatabase(this.#folder, (database) => work(getIn(database)));
   }
 
   async transact(work: (get: Get) => Changes): Promise<void> {
-    const database = this.#database;
-    let isCommitting = false;
-    try {
-      database.transactionSync(() => {
-        const { replacesAll, records } = work(this.#get);
-        if (replacesAll) for (const key of Array.from(database.getKeys())) database.removeSync(key);
-        if (database.get(HEAD)?.[0] === UNSEALED) sealAll(database);
-        for (const [key, value] of records) database.putSync(key, sealed(key, serialize(value)));
-        isCommitting = true;
-      });
-    } catch (error) {
-      throw isCommitting ? maybeWritten() : error;
-    }
+    withDatabase(this.#folder, (database) => commit(database, work));
   }
 
-  close(): Promise<void> {
-    return this.#database.close();
+  /** It need not be called, since no file is open between two calls. */
+  async close(): Promise<void> {}
+}
+
+function commit(database: Database, work: (get: Get) => Changes): void {
+  let isCommitting = false;
+  try {
+    database.transactionSync(() => {
+      const { replacesAll, records } = work(getIn(database));
+      if (replacesAll) for (const key of Array.from(database.getKeys())) database.removeSync(key);
+      if (database.get(HEAD)?.[0] === UNSEALED) sealAll(database);
+      for (const [key, value] of records) database.putSync(key, sealed(key, serialize(value)));
+      isCommitting = true;
+    });
+  } catch (error) {
+    throw isCommitting ? maybeWritten() : error;
   }
+}
+
+function getIn(database: Database): Get {
+  return (keys) => orStorageError("read", () => keys.map((key) => read(database, key)));
 }
 
 function read(database: Database, key: string): unknown {
@@ -75,14 +78,4 @@ function unsealed(key: string, bytes: Buffer): Buffer {
   const value = bytes.subarray(SEAL_BYTES);
   if (!sealed(key, value).equals(bytes)) throw damaged();
   return value;
-}
-
-function orStorageError<T>(verb: string, work: () => T): T {
-  try {
-    return work();
-  } catch (error) {
-    if (error instanceof Problem) throw error;
-    const cause = (error as Error).message;
-    throw new Problem(Code.storage, `The wallet's folder cannot be ${verb}: ${cause}`);
-  }
 }

@@ -1,8 +1,6 @@
 // Stored data that is damaged is refused, and never taken for another wallet or for none.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -86,31 +84,6 @@ test("records of release c2d3a44 open, and the locks that it had found pay their
     await assert.rejects(world.run(wallet.pay(request)), { code: 731 });
     await store.close();
   }
-});
-
-test("a second container with the same process id is told why it cannot share the folder", async (t) => {
-  const folder = folderWith(t);
-  const script = `
-    import { NodeStore } from "./.build/core/node.js";
-    try {
-      const store = new NodeStore(process.argv[1]);
-      await store.transact(() => ({ replacesAll: false, records: new Map([["kept", 1]]) }));
-      process.stdin.resume().on("end", () => store.close());
-      console.log("open");
-    } catch ({ code, message }) {
-      console.log(code, message);
-    }`;
-  const container = () => {
-    const node = [process.execPath, "--input-type=module", "-e", script, folder];
-    const child = spawn("unshare", ["--map-root-user", "--pid", "--fork", ...node]);
-    t.after(() => void child.stdin.end());
-    return Promise.race([once(child.stdout, "data"), once(child, "close")]).then(String);
-  };
-  assert.match(await container(), /^open/);
-  assert.match(await container(), /^704 .* one PID namespace/);
-  const store = new NodeStore(folder);
-  assert.deepEqual(await store.look((get) => get(["kept"])), [1]);
-  await store.close();
 });
 
 const valueOf = (key: string) => `the value of ${key.toUpperCase()}, `.repeat(3);
