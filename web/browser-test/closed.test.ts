@@ -1,8 +1,8 @@
-// A mint that went back to a backup together with its reserve and every other witness, so that its keyset is overdrawn.
+// A mint that went back to a disk image together with its reserve and every other witness, so that its keyset is overdrawn.
 
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
-import { join } from "node:path";
+import { cpSync, linkSync } from "node:fs";
+import { basename, join } from "node:path";
 import { after, test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
 import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
@@ -21,7 +21,7 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
 
   await mint.start();
   await mint.restart("mint", () =>
-    cpSync(join(mint.folder, "mint"), join(mint.folder, "backup"), { recursive: true }),
+    takeImage(join(mint.folder, "mint"), join(mint.folder, "backup")),
   );
   const [ada, forgotten] = [await member(100n), await member(1n << 30n)];
   const tooLarge = await forgotten.lock(1n << 29n, (await ada.overview()).address);
@@ -51,3 +51,13 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   assert.equal((await bo.redeem(10n)).problem?.code, 204);
   assert.equal(await spendable(bo), 10n);
 });
+
+/** A copy whose anchors are the very same files, so that no server can tell it from the original. */
+function takeImage(original: string, image: string): void {
+  const filter = (from: string, to: string) => {
+    const isAnchor = basename(from).startsWith("anchor");
+    if (isAnchor) linkSync(from, to);
+    return !isAnchor;
+  };
+  cpSync(original, image, { recursive: true, filter });
+}
