@@ -16,9 +16,8 @@ export interface Backup {
 
 export function backupOf(mint: Federation, purse: Purse): Backup {
   const { words, operations, formerWords } = purse;
-  const { gateways, guardians: all } = amendedFor(mint, purse);
-  // One of f+1 guardians is honest and up. A browser cannot use them, but the command line can.
-  const guardians = all.slice(0, mint.f + 1);
+  // A browser cannot use the guardians, but the command line can.
+  const { gateways, guardians } = amendedFor(mint, purse);
   const payees = operations.flatMap(({ payee, status, lacksMemo }) =>
     payee && lacksMemo && (status === "unclaimed" || status === "pending")
       ? [PayeeText.format(payee)]
