@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { missing, Wallet, type Waiting } from "../core/index.ts";
-import { WAITING_REQUESTS_MAX } from "../core/limits.ts";
+import { PAGE_NOTICES, WAITING_REQUESTS_MAX } from "../core/limits.ts";
 import { RequestText, signRequest } from "../core/protocol/payments.ts";
 import { TokenText } from "../core/protocol/text.ts";
 import { newSalt } from "../core/wallet/purse.ts";
@@ -29,7 +29,7 @@ test("a shop that is restored takes no second payment, and takes new orders", as
   }
 });
 
-test("KNOWN BUG: a shop that has lost its store cannot say `paid` again", async (t) => {
+test("known bug: a shop that has lost its store cannot say `paid` again", async (t) => {
   const { world, shop, order, token, say } = await shopping(t);
   const [request, paid] = [order(shop), await token()];
   assert.equal(await say(shop, request, paid), "paid");
@@ -89,6 +89,28 @@ test("a wallet that knows of a restore elsewhere waits only for its later reques
   const after = await paid();
   await assert.rejects(stall.wallet.accept(before), { code: 718 });
   assert((await stall.wallet.accept(after)).isFinal);
+});
+
+test("so does one that holds nothing, on whichever page the notice is, and each time", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  for (const strangers of [0, PAGE_NOTICES]) {
+    const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 50n })));
+    for (let i = 0; i < strangers; i++)
+      world.mint.notices.push({ id: newSalt(), mac: newSalt().slice(16) });
+    const heir = await world.device(await stall.wallet.words());
+    await world.run(heir.wallet.resume());
+    await world.run(heir.wallet.recover(token!));
+    await world.run(stall.wallet.checkOvertaken());
+    await assert.rejects(stall.wallet.accept(token!), { code: 718 });
+  }
+});
+
+test("a shop takes its next order after another process has restored its store", async (t) => {
+  const { world, shop, order, token, say } = await shopping(t);
+  await world.run((await shop.newTab()).restore());
+  await world.run(shop.wallet.resume());
+  assert.equal(await say(shop, order(shop), await token()), "paid");
 });
 
 test("each of two payers of one request has paid, once", async (t) => {

@@ -8,7 +8,7 @@ import { Simulation, SOUND, without } from "./simulation.ts";
 for (const how of ["a token", "a locked token", "a deposit"])
   test(`${how} costs no more after the small notes were paid away`, async (t) => {
     const world = new Simulation(t, { noteFee: 2n });
-    const [ada, bo] = [await world.member(50_000n), await world.member(500_000n)];
+    const [ada, bo] = [await world.member(200_000n), await world.member(500_000n)];
     const { address } = await ada.wallet.overview();
     const paying = how === "a token" ? bo.wallet.send(65_600n) : bo.wallet.lock(65_600n, address);
     const token = (await world.run(paying)).token!;
@@ -22,8 +22,8 @@ for (const how of ["a token", "a locked token", "a deposit"])
       isDeposit ? ada.wallet.deposit(65_600n) : ada.wallet.accept(token),
     );
     ada.network = without(/./);
-    const small = (await ada.purse()).notes.filter(({ denomination }) => denomination < 8);
-    await world.run(ada.wallet.send(worth(small)));
+    const small = (await ada.purse()).notes.filter(({ denomination }) => denomination < 2);
+    for (const note of small) await world.run(ada.wallet.send(worth([note])));
     ada.network = SOUND;
     const { status, fee } = await world.run(ada.wallet.finish(begun));
     assert(status === "done" && fee <= quote.fee, `${fee} was taken, and ${quote.fee} quoted`);

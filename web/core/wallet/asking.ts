@@ -55,8 +55,8 @@ export type Waiting = Map<Hex, Awaited>;
 
 interface Awaited {
   request: string;
-  /** The purse's `operationsOvertaken` when it was made. */
-  overtaken: number;
+  /** The purse's `timesOvertaken` when it was made. */
+  overtaken: number | undefined;
   /** The serials that it has been paid with, which a purse that is put back has forgotten. */
   taken: Hex[];
 }
@@ -90,13 +90,13 @@ export class Till {
     const request = RequestText.format(signRequest(terms, secrets.payee(salt)));
     const awaited = {
       request,
-      overtaken: this.purse.last().notices.operationsOvertaken,
+      overtaken: this.purse.last().notices.timesOvertaken,
       taken: [],
     };
     if (!terms.deliverTo) this.#await(salt, awaited);
     // Another tab may have noticed a restore since the last read. If this one fails, the older number is the safe one.
     this.#reading = this.purse.read().then(
-      ({ notices }) => (awaited.overtaken = notices.operationsOvertaken),
+      ({ notices }) => (awaited.overtaken = notices.timesOvertaken),
       () => {},
     );
     return request;
@@ -117,7 +117,8 @@ export class Till {
     const take = (purse: Purse) => {
       // The device that has restored these words may have recovered the token.
       const isFinal =
-        awaited?.overtaken === purse.notices.operationsOvertaken &&
+        !!awaited &&
+        awaited.overtaken === purse.notices.timesOvertaken &&
         !serials.some((it) => awaited.taken.includes(it));
       return beginReceiving(purse, { notes, salt, asked, isFinal }, mint.noteFee);
     };

@@ -59,10 +59,13 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
       const matches = fresh.filter(({ id, mac }) => secrets.noticeMac(id) === mac);
       known.read = Math.max(known.read, start + notices.length);
       known.undecided.push(...matches.map(({ id }) => id));
-      if (!holdsNothing(purse)) return sortOutNotices(secrets, purse);
-      known.own = [...new Set([...known.own, ...known.undecided.splice(0)])];
+      const isEmpty = holdsNothing(purse);
       // A restore must know the earlier ones, since after a loss the list is read again.
-      if (!purse.operations.some(({ search }) => search)) known.read = Math.max(known.read, count);
+      if (isEmpty && purse.operations.some(({ search }) => search))
+        known.own = [...new Set([...known.own, ...known.undecided.splice(0)])];
+      // Later it skips none, since even an empty wallet may wait for a request.
+      else if (isEmpty && read === 0) known.read = Math.max(known.read, count);
+      sortOutNotices(secrets, purse);
     });
   }
 }
@@ -105,7 +108,8 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
 
 function noticeRestore(purse: Purse): void {
   purse.notices.operationsOvertaken = nextNumber(purse);
-  raiseDoubt(purse, "restore");
+  purse.notices.timesOvertaken = (purse.notices.timesOvertaken ?? 0) + 1;
+  if (purse.doubt || !holdsNothing(purse)) raiseDoubt(purse, "restore");
 }
 
 function succeeds(work: Promise<unknown>): Promise<boolean> {

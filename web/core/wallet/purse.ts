@@ -58,6 +58,8 @@ export interface Notices {
   undecided: Hex[];
   /** How many operations it had when it last read another device's notice. */
   operationsOvertaken: number;
+  /** How often it has learnt of a restore on another device. */
+  timesOvertaken?: number;
 }
 
 /** Its random `id` keeps an answer from ending a doubt that is newer than the question. */

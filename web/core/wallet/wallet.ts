@@ -30,7 +30,7 @@ import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } fr
 import type { Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning, refuseKnown } from "./receiving.ts";
 import { beginRestore, findAccounts } from "./restore.ts";
-import { Runner } from "./runner.ts";
+import { allOf, Runner } from "./runner.ts";
 import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
 import { openToken, parsePayee } from "./tokens.ts";
@@ -436,7 +436,8 @@ export class Wallet {
    * waiting for that.
    */
   resume(): Promise<void> {
-    return this.#upkeep.resume();
+    // The next `request` must know of a restore that another process has made.
+    return allOf([this.#upkeep.resume(), this.#read()]);
   }
 
   /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
