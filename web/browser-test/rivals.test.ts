@@ -87,6 +87,19 @@ describe("at a mint with a fee", () => {
     await token.waitFor();
   });
 
+  test("the question about recovering one token goes when another is entered", async () => {
+    const [ada, closed] = await Promise.all([member("5000"), member()]);
+    const tokens = new Map<string, string>();
+    for (const price of ["740", "30"]) tokens.set(price, await ada.pay(await closed.ask(price)));
+    const stall = await closed.newTab();
+    await stall.go("Receive");
+    for (const [price, token] of tokens) {
+      await stall.take(token);
+      await stall.press("Recover it");
+      await stall.sees(`Receive ${price}?`);
+    }
+  });
+
   test("a restore from the settings names one fee, and leaves the history's tokens good", async () => {
     const [ada, bo] = await Promise.all([member("5000"), member()]);
     const token = await ada.send("64");

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { FeeGrown, worth } from "../core/index.ts";
+import { FeeGrown } from "../core/index.ts";
 import { Simulation, SOUND, without } from "./simulation.ts";
 
 for (const how of ["a token", "a locked token", "a deposit"])
@@ -22,8 +22,7 @@ for (const how of ["a token", "a locked token", "a deposit"])
       isDeposit ? ada.wallet.deposit(65_600n) : ada.wallet.accept(token),
     );
     ada.network = without(/./);
-    const small = (await ada.purse()).notes.filter(({ denomination }) => denomination < 2);
-    for (const note of small) await world.run(ada.wallet.send(worth([note])));
+    for (const price of [3n, 3n, 3n]) await world.run(ada.wallet.send(price));
     ada.network = SOUND;
     const { status, fee } = await world.run(ada.wallet.finish(begun));
     assert(status === "done" && fee <= quote.fee, `${fee} was taken, and ${quote.fee} quoted`);

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { Code, Problem, Repeated } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useFollowing } from "../lines.ts";
@@ -33,6 +33,7 @@ export function TakeToken({ wallet, operations, request }: Props & { request?: s
   const [token, setToken] = useState("");
   const [review, recovery] = [useReview(), useReview()];
   const { task } = review;
+  useEffect(recovery.cancel, [token]);
   const follow = useFollowing(operations, ["receive", "receiveLocked", "restore"]);
   const question = async (text: string): Promise<Proposal["question"]> => {
     if (wallet.mint.noteFee === 0n) return undefined;
