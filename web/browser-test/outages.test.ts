@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { PATIENCE_MS as WALLETS_PATIENCE_MS } from "../core/limits.ts";
 import { PATIENCE_MS, until } from "./federation.ts";
-import { photograph, type Phone } from "./phone.ts";
+import { Phone, photograph } from "./phone.ts";
 import { serveWallet } from "./site.ts";
 import { townWith } from "./suite.ts";
 
@@ -72,7 +72,7 @@ describe("in an outage", () => {
 
   test("a first visit that loses a download still leaves a wallet that opens offline", async (t) => {
     let lost = 0;
-    const site = await serveWallet((name) => name === "crew.js" && lost++ === 0);
+    const site = await serveWallet((name) => name === "crew.js" && lost++ === 0 && "lost");
     t.after(() => site.close());
     const page = await newPage();
     page.setDefaultTimeout(PATIENCE_MS);
@@ -84,6 +84,18 @@ describe("in an outage", () => {
     site.close();
     await page.reload();
     await page.getByLabel("Invite code").waitFor();
+  });
+
+  test("money moves while the download of the workers' script stalls", async (t) => {
+    const site = await serveWallet((name) => name === "crew.js" && "stalled");
+    t.after(() => site.close());
+    const ada = new Phone(await newPage());
+    ada.page.setDefaultTimeout(PATIENCE_MS);
+    await ada.page.goto(`${site.url}#${mint.invite}`);
+    await ada.press("Join the mint");
+    await ada.holds("0");
+    await ada.askToDeposit("1");
+    await ada.sees("Done");
   });
 
   test("no screen is silent until the wallet gives up", async () => {

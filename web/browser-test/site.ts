@@ -11,10 +11,14 @@ export interface Site {
   close(): void;
 }
 
-export async function serveWallet(isLost = (_name: string) => false): Promise<Site> {
+type Mishap = (name: string) => "lost" | "stalled" | false;
+
+export async function serveWallet(mishapOf: Mishap = () => false): Promise<Site> {
   const server = createServer((request, response) => {
     const name = basename(request.url!) || "index.html";
-    if (isLost(name)) return void response.writeHead(503).end();
+    const mishap = mishapOf(name);
+    if (mishap === "lost") response.writeHead(503).end();
+    if (mishap) return;
     const headers = { "Content-Type": TYPES[extname(name)] ?? "text/plain" };
     readFile(`dist/${name}`).then(
       (bytes) => response.writeHead(200, headers).end(bytes),

@@ -2,13 +2,13 @@
 
 import { ALONE, type Crew, type Job } from "./crew.ts";
 import { Problem } from "./errors.ts";
-import { CREW_WORKERS_MAX } from "./limits.ts";
+import { CREW_START_MS, CREW_WORKERS_MAX } from "./limits.ts";
 
 export class BrowserCrew implements Crew {
   readonly size = Math.min(navigator.hardwareConcurrency || 1, CREW_WORKERS_MAX);
   /** `undefined` is a worker that nobody has needed yet. The one that was used last is used next. */
-  readonly #idle = Array<Worker | undefined>(this.size).fill(undefined);
-  readonly #waiting: ((worker: Worker | undefined) => void)[] = [];
+  readonly #idle = Array<Hand | undefined>(this.size).fill(undefined);
+  readonly #waiting: ((worker: Hand | undefined) => void)[] = [];
 
   constructor(private readonly script: string) {}
 
@@ -16,10 +16,10 @@ export class BrowserCrew implements Crew {
     let worker =
       this.#idle.length > 0
         ? this.#idle.pop()
-        : await new Promise<Worker | undefined>((resolve) => this.#waiting.push(resolve));
+        : await new Promise<Hand | undefined>((resolve) => this.#waiting.push(resolve));
     let reply: Reply | undefined;
     try {
-      reply = await send((worker ??= new Worker(this.script)), { job, values });
+      reply = await (worker ??= new Hand(this.script)).send({ job, values });
     } catch {
       worker?.terminate();
       worker = undefined;
@@ -44,15 +44,38 @@ export function serveJobs(ready?: Promise<void>): void {
     );
     postMessage(reply);
   };
+  postMessage("started");
 }
 
 type Order = { job: Job; values: unknown[] };
 type Reply = { result: unknown } | { code: number; message: string };
 
-function send(worker: Worker, order: Order): Promise<Reply> {
-  return new Promise((resolve, reject) => {
-    worker.onmessage = ({ data }) => resolve(data);
-    worker.onerror = reject;
-    worker.postMessage(order);
-  });
+class Hand {
+  readonly #worker: Worker;
+  readonly #starting: Promise<unknown>;
+  #hasStarted = false;
+
+  constructor(script: string) {
+    const worker = (this.#worker = new Worker(script));
+    this.#starting = new Promise((resolve, reject) => {
+      worker.onmessage = () => resolve((this.#hasStarted = true));
+      worker.onerror = reject;
+      setTimeout(resolve, CREW_START_MS);
+    });
+  }
+
+  /** There is no reply from a worker that is late to start. */
+  async send(order: Order): Promise<Reply | undefined> {
+    await this.#starting;
+    if (!this.#hasStarted) return undefined;
+    return new Promise((resolve, reject) => {
+      this.#worker.onmessage = ({ data }) => resolve(data);
+      this.#worker.onerror = reject;
+      this.#worker.postMessage(order);
+    });
+  }
+
+  terminate(): void {
+    this.#worker.terminate();
+  }
 }

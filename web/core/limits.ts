@@ -63,6 +63,8 @@ export const COLLECTIONS_AT_ONCE_MAX = 32;
 /** Of those that wait for the same party. */
 export const OPERATIONS_AT_ONCE_MAX = 8;
 export const CREW_WORKERS_MAX = 16;
+/** How long a job waits for its worker's script, whose download may stall. */
+export const CREW_START_MS = 3000;
 /** Fewer are not worth a job of their own. */
 export const PART_NOTES_MIN = 8;
 export const PART_KEYS_MIN = 200;
