@@ -14,7 +14,7 @@ The words are checked at each opening, in any store. Each record of a `NodeStore
 
 A short file is not always damaged: LMDB never writes pages that a transaction has freed again. Filling it up with zeros and reading it failed: in 33 of 93 cuts a cursor hit an assertion. So a child process reads it. A new file gets its name by a link, so an empty one is always damage.
 
-Two containers could share a store if reads took the writers' lock. We refused that: the lock is a robust mutex, which the kernel may release when a waiter with the holder's thread id is killed. The second now gets error 704 with the cause.
+Two containers could share a store if reads took the writers' lock. We refused that: the lock is a robust mutex, which the kernel may release when a waiter with the holder's thread id is killed. [Bug 282](bug-282-opening-undid-a-commit.md) has the lock that works.
 
 ## The cost
 
