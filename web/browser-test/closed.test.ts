@@ -55,7 +55,7 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
 /** A copy whose anchors are the very same files, so that no server can tell it from the original. */
 function takeImage(original: string, image: string): void {
   const filter = (from: string, to: string) => {
-    const isAnchor = basename(from).startsWith("anchor");
+    const isAnchor = basename(from).startsWith("anchor-");
     if (isAnchor) linkSync(from, to);
     return !isAnchor;
   };
