@@ -95,8 +95,12 @@ describe("at a mint with a fee", () => {
     await stall.go("Receive");
     for (const [price, token] of tokens) {
       await stall.take(token);
+      await stall.press("Receive it");
+      await stall.sees(/must be recovered/);
+      assert.equal(await stall.page.getByLabel("Confirmation").count(), 1);
       await stall.press("Recover it");
-      await stall.sees(`Receive ${price}?`);
+      await stall.page.getByText(`Receive ${price}?`).nth(1).waitFor();
+      await stall.page.getByRole("button", { name: "Go back" }).first().click();
     }
   });
 
