@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import type { Browser } from "playwright-core";
-import type { Purse } from "../core/index.ts";
+import { InviteText, type Purse } from "../core/index.ts";
 import { LocalFederation, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
@@ -86,7 +86,8 @@ describe("what the screens say", () => {
 
     const words = await ada.words();
     const invite = await ada.read("Invite");
-    assert.equal(invite, mint.invite);
+    const guardians = [0, 1, 2, 3].map((it) => mint.node(`guardian-${it}`).url);
+    assert.deepEqual(InviteText.parse(invite), { ...InviteText.parse(mint.invite), guardians });
     await photograph(ada.page, "backup");
     const heir = await Phone.open(browser, mint.walletUrl.split("#")[0]!);
     await heir.press("I already have 12 words");
