@@ -51,10 +51,12 @@ function getIn(database: Database): Get {
 function read(database: Database, key: string): unknown {
   const bytes = database.get(key);
   if (bytes) return deserialize(unsealed(key, bytes));
-  // A search that a damaged key leads astray ends beside that key.
+  // A search that a damaged key leads astray ends beside that key, or in the wrong page.
   for (const reverse of [false, true])
-    for (const it of database.getRange({ start: key, limit: 1, reverse }))
+    for (const it of database.getRange({ start: key, limit: 1, reverse })) {
       unsealed(String(it.key), it.value);
+      if (reverse ? it.key >= key : it.key <= key) throw damaged();
+    }
   return undefined;
 }
 

@@ -41,6 +41,35 @@ test("a flipped bit in any key or value is noticed by whoever asks for that reco
       }
 });
 
+test("a flipped bit in a key that only guides the search hides no record", async (t) => {
+  const [keys, bytes] = await storedFile(t);
+  const guides = keys.filter((key) => bytes.indexOf(key) < bytes.lastIndexOf(key));
+  assert(guides.length > 0);
+  for (const guide of guides)
+    for (const at of [bytes.indexOf(guide), bytes.lastIndexOf(guide)])
+      for (const bit of [1, 16]) {
+        const rotten = Buffer.from(bytes);
+        rotten[at]! ^= bit;
+        const store = new NodeStore(folderWith(t, rotten));
+        for (const key of keys)
+          await store
+            .look((get) => get([key]))
+            .then(
+              (values) => assert.deepEqual(values, [valueOf(key)]),
+              (error) => assert.match(error.message, DAMAGED.message),
+            );
+      }
+});
+
+test("known bug: a flipped bit in a page's count of records hides one", async (t) => {
+  const [keys, bytes] = await storedFile(t);
+  const [last, pageBytes, countAt] = [keys.at(-1)!, 4096, 20];
+  const at = Math.floor(bytes.indexOf(last) / pageBytes) * pageBytes + countAt;
+  bytes[at]! &= bytes[at]! - 1;
+  const values = await new NodeStore(folderWith(t, bytes)).look((get) => get([last]));
+  assert.deepEqual(values, [undefined], "it is mended: make this an ordinary test");
+});
+
 test("a file that is cut short anywhere is refused", async (t) => {
   const [, bytes] = await storedFile(t);
   for (let size = 0; size < bytes.length; size += 1024)
