@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, before, describe, test } from "node:test";
-import { MemoryStore, missing, verifyProof, Wallet } from "../core/index.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { ignoreSilence } from "../core/errors.ts";
+import { MemoryStore, missing, verifyProof, Wallet, type Started } from "../core/index.ts";
+import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
 
 const mint = new LocalFederation();
 const join = (words?: string) =>
@@ -13,6 +14,15 @@ const commandLine =
   (member: string) =>
   async (...command: string[]) =>
     JSON.parse(await mint.wallet(member, "--json", ...command));
+
+/** Left to itself, `pay` does without the lock if the mint is silent for 5 s, as it may be on a busy machine. */
+async function payLocked(wallet: Wallet, request: string): Promise<Started> {
+  let payment: Started | undefined;
+  await until(
+    async () => (payment = await wallet.pay(request, undefined, true).catch(ignoreSilence)),
+  );
+  return payment!;
+}
 
 /** What a scenario asks of either wallet. A call that is refused throws its `code`. */
 interface Member {
@@ -31,7 +41,7 @@ async function inBrowser(words?: string): Promise<Member> {
   return {
     deposit: (amount) => wallet.faucet(amount).then(() => wallet.deposit(amount)),
     send: async (amount) => (await wallet.send(amount)).token!,
-    pay: async (request) => (await wallet.pay(request)).token!,
+    pay: async (request) => (await payLocked(wallet, request)).token!,
     receive: (token) => wallet.receive(token),
     spendable: async () => (await wallet.overview()).balance.spendable,
     statusesOf: async (kind) => statuses(await wallet.history(), kind),
@@ -89,7 +99,8 @@ describe("both wallets", { concurrency: true }, () => {
     await cli("join", mint.invite);
     await web.faucet(1000n);
     await web.deposit(1000n);
-    const { token, proof } = await web.pay(
+    const { token, proof } = await payLocked(
+      web,
       await mint.wallet("stall", "request", "740", "--memo", "café"),
     );
     assert.match(await mint.wallet("stall", "proof", proof!), /café/);
