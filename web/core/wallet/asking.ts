@@ -29,6 +29,13 @@ export interface Wish {
   expires?: Date;
   /** The URL to which the payer posts its token. Without one, the payer shows it. */
   deliverTo?: string;
+  /** The request whose rest it asks for, in person. The two have one `saleIn` their salts. */
+  restOf?: Terms;
+}
+
+/** A locked token has only its request's salt, so that must tell which sale it is for. */
+export function saleIn(salt: Hex): Hex {
+  return salt.slice(0, 12);
 }
 
 export interface Delivery {
@@ -48,8 +55,8 @@ export type Waiting = Map<Hex, Awaited>;
 
 interface Awaited {
   request: string;
-  /** The purse's `operationsOvertaken` when it was made. */
-  overtaken: number;
+  /** The purse's `timesOvertaken` when it was made. */
+  overtaken: number | undefined;
   /** The serials that it has been paid with, which a purse that is put back has forgotten. */
   taken: Hex[];
 }
@@ -75,18 +82,21 @@ export class Till {
     const { mint, secrets } = this.context;
     checkAmount("send", wish.amount, mint);
     const fields = checked(wish);
-    const salt = fields.deliverTo ? markedSalt(secrets, this.purse.last()) : newSalt();
+    const sale = wish.restOf ? saleIn(wish.restOf.payee.salt) : "";
+    const salt = fields.deliverTo
+      ? markedSalt(secrets, this.purse.last())
+      : sale + newSalt().slice(sale.length);
     const terms = { payee: secrets.address(salt), ...fields };
     const request = RequestText.format(signRequest(terms, secrets.payee(salt)));
     const awaited = {
       request,
-      overtaken: this.purse.last().notices.operationsOvertaken,
+      overtaken: this.purse.last().notices.timesOvertaken,
       taken: [],
     };
     if (!terms.deliverTo) this.#await(salt, awaited);
     // Another tab may have noticed a restore since the last read. If this one fails, the older number is the safe one.
     this.#reading = this.purse.read().then(
-      ({ notices }) => (awaited.overtaken = notices.operationsOvertaken),
+      ({ notices }) => (awaited.overtaken = notices.timesOvertaken),
       () => {},
     );
     return request;
@@ -107,7 +117,8 @@ export class Till {
     const take = (purse: Purse) => {
       // The device that has restored these words may have recovered the token.
       const isFinal =
-        awaited?.overtaken === purse.notices.operationsOvertaken &&
+        !!awaited &&
+        awaited.overtaken === purse.notices.timesOvertaken &&
         !serials.some((it) => awaited.taken.includes(it));
       return beginReceiving(purse, { notes, salt, asked, isFinal }, mint.noteFee);
     };
