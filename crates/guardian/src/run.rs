@@ -340,6 +340,7 @@ pub async fn run_on<E: Runtime>(
         spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "inquiries", inquiries),
+        spawn(&context, "search", lost_history::search::run(guardian.clone())),
         spawn(&context, "compare", lost_history::reserve::run(guardian.clone(), reserve.clone())),
         spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),
         spawn(&context, "docket", docket::run(guardian, quarantine, convictions)),

@@ -59,15 +59,9 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
     ensure!(past >= federation.t(), "no quorum serves at position {} or later", fact.position);
     ensure!(
         was_shown,
-        "no quorum has been shown the receipt: check their client ports, and try again"
+        "no quorum has found the receipt's request yet. A long ledger takes a while to search, so \
+         try again, and check the guardians' client ports"
     );
-    match fact.payout {
-        Some(_) => println!("A quorum has seen the receipt, and serves."),
-        None => println!(
-            "A quorum is past position {}. Whether by the same history, only a redemption's \
-             receipt can show.",
-            fact.position
-        ),
-    }
+    println!("A quorum has seen the receipt, and serves.");
     Ok(())
 }

@@ -4,9 +4,10 @@
 //! spent notes for unspent, and no guardian can tell by itself. But the receipts are still out
 //! there: the reserve has those of payouts (`reserve.rs`), and clients show theirs.
 //!
-//! A receipt for a position that this ledger has passed is looked up, and is proof if it is not
-//! there. One for a later position may only mean that this guardian is behind. It is proof once a
-//! quorum has said that it is behind too (`inquiry.rs`, asked in `peers.rs`).
+//! A receipt for a position that this ledger has passed is looked up, or else searched for
+//! (`search.rs`), and is proof if it is not there. One for a later position may only mean that this
+//! guardian is behind. It is proof once a quorum has said that it is behind too (`inquiry.rs`, asked
+//! in `peers.rs`).
 //!
 //! A halted guardian serves no client and orders no payout. It goes on following the others, so
 //! that the halt ends if the receipt turns up in its ledger. Otherwise a signed restart ends it.
@@ -15,11 +16,13 @@ mod inquiry;
 pub(crate) mod peers;
 pub(crate) mod reserve;
 pub(crate) mod roll_call;
+pub(crate) mod search;
 
 use std::sync::Arc;
 
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Partition, Quarantine, whole};
+use harbormint_ledger::receipt_key;
 use harbormint_protocol::{Position, ShownReceipt, decode, encode};
 use tokio::sync::Notify;
 
@@ -35,7 +38,11 @@ const FILE: &[u8] = b"receipt";
 
 /// What a guardian knows of receipts that its ledger may lack.
 #[derive(Default)]
-pub(crate) struct LostHistory(Mutex<Known>, Notify);
+pub(crate) struct LostHistory {
+    known: Mutex<Known>,
+    halted: Notify,
+    searches: search::Searches,
+}
 
 #[derive(Default)]
 struct Known {
@@ -46,6 +53,16 @@ struct Known {
     comparison: reserve::Comparison,
 }
 
+/// What is left to do about a receipt that has been shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Settled,
+    /// It is true, and the ledger has not reached its position.
+    Ahead,
+    /// It is true, and has been offered for a search.
+    Sought,
+}
+
 impl LostHistory {
     /// The position of the receipt that this guardian has halted for.
     pub fn halt(&self) -> Option<Position> {
@@ -54,17 +71,17 @@ impl LostHistory {
 
     /// Waits until a halt begins. It is for one task.
     pub async fn halted(&self) {
-        self.1.notified().await;
+        self.halted.notified().await;
     }
 
     /// How far the ledger has been held against the reserve's latest payouts.
     pub fn comparison(&self) -> reserve::Comparison {
-        self.0.lock().comparison
+        self.known.lock().comparison
     }
 
     /// The receipt that this guardian has halted for.
     pub fn proof(&self) -> Option<Arc<ShownReceipt>> {
-        self.0.lock().proof.clone()
+        self.known.lock().proof.clone()
     }
 }
 
@@ -87,11 +104,25 @@ pub(crate) async fn end_halt_before(
 impl<E: Runtime> Guardian<E> {
     /// Takes a client's receipt. Returns whether that client may be served.
     ///
-    /// The client waits a moment for the verdict, since its next request may spend a note again.
+    /// The client waits a moment for the verdict, since its next request may spend a note again. One
+    /// whose receipt takes a longer search is not served, and so knows that it must come again.
     pub(crate) async fn hear_receipt(self: &Arc<Self>, shown: ShownReceipt) -> bool {
-        let guardian = self.clone();
-        let examine = async move { guardian.examine(Arc::new(shown)).await };
-        let _ = self.context.timeout(SHOWN_WAIT_MAX, examine).await;
+        let (shown, deadline) = (Arc::new(shown), self.context.current() + SHOWN_WAIT_MAX);
+        let (guardian, copy) = (self.clone(), shown.clone());
+        let examine = async move { guardian.examine(copy).await };
+        if self
+            .context
+            .timeout(SHOWN_WAIT_MAX, examine)
+            .await
+            .is_ok_and(|it| it == Standing::Sought)
+        {
+            while self.lost_history.searches.verdict(shown.receipt.fact).is_none() {
+                if self.context.current() >= deadline {
+                    return false;
+                }
+                self.context.sleep(FOLLOW_INTERVAL).await;
+            }
+        }
         self.lost_history.proof().is_none()
     }
 
@@ -105,57 +136,66 @@ impl<E: Runtime> Guardian<E> {
         Ok(())
     }
 
-    /// Returns once the ledger has been held against `shown`, which may take catching up.
-    async fn examine(&self, shown: Arc<ShownReceipt>) {
-        if self.consider(shown.clone()).await {
-            while self.position() < shown.position() {
-                self.context.sleep(FOLLOW_INTERVAL).await;
-            }
-            self.consider(shown).await;
+    /// Considers `shown` once the ledger has reached its position, which may take catching up.
+    async fn examine(&self, shown: Arc<ShownReceipt>) -> Standing {
+        let standing = self.consider(shown.clone()).await;
+        if standing != Standing::Ahead {
+            return standing;
         }
+        while self.position() < shown.position() {
+            self.context.sleep(FOLLOW_INTERVAL).await;
+        }
+        self.consider(shown).await
     }
 
-    /// Halts if `shown` is proof by itself. Returns whether it is true, and ahead of the ledger.
+    /// Halts if `shown` is proof by itself.
     ///
     /// Anyone can replay a receipt that the ledger holds. That costs one look-up and no signature.
-    async fn consider(&self, shown: Arc<ShownReceipt>) -> bool {
+    async fn consider(&self, shown: Arc<ShownReceipt>) -> Standing {
         if shown.position() <= self.eras.written_off() {
-            return false;
+            return Standing::Settled;
         }
         let is_ahead = self.position() < shown.position();
-        if !is_ahead && self.holds(&shown).await != Some(false) {
-            return false;
+        let is_held = if is_ahead { None } else { self.holds(&shown).await };
+        let needs_search = is_held.is_none() && receipt_key(&shown).is_none();
+        if !is_ahead && !needs_search && is_held != Some(false) {
+            return Standing::Settled;
         }
         let (federation, copy) = (self.federation.clone(), shown.clone());
         if !self.pool.run(Stage::Chore, move |_| copy.verify(&federation)).await {
-            return false;
+            return Standing::Settled;
         }
         if is_ahead {
-            let ahead = &mut self.lost_history.0.lock().ahead;
+            let ahead = &mut self.lost_history.known.lock().ahead;
             if ahead.as_ref().is_none_or(|other| other.position() < shown.position()) {
                 *ahead = Some(shown);
             }
+            Standing::Ahead
+        } else if needs_search {
+            self.lost_history.searches.offer(shown);
+            Standing::Sought
         } else {
             self.halt(shown);
+            Standing::Settled
         }
-        is_ahead
     }
 
-    /// `None` if the ledger cannot tell.
+    /// `None` if the ledger cannot tell, or not without a search.
     async fn holds(&self, shown: &ShownReceipt) -> Option<bool> {
-        let (read_set, _) =
-            self.read_set(vec![harbormint_ledger::receipt_key(shown)?]).await.ok()?;
-        read_set.holds_receipt(shown)
+        let Some(key) = receipt_key(shown) else {
+            return self.lost_history.searches.verdict(shown.receipt.fact);
+        };
+        self.read_set(vec![key]).await.ok()?.0.holds_receipt(shown)
     }
 
     fn halt(&self, proof: Arc<ShownReceipt>) {
-        let mut known = self.lost_history.0.lock();
+        let mut known = self.lost_history.known.lock();
         if known.proof.is_none() {
             let (request, position) = (proof.receipt.fact.id, proof.position());
             tracing::error!(%request, %position, "halting: the ledger has lost a request that has a receipt");
             show(&self.metrics.halted, 1);
             known.proof = Some(proof);
-            self.lost_history.1.notify_one();
+            self.lost_history.halted.notify_one();
         }
     }
 
@@ -169,7 +209,7 @@ impl<E: Runtime> Guardian<E> {
         PARTITION.remove(&self.context, FILE).await?;
         tracing::warn!("the halt is over: the ledger holds the request that it had lost");
         show(&self.metrics.halted, 0);
-        self.lost_history.0.lock().proof = None;
+        self.lost_history.known.lock().proof = None;
         Ok(())
     }
 

@@ -92,9 +92,16 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     /// Only finding the request ends a halt. A ledger that has merely passed its position may have
     /// done so with another history.
     async fn uphold(&mut self, proof: Arc<ShownReceipt>) -> Result<(), Error> {
-        if self.guardian.holds(&proof).await == Some(true) {
-            self.is_saved = false;
-            return self.guardian.end_halt().await;
+        match self.guardian.holds(&proof).await {
+            Some(true) => {
+                self.is_saved = false;
+                return self.guardian.end_halt().await;
+            }
+            // It may take a search.
+            None if self.guardian.position() >= proof.position() => {
+                self.guardian.consider(proof.clone()).await;
+            }
+            _ => {}
         }
         self.send(Recipients::All, &Message::Proof(proof));
         Ok(())
@@ -107,7 +114,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
             self.guardian.consider(reached).await;
         }
         if self.inquiry.is_none() {
-            let Some(shown) = self.guardian.lost_history.0.lock().ahead.take() else { return };
+            let Some(shown) = self.guardian.lost_history.known.lock().ahead.take() else { return };
             let mut nonce = Nonce([0; 32]);
             rng.fill_bytes(&mut nonce.0);
             self.inquiry = Some((shown.clone(), Inquiry::new(shown.position(), nonce)));

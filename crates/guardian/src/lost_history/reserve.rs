@@ -30,7 +30,7 @@ pub(crate) async fn run<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let Guardian { context, lost_history, .. } = &*guardian;
     let reach = |step: Comparison| {
-        let comparison = &mut lost_history.0.lock().comparison;
+        let comparison = &mut lost_history.known.lock().comparison;
         *comparison = step.max(*comparison);
     };
     loop {

@@ -40,7 +40,9 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     };
     let (mint, keys, monitor) = (setup.federation.id(), setup.keys.clone(), setup.monitor.clone());
     let pin = async move |Path(nonce): Path<Nonce>| {
-        encode(&PinReport::sign(&keys.identity, mint, nonce, monitor.read(|status| status.pin)))
+        let sign = || PinReport::sign(&keys.identity, mint, nonce, monitor.read(|it| it.pin));
+        let may_testify = monitor.lifecycle().may_testify();
+        may_testify.then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
     Router::new()
         .route("/inventory/{nonce}", get(inventory))

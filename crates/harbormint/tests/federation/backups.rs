@@ -13,10 +13,13 @@ use std::{
 use harbormint_client::Answer;
 use harbormint_guardian::Phase;
 use harbormint_protocol::*;
-use harbormint_testkit::local::{Local, Node};
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
 use crate::{
-    harness::{Member, PATIENCE, PROGRAM, guardian, lose_direct_client, payout, with_federation},
+    harness::{
+        Folder, Member, PATIENCE, PROGRAM, guardian, lose_direct_client, payout, with_federation,
+        with_new_member,
+    },
     line::Heard,
     restart::restart,
     shell::{Shell, wait_until},
@@ -330,13 +333,51 @@ fn an_operator_shows_a_members_receipt() {
         fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
         let federation = local.layout().federation();
         let show = format!("proof show receipt --federation {}", federation.display());
-        assert!(shell.succeed(&show).contains("A quorum is past position 2"));
+        assert!(shell.succeed(&show).contains("A quorum has seen the receipt, and serves"));
 
         lose_gateway(local);
         restore(local, "old");
         local.start_all().unwrap();
         shell.refuse(&show);
         wait_until_halted(local, 2);
+    });
+}
+
+/// Epochs are so short that the records lie in many segments.
+#[test]
+fn a_members_lost_receipt_halts_the_mint_however_late_and_no_other_does() {
+    let rules = EpochRules { blocks_max: 2, segment_entries_min: 1, ..EpochRules::default() };
+    let (folder, shell) = (Folder::new(), Shell::new());
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let local =
+        &mut Local::found(PROGRAM.as_ref(), layout, ports, 4, |it| it.epochs = rules).unwrap();
+    let federation = local.layout().federation();
+    let show = |receipt: &Receipt| {
+        fs::write(shell.path("receipt"), hex::encode(encode(receipt))).unwrap();
+        format!("proof show receipt --federation {}", federation.display())
+    };
+    let (mut notes, mut receipts) = (Vec::new(), Vec::new());
+    with_new_member(local, async |local, member| {
+        notes = member.deposit(&[3, 4, 5]).await;
+        for is_lost in [false, true] {
+            if is_lost {
+                back_up(local, "old");
+                local.start_all().unwrap();
+            }
+            let note = &notes[usize::from(is_lost)..][..1];
+            receipts.push(member.accepted(&member.replacing(note).spend(note)).await.receipt);
+        }
+        lose_gateway(local);
+        restore(local, "old");
+    });
+    with_new_member(local, async |local, member| {
+        let mut notes = notes.split_off(1);
+        for _ in 0..8 {
+            notes = member.reissue(&notes).await;
+        }
+        assert!(shell.succeed(&show(&receipts[0])).contains("and serves"));
+        shell.refuse(&show(&receipts[1]));
+        wait_until_halted(local, receipts[1].fact.position.0);
     });
 }
 

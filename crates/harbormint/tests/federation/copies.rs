@@ -4,7 +4,7 @@
 use std::{fs, ops::Range, process::Command};
 
 use harbormint_guardian::Wait;
-use harbormint_protocol::OwnedNote;
+use harbormint_protocol::{Nonce, OwnedNote};
 use harbormint_reserve::RowKeeper;
 use harbormint_testkit::local::{Local, Node};
 
@@ -181,6 +181,8 @@ async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNo
     start(local, ALL);
     wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
     assert_closed(local, member, ALL, spent).await;
+    let pin = local.get(guardian(0), &format!("/pin/{}", Nonce([0; 32])));
+    assert!(format!("{:#}", pin.unwrap_err()).contains("503"), "it has signed its pin");
 }
 
 fn move_to_new_disks(local: &mut Local) {
