@@ -15,7 +15,7 @@ from wire import F, N
 
 async def back_up(s):
     await s.traffic(1, 10)
-    s.stop_and_copy()
+    s.stop_and_copy(as_images=True)
     s.rig.start(*EVERYONE)
     assert not await s.rig.unready(), "the mint did not start again"
 

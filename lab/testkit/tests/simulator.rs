@@ -77,6 +77,11 @@ fn more_than_f_backups_answer_nobody_and_the_true_disks_reopen_the_mint() {
 }
 
 #[test]
+fn backups_answer_nobody_though_no_pause_and_no_reserve_came_before_them() {
+    endure(Ordeal::SuddenBackups, 0..8, "more than f disks were rolled back");
+}
+
+#[test]
 fn a_signed_restart_keeps_every_answer_through_crashes_and_partitions() {
     endure(Ordeal::Eras, 0..6, "all are live after a signed restart");
 }

@@ -3,7 +3,7 @@
 
 use super::rules::{
     Check::{self, *},
-    NO_GATE, NO_RUN, ONE_WITNESS, Peers, RULES, Rows, Rules, Run,
+    Copies, NO_GATE, NO_RUN, ONE_WITNESS, Peers, RULES, Rows, Rules, Run,
 };
 use crate::cases::{
     Case,
@@ -27,6 +27,7 @@ const SEVEN: Sizes = &[(7, 2, Small)];
 const KIND: Rules = Rules { unsynced_finality: false, ..RULES };
 const BARE: Rules = Rules { run: Run::Unused, ..KIND };
 const SNAPSHOTS: Rules = Rules { stopped_snapshots: true, ..RULES };
+const FILES: Rules = Rules { copies: Copies::Noticed, ..RULES };
 const PROVEN: Rules = Rules { peers: Peers::FPlus1Proven, ..BARE };
 const LATE_FREEZE: Rules = Rules { freeze_first: false, ..BARE };
 
@@ -41,7 +42,10 @@ const HOLD: &[(&str, Rules, Check, Sizes)] = &[
     ("G7 the rules", RULES, TrueFolder, CHEAT_LARGE),
     ("G8 without /run", NO_RUN, TrueFolder, FOUR_LARGE),
     ("G9 going on after a fork", Rules { past_forks: true, ..NO_RUN }, Secured, CHEAT_LARGE),
-    ("GA no answer before its row", Rules { anchor_before_answer: true, ..RULES }, Never, FOUR),
+    ("GA no answer before its row", Rules { row_before_answer: true, ..RULES }, Never, FOUR),
+    ("GB backups made of files", FILES, Never, MOST),
+    ("GC backups made of files", FILES, Returns, MOST),
+    ("GD backups made of files", FILES, TrueFolder, CHEAT_LARGE),
     ("R1 the restart", BARE, KeepsSecured, MOST),
     ("R2 the restart", BARE, KeepsIfCounted, MOST),
     ("R3 rows freeze after t seals", LATE_FREEZE, KeepsSecured, FOUR_LARGE),
@@ -75,6 +79,8 @@ const FAIL: &[(&str, Rules, Check, Sizes)] = &[
     ("W13 an answer before its finalization is fsynced", NO_RUN, KeepsIfCounted, FOUR),
     ("W14 without the reserve", Rules { restart_reads_rows: false, ..BARE }, KeepsSecured, FOUR),
     ("W15 rows not frozen", Rules { freeze_rows: false, ..LATE_FREEZE }, KeepsSecured, FOUR),
+    ("W16 a copy is anchored at its start", Rules { copies: Copies::NoticedOnce, ..KIND }, Never, CHEAT),
+    ("W17 the rows open up to f copies", Rules { copies: Copies::UpToF, ..KIND }, Never, CHEAT),
     ("L1 a witness survives, but is cut off", KIND, AnyWitness, FOUR),
     ("L2 snapshots with /run", Rules { stopped_snapshots: true, ..KIND }, Secured, HONEST_LARGE),
     ("L3 snapshots with memory", Rules { live_snapshots: true, ..BARE }, Secured, HONEST),
@@ -82,6 +88,7 @@ const FAIL: &[(&str, Rules, Check, Sizes)] = &[
     ("L5 the reserve is down, f are silent, one reboots", KIND, ReturnsAfterOneReboot, CHEAT),
     ("L6 the reserve is down, and there is no /run", BARE, ReturnsAfterKills, HONEST),
     ("L7 t folders look whole", BARE, KeepsAll, FOUR),
+    ("L8 disk images, and no row", KIND, Never, CHEAT),
 ];
 
 pub fn cases() -> Vec<Case> {

@@ -103,6 +103,7 @@ impl Rules {
             if !matches!(self.check, Secured | KeepsSecured) {
                 me.holds = NONE;
             }
+            me.copy &= !me.open;
             me.spare.take_if(|_| me.open || self.check != TrueFolder);
             me.milestone &= self.check == TrueFolder;
             me.bad &= self.stays_within_f() || matches!(self.check, TrueFolder | KeepsIfCounted);
@@ -111,7 +112,7 @@ impl Rules {
             state.receipts = NONE;
         }
         // A reserve that goes back takes the promise with it.
-        if self.anchor_before_answer {
+        if self.row_before_answer {
             state.receipts &= state.rows;
         }
         for block in [X, Y] {

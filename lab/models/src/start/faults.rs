@@ -2,7 +2,7 @@
 
 use super::{
     Out,
-    rules::{Check, Rules},
+    rules::{Check, Copies, Rules},
     state::{Guardian, Label, NONE, State, X, Y},
 };
 
@@ -10,16 +10,18 @@ impl Rules {
     pub fn guardian_faults(&self, state: &State, index: usize, out: Out) {
         let me = state.guardians[index];
         let mut out = |what, block, me| out(Label(1 << index, what, block), state.with(index, me));
-        out("is killed", NONE, Guardian { open: false, ..me });
+        let copy = me.copy && self.copies != Copies::NoticedOnce;
+        out("is killed", NONE, Guardian { open: false, copy, ..me });
         let cold = self.rebooted(me);
         out("reboots", NONE, cold);
 
         let spare = if me.bad { me.spare } else { Some((me.vote, me.ledger)) };
         let blank = Guardian { vote: NONE, ledger: NONE, marked: false, sealed: false, ..me };
-        let old = Guardian { open: false, holds: NONE, bad: true, spare, ..blank };
+        let copy = self.copies != Copies::Unnoticed;
+        let old = Guardian { open: false, holds: NONE, bad: true, copy, spare, ..blank };
         out("has its folder put back from before X", NONE, old);
         out("is rebuilt from a backup from before X", NONE, Guardian { run: None, ..old });
-        out("has its folder emptied", NONE, Guardian { marked: true, ..old });
+        out("has its folder emptied", NONE, Guardian { marked: true, copy: false, ..old });
         for block in [X, Y].into_iter().filter(|block| state.finals & block != NONE) {
             let voted = Guardian { vote: me.voted & block, ..old };
             out("has its folder put back from just before it applied", block, voted);
@@ -32,7 +34,7 @@ impl Rules {
             out("loses power, and with it the finality of", me.ledger, lost);
         }
         if let Some((vote, ledger)) = me.spare {
-            let whole = Guardian { vote, ledger, bad: false, spare: None, ..old };
+            let whole = Guardian { vote, ledger, bad: false, copy: false, spare: None, ..old };
             out("gets its true folder back", NONE, whole);
         }
         if self.first_start_skips_gate

@@ -2,7 +2,7 @@
 
 use super::{
     Out,
-    rules::{Check, Peers, Rows, Rules},
+    rules::{Check, Copies, Peers, Rows, Rules},
     state::{Blocks, Guardian, Label, NONE, State, X, Y},
 };
 
@@ -71,7 +71,9 @@ impl Rules {
         if let Some(named) = me.run {
             return me.has(named).then_some("opens on its /run file");
         }
-        let by_rows = cheats_row.filter(|_| !state.frozen).and_then(|theirs| match self.rows {
+        let are_few = self.copies == Copies::UpToF && self.count(state, |it| it.copy) <= self.f();
+        let rows_count = !state.frozen && (!me.copy || are_few);
+        let by_rows = cheats_row.filter(|_| rows_count).and_then(|theirs| match self.rows {
             Rows::Unused => None,
             Rows::Own => me.has(me.own_row).then_some("opens on its own row"),
             Rows::All | Rows::Bare => {

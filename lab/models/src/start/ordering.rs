@@ -29,7 +29,7 @@ impl Rules {
     pub fn sign_receipts(&self, state: &State, out: Out) {
         for block in [X, Y] {
             let signers = self.those(state, |it| it.open && it.ledger == block);
-            let awaits_row = self.anchor_before_answer && state.rows & block == NONE;
+            let awaits_row = self.row_before_answer && state.rows & block == NONE;
             if signers.count_ones() as usize + self.cheats < self.t() || awaits_row {
                 continue;
             }

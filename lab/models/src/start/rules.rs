@@ -30,6 +30,19 @@ pub enum Run {
     AlsoWhileWaiting,
 }
 
+/// What a guardian makes of a backup that is put back.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Copies {
+    /// Nothing: it is a disk image. That is the worst case for what is promised of any backup.
+    Unnoticed,
+    /// The rows do not open it, until another witness has.
+    Noticed,
+    /// The same, but only at its first start.
+    NoticedOnce,
+    /// The rows open it while no more than f folders are copies.
+    UpToF,
+}
+
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Check {
     /// No receipt is contradicted that an honest row held while f+1 honest signers still did.
@@ -72,10 +85,11 @@ pub struct Rules {
     pub rows: Rows,
     pub peers: Peers,
     pub run: Run,
+    pub copies: Copies,
     pub waiting_follows: bool,
     pub waiting_signs_milestones: bool,
     pub first_start_skips_gate: bool,
-    pub anchor_before_answer: bool,
+    pub row_before_answer: bool,
     pub seal_before_report: bool,
     pub restart_reads_rows: bool,
     pub freeze_rows: bool,
@@ -97,10 +111,11 @@ pub const RULES: Rules = Rules {
     rows: Rows::All,
     peers: Peers::FreshBlock,
     run: Run::BeforeAnswers,
+    copies: Copies::Unnoticed,
     waiting_follows: true,
     waiting_signs_milestones: false,
     first_start_skips_gate: false,
-    anchor_before_answer: false,
+    row_before_answer: false,
     seal_before_report: true,
     restart_reads_rows: true,
     freeze_rows: true,

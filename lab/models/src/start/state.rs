@@ -19,6 +19,8 @@ pub struct Guardian {
     pub ledger: Blocks,
     /// Its folder is empty, or marked as recovering.
     pub marked: bool,
+    /// Its anchor shows that its folder is a copy.
+    pub copy: bool,
     /// Its folder says that it has left the era.
     pub sealed: bool,
     /// It may vote and answer.

@@ -304,10 +304,16 @@ impl Cluster {
         self.faulty.remove(&guardian);
     }
 
+    /// From its next start, `guardian`'s files are copies, until it is given its disk back.
+    pub fn move_to_another_disk(&mut self, guardian: GuardianId) {
+        self.setups[guardian.index()].folder = guardian::Folder::simulated(1);
+    }
+
     /// Undoes [`Self::lose_disk`], given the `image` that the disk had then.
     pub fn give_disk_back(&mut self, guardian: GuardianId, image: &Image) {
         self.stop(guardian.0, Stop::PowerCut);
         self.machine(guardian.0).disk.restore(image);
+        self.setups[guardian.index()].folder = guardian::Folder::default();
         self.faulty.remove(&guardian);
     }
 

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{GuardianId, Position};
 use rand::{
     RngExt,
     seq::{IteratorRandom, SliceRandom},
@@ -81,6 +81,10 @@ pub enum Fault {
     /// More than f go back to copies that lack a secured block. None of them may answer until its
     /// true disk is back.
     RollbackBeyondF,
+    /// All go back to disk images as soon as one of them has applied a change that those lack.
+    SuddenRollback,
+    /// The reserve goes down, and then more than f go back to backups that were made of files.
+    CopiesWithoutRows,
     /// Up to all disks but one are lost, and t operators seal the era and begin another.
     SignedRestart,
     /// f keys run twice, and the rest are split for good: t machines on one side, and all others
@@ -103,6 +107,9 @@ pub(super) enum Step {
     RollBack(Vec<(GuardianId, Image)>, Loss),
     /// Once a row is above the height, which is that of the ledger when the step is first taken.
     RollBackBeyondF(Vec<(GuardianId, Image)>, Option<u64>),
+    /// Once a ledger is past the position, which is the furthest when the step is first taken.
+    RollBackAtOnce(Vec<(GuardianId, Image)>, Option<Position>),
+    PutCopiesBack(Vec<(GuardianId, Image)>),
     GiveDiskBack(GuardianId, Image),
     Start(MachineId),
     Crash(MachineId, Duration),
@@ -197,7 +204,10 @@ impl<'a> Storm<'a> {
                     cluster.stop(machine, Stop::PowerCut);
                     cluster.start(machine);
                 }
-                Step::RollBack(..) | Step::RollBackBeyondF(..) => {}
+                Step::RollBack(..)
+                | Step::RollBackBeyondF(..)
+                | Step::RollBackAtOnce(..)
+                | Step::PutCopiesBack(..) => {}
                 step => self.take(cluster, step),
             }
         }
@@ -328,9 +338,9 @@ impl<'a> Storm<'a> {
                 (self.agenda.is_empty() && cluster.is_untroubled()).then_some(())?;
                 self.lose_folder_everywhere(cluster);
             }
-            Fault::RollbackBeyondF => {
+            Fault::RollbackBeyondF | Fault::SuddenRollback | Fault::CopiesWithoutRows => {
                 (self.agenda.is_empty() && cluster.is_untroubled()).then_some(())?;
-                self.copy_more_than_f(cluster);
+                self.copy_more_than_f(cluster, fault);
             }
             Fault::SignedRestart => {
                 cluster.is_untroubled().then_some(())?;
@@ -394,6 +404,8 @@ impl<'a> Storm<'a> {
             Step::Start(machine) => cluster.start(machine),
             Step::RollBack(copies, loss) => self.roll_back(cluster, copies, loss),
             Step::RollBackBeyondF(copies, above) => self.roll_back_beyond_f(cluster, copies, above),
+            Step::RollBackAtOnce(copies, past) => self.roll_back_at_once(cluster, copies, past),
+            Step::PutCopiesBack(copies) => self.put_copies_back(cluster, copies),
             Step::GiveDiskBack(guardian, image) => {
                 cluster.give_disk_back(guardian, &image);
                 cluster.start(guardian.0);

@@ -42,6 +42,8 @@ pub enum Ordeal {
     MissingFolder,
     /// More than f go back to copies together, until their true disks are put back.
     Backups,
+    /// The same with no pause: all right after a change, or to copies while the reserve is down.
+    SuddenBackups,
     /// Operators restart the mint, while guardians crash, links break and old disks come back.
     Eras,
     /// Wall clocks leap by up to a day, again and again. In odd seeds guardians restart as well.
@@ -169,6 +171,9 @@ impl Ordeal {
             }
             Self::MissingFolder => orderly(seed, Fault::FolderLostByAll),
             Self::Backups => orderly(seed, Fault::RollbackBeyondF),
+            Self::SuddenBackups => {
+                orderly(seed, [Fault::SuddenRollback, Fault::CopiesWithoutRows][seed as usize % 2])
+            }
             Self::Eras => {
                 let troubles = [
                     [Fault::CrashOne, Fault::CrashAll],

@@ -6,20 +6,23 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{GuardianId, Position};
 use harbormint_reserve::RowKeeper;
 use rand::{RngExt, seq::IteratorRandom};
 use tracing::info;
 
 use super::{
     cluster::{Cluster, Loss},
-    faults::{Step, Storm},
+    faults::{Fault, Step, Storm},
     runtime::{Image, MachineId, Stop},
     scenario::pick,
 };
 
 /// A copy of this age is from before things that the peers have heard and saved, on any link.
 pub(super) const EVIDENT_AGE: Duration = Duration::from_millis(2_500);
+
+/// By then whatever a disk held of a request under way has been applied.
+const SETTLED_AGE: Duration = Duration::from_millis(500);
 
 /// Long enough for those that started first to be answering, if they are going to.
 const LATE: Duration = Duration::from_secs(3);
@@ -85,11 +88,45 @@ impl Storm<'_> {
     }
 
     /// Copies the disks of f+1 to n guardians, to put them back later.
-    pub fn copy_more_than_f(&mut self, cluster: &Cluster) {
-        let count = self.rng.random_range(cluster.federation.f() + 1..=cluster.federation.n());
+    pub fn copy_more_than_f(&mut self, cluster: &Cluster, fault: Fault) {
+        let (n, f) = (cluster.federation.n(), cluster.federation.f());
+        // So young an image is not noticed, and may rightly catch up from a guardian that is spared.
+        let count =
+            if fault == Fault::SuddenRollback { n } else { self.rng.random_range(f + 1..=n) };
         let copied = cluster.federation.guardian_ids().sample(&mut self.rng, count);
         let copies = copied.into_iter().map(|id| (id, cluster.machine(id.0).disk.image()));
-        self.later(EVIDENT_AGE, Step::RollBackBeyondF(copies.collect(), None));
+        let copies = copies.collect();
+        match fault {
+            Fault::SuddenRollback => self.later(SETTLED_AGE, Step::RollBackAtOnce(copies, None)),
+            Fault::CopiesWithoutRows => {
+                cluster.reserve.set_reachable(false);
+                let age = self.rng.random_range(Duration::ZERO..EVIDENT_AGE);
+                self.later(age, Step::PutCopiesBack(copies));
+                self.later(age, Step::ReserveUp);
+            }
+            _ => self.later(EVIDENT_AGE, Step::RollBackBeyondF(copies, None)),
+        }
+    }
+
+    /// Cuts the power and puts `images` back, in the instant in which a ledger gets `past` a position.
+    pub fn roll_back_at_once(
+        &mut self,
+        cluster: &mut Cluster,
+        images: Vec<(GuardianId, Image)>,
+        past: Option<Position>,
+    ) {
+        let furthest =
+            cluster.honest().filter_map(|id| Some(cluster.status(id)?.mark.position)).max();
+        if furthest <= past.or(furthest) {
+            return self.later(Duration::ZERO, Step::RollBackAtOnce(images, past.or(furthest)));
+        }
+        self.swap_for_a_while(cluster, images, Stop::PowerCut);
+    }
+
+    /// Reboots guardians on `copies` of their files.
+    pub fn put_copies_back(&mut self, cluster: &mut Cluster, copies: Vec<(GuardianId, Image)>) {
+        copies.iter().for_each(|(guardian, _)| cluster.move_to_another_disk(*guardian));
+        self.swap_for_a_while(cluster, copies, Stop::PowerCut);
     }
 
     /// Restarts guardians from `copies`, with or without a reboot, once a row is `above` a height.
@@ -105,8 +142,17 @@ impl Storm<'_> {
         if rows.expect("it is local").rows.iter().all(|row| Some(row.block.height()) <= above) {
             return self.later(Duration::ZERO, Step::RollBackBeyondF(copies, above));
         }
-        info!(guardians = copies.len(), "more than f disks were rolled back");
         let how = pick(&mut self.rng, &[Stop::Kill, Stop::PowerCut]);
+        self.swap_for_a_while(cluster, copies, how);
+    }
+
+    fn swap_for_a_while(
+        &mut self,
+        cluster: &mut Cluster,
+        copies: Vec<(GuardianId, Image)>,
+        how: Stop,
+    ) {
+        info!(guardians = copies.len(), "more than f disks were rolled back");
         for (guardian, copy) in copies {
             cluster.stop(guardian.0, how);
             let true_disk = cluster.machine(guardian.0).disk.image();
