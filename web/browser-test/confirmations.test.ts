@@ -26,10 +26,10 @@ describe("confirmations", () => {
     await ada.press("Go back");
     await ada.page.getByRole("checkbox").uncheck();
     await ada.press("Redeem");
-    assert.equal(await ada.fact("To"), "Your account at the reserve");
+    assert.equal(await ada.fact("To"), "A new account of yours at the reserve");
     const left = await ada.fact("Left in your wallet");
     await ada.press("Redeem it");
-    await ada.sees("The reserve has paid 300 into your account.");
+    await ada.sees("The reserve has paid 300 into a new account of yours.");
     await photograph(ada.page, "redeemed");
     await ada.holds(left);
     await ada.go("Deposit");
@@ -132,13 +132,6 @@ describe("confirmations", () => {
   });
 });
 
-/** One who has deposited, and got what the wallet said she would. */
-async function member(deposit = "5000"): Promise<Phone> {
-  const phone = await Phone.member(browser, mint.walletUrl);
-  await phone.askToDeposit(deposit);
-  const net = await phone.fact("You get");
-  await photograph(phone.page, "confirm-deposit");
-  await phone.press("Deposit it");
-  await phone.sees(`+${net}`);
-  return phone;
+function member(deposit?: string): Promise<Phone> {
+  return Phone.feePayer(browser, mint.walletUrl, deposit);
 }

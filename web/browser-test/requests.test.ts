@@ -53,6 +53,7 @@ test("payment requests", async (suite) => {
     await ada.go("Send");
     await photograph(ada.page, "request-send");
     await ada.go("Send", "Pay a request");
+    await ada.beUnhurried();
     await ada.scan(bo);
     await ada.sees("Pay 12.50 EUR?");
     assert.equal(await ada.fact("The payee wrote"), MEMO);
@@ -123,15 +124,20 @@ test("payment requests", async (suite) => {
   });
 
   await suite.test("a mint that winds down says so, and takes no deposit", async () => {
-    await mint.amend("--wind-down", "We close <b>in May</b>.", "--successor", mint.invite);
+    // Its date looks like the start of an id, as a piece of the invite may by chance.
+    const notice = "We close <b>in May</b>, on 20270531.";
+    await mint.amend("--wind-down", notice, "--successor", mint.invite);
     await until(async () => (await fetch(`${mint.node("gateway-0").url}/amendments/1`)).ok);
     await ada.page.reload();
-    await ada.sees("We close <b>in May</b>.");
+    await ada.sees(notice);
     await photograph(ada.page, "closing");
-    await ada.go("Deposit");
-    await ada.type("Amount", "1");
-    await ada.press("Deposit");
-    await ada.sees(/^This mint is closing, and takes no more deposits/);
+    assert.equal(await ada.page.getByRole("link", { name: "Deposit", exact: true }).count(), 0);
+    await ada.go("Reserve");
+    await ada.read("Your account");
+    assert.equal(await ada.page.getByRole("button", { name: /Deposit|play money/ }).count(), 0);
+    const library = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    await until(async () => (await library.checkOvertaken(), (await library.overview()).windDown));
+    await assert.rejects(library.deposit(1n), /This mint is closing, and takes no more deposits/);
     await photograph(ada.page, "closing-deposit");
   });
 

@@ -1,11 +1,13 @@
 // Beginning the payments that end in a token: a send, a lock, and the answer to a request.
 
+import { Code, Problem } from "../errors.ts";
 import { IMPATIENCE } from "../limits.ts";
 import type { Payee } from "../protocol/locks.ts";
 import type { PaymentRequest } from "../protocol/payments.ts";
 import { deliverPayment, refuseUnlessDue } from "./answering.ts";
 import { price } from "./change.ts";
 import type { Context } from "./context.ts";
+import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { beginPayment } from "./drafts.ts";
 import { isFresh, noneLeftForFee } from "./needs.ts";
 import type { Operation } from "./operation.ts";
@@ -33,7 +35,8 @@ export async function beginSend(
     const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
     return begin(purse, { kind, amount, notes, request, ...handOver(mint, notes), ...flags });
   };
-  return pay(context, runner, { ...order, kind, begin: write });
+  const purpose = request?.terms.deliverTo ? "delivery" : kind;
+  return pay(context, runner, { ...order, kind: purpose, begin: write });
 }
 
 export async function beginLock(
@@ -57,11 +60,18 @@ export async function beginAnswer(
   runner: Runner,
   request: PaymentRequest,
   signal: AbortSignal | undefined,
+  isLocked: boolean | undefined,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
-  const order = { amount, request, signal, isOnline: await catchUpBriefly(context) };
-  if (kindFor(request, await context.store.read(), order.isOnline) === "lock")
+  let copied: number | undefined;
+  const isOnline = await catchUpBriefly(context, async (it) => (copied = await counterOfCopy(it)));
+  // The copy may have paid this request, so nothing is paid before that is known, however long it takes.
+  await catchUpWithCopy(context, copied);
+  const order = { amount, request, signal, isOnline };
+  await context.store.look((purse) => refuseUnlessDue(purse, request));
+  if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")
     return beginLock(context, runner, { ...order, payee });
+  if (isLocked) throw new Problem(Code.noAnswer, "The mint cannot lock it now. Nothing was paid.");
   const payment = await beginSend(context, runner, order);
   // It is written down, so nothing may throw. `resume` delivers it later, with more patience.
   const patienceMs = context.gateways.connection.patienceMs / IMPATIENCE;
