@@ -1,6 +1,7 @@
 """Disks that fill up or rot, as "Watching" and "Damaged files" of docs/operating.md have them."""
 
 import asyncio
+import errno
 import glob
 import os
 import re
@@ -33,10 +34,22 @@ async def small_disks(s: Stage) -> None:
 def leave_free(s: Stage, disks: str, room: int) -> None:
     for disk in disks:
         with open(f"{s.rig.folder}/{disk}/filler", "ab") as filler:
-            free = os.statvfs(filler.name)
-            size = filler.tell() + free.f_bavail * free.f_bsize - room
-            filler.truncate(size)
-            os.posix_fallocate(filler.fileno(), 0, size)
+            while not try_to_leave(filler.fileno(), room):
+                pass
+
+
+def try_to_leave(filler: int, room: int) -> bool:
+    """False if the servers wrote more than `room` between the measuring and the filling."""
+    free = os.fstatvfs(filler)
+    size = 512 * os.fstat(filler).st_blocks + free.f_bavail * free.f_bsize - room
+    os.ftruncate(filler, size)
+    try:
+        os.posix_fallocate(filler, 0, size)
+    except OSError as error:
+        if error.errno != errno.ENOSPC:
+            raise
+        return False
+    return True
 
 
 async def waiting_for_room(s: Stage, guardians: Sequence[int]) -> set[int]:
