@@ -93,7 +93,8 @@ fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature()
         for row in false_blocks.map(|block| sign(&cast, 0, block)).into_iter().chain(misnamed) {
             assert_eq!(reserve.put_row(row).await, Err(Rejection::BadSignature.into()));
         }
-        reserve.put_row(sign(&cast, 0, other_era)).await.unwrap();
+        let put = reserve.put_row(sign(&cast, 0, other_era)).await;
+        assert_eq!(put, Err(Rejection::ClosedEra.into()));
         assert_eq!(reserve.rows().await, Ok(NO_ROWS));
     });
 }
@@ -213,7 +214,7 @@ fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
         approve(&cast, &reserve, 0..7, SEAL).await;
     });
     run(&cast, folder.path(), async |reserve, _| {
-        reserve.put_row(row(&cast, 3, 9, 0)).await.unwrap();
+        assert_eq!(reserve.put_row(row(&cast, 3, 9, 0)).await, Err(Rejection::ClosedEra.into()));
         let Rows { is_frozen, rows, .. } = reserve.rows().await.unwrap();
         assert_eq!((is_frozen, rows), (true, vec![row(&cast, 3, 5, 0)]));
         assert!(approve(&cast, &reserve, 0..7, restart_at(4)).await.is_sealed());
@@ -222,7 +223,7 @@ fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
         assert!(eras.verify(&cast.dealt.federation) && eras.current() != Era::FIRST);
         assert_eq!(approve(&cast, &reserve, 0..7, restart_at(6)).await, eras);
         assert_eq!(approve(&cast, &reserve, 0..7, SEAL).await, eras);
-        reserve.put_row(row(&cast, 3, 9, 0)).await.unwrap();
+        assert_eq!(reserve.put_row(row(&cast, 3, 9, 0)).await, Err(Rejection::ClosedEra.into()));
         let void = Rows { era: eras.current(), has_opened: true, ..NO_ROWS };
         assert_eq!(reserve.rows().await, Ok(void));
     });

@@ -68,6 +68,8 @@ pub enum Rejection {
     NoFunds,
     #[error("the reserve runs from a backup, and takes no transfer until its keeper confirms that")]
     Copy,
+    #[error("the row is not of the era that the reserve knows to be open")]
+    ClosedEra,
 }
 
 impl Error {

@@ -65,19 +65,28 @@ impl Book {
     }
 
     /// Keeps the higher of `row` and its guardian's earlier one, which gives way if it has rotted.
-    pub(super) fn put_row(&self, mint: FederationId, ValidRow(row): ValidRow) -> Result<()> {
+    ///
+    /// A guardian takes success to mean that a stored row covers its block.
+    pub(super) fn put_row(
+        &self,
+        mint: FederationId,
+        ValidRow(row): ValidRow,
+    ) -> Result<Result<(), Rejection>> {
         let Rows { era, is_frozen, rows, .. } = self.rows(mint)?;
+        if is_frozen || row.block.era != era {
+            return Ok(Err(Rejection::ClosedEra));
+        }
         let is_sound = |kept: &Row| self.federations().any(|it| it.id() == mint && kept.verify(it));
         let stays = |kept: &Row| {
             kept.guardian == row.guardian
                 && kept.block.height() >= row.block.height()
                 && (*kept == row || is_sound(kept))
         };
-        if is_frozen || row.block.era != era || rows.iter().any(stays) {
-            return Ok(());
+        if rows.iter().any(stays) {
+            return Ok(Ok(()));
         }
         self.note_opened(mint)?;
         let insert = "INSERT OR REPLACE INTO guardian_rows VALUES (?, ?, ?)";
-        self.tables.write(insert, (mint.0, row.guardian.0, encode(&row)))
+        self.tables.write(insert, (mint.0, row.guardian.0, encode(&row))).map(Ok)
     }
 }

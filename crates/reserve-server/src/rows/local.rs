@@ -8,8 +8,7 @@ use crate::LocalReserve;
 impl RowKeeper for LocalReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
         let row = ValidRow::verify(&self.mint, row)?;
-        self.call(|book| book.put_row(self.mint.id(), row));
-        Ok(())
+        Ok(self.call(|book| book.put_row(self.mint.id(), row))?)
     }
 
     async fn rows(&self) -> Result<Rows, Error> {

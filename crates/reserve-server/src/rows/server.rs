@@ -36,7 +36,7 @@ async fn put_row(
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
     let row = ValidRow::verify(federation, row)?;
-    Ok(Json(desk.call(payment, move |book| book.put_row(mint, row)).await?))
+    Ok(Json(desk.call(payment, move |book| book.put_row(mint, row)).await??))
 }
 
 async fn rows(
