@@ -89,7 +89,7 @@ pub const COMPARE_INTERVAL: Duration = Duration::from_secs(30);
 pub const BOARD_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a session waits for the verdict on the receipt that it has shown.
 pub const SHOWN_WAIT_MAX: Duration = Duration::from_secs(1);
-/// Bare receipts that wait to be looked for in the ledger's files, and verdicts that are remembered.
+/// Bare receipts that wait to be looked for in the ledger's files, and finds that are remembered.
 pub const SEARCHES_MAX: usize = 64;
 /// Each such search is followed by a rest this many times as long, since anybody can cause one.
 pub const SEARCH_REST_PARTS: u32 = 3;

@@ -104,26 +104,23 @@ pub(crate) async fn end_halt_before(
 impl<E: Runtime> Guardian<E> {
     /// Takes a client's receipt. Returns whether that client may be served.
     ///
-    /// The client waits a moment for the verdict, since its next request may spend a note again. One
-    /// whose receipt takes a longer search is not served, and so knows that it must come again.
+    /// The client waits a moment for the verdict, since its next request may spend a note again. If
+    /// the verdict takes a search it waits for all of that, since to be served is an all-clear.
     pub(crate) async fn hear_receipt(self: &Arc<Self>, shown: ShownReceipt) -> bool {
-        let (shown, deadline) = (Arc::new(shown), self.context.current() + SHOWN_WAIT_MAX);
+        let (fact, shown) = (shown.receipt.fact, Arc::new(shown));
         let (guardian, copy) = (self.clone(), shown.clone());
         let examine = async move { guardian.examine(copy).await };
-        if self
-            .context
-            .timeout(SHOWN_WAIT_MAX, examine)
-            .await
-            .is_ok_and(|it| it == Standing::Sought)
-        {
-            while self.lost_history.searches.verdict(shown.receipt.fact).is_none() {
-                if self.context.current() >= deadline {
-                    return false;
-                }
-                self.context.sleep(FOLLOW_INTERVAL).await;
-            }
+        let standing = match self.context.timeout(SHOWN_WAIT_MAX, examine).await {
+            Ok(standing) => standing,
+            Err(_) if receipt_key(&shown).is_none() => self.consider(shown).await,
+            Err(_) => Standing::Settled,
+        };
+        let searches = &self.lost_history.searches;
+        while standing == Standing::Sought && searches.is_waiting(fact) {
+            self.context.sleep(FOLLOW_INTERVAL).await;
         }
-        self.lost_history.proof().is_none()
+        (standing != Standing::Sought || searches.has_found(fact))
+            && self.lost_history.proof().is_none()
     }
 
     /// Takes up the halt of an earlier run.
@@ -156,9 +153,9 @@ impl<E: Runtime> Guardian<E> {
             return Standing::Settled;
         }
         let is_ahead = self.position() < shown.position();
-        let is_held = if is_ahead { None } else { self.holds(&shown).await };
-        let needs_search = is_held.is_none() && receipt_key(&shown).is_none();
-        if !is_ahead && !needs_search && is_held != Some(false) {
+        let needs_search = receipt_key(&shown).is_none()
+            && !self.lost_history.searches.has_found(shown.receipt.fact);
+        if !is_ahead && !needs_search && self.holds(&shown).await != Some(false) {
             return Standing::Settled;
         }
         let (federation, copy) = (self.federation.clone(), shown.clone());
@@ -182,10 +179,7 @@ impl<E: Runtime> Guardian<E> {
 
     /// `None` if the ledger cannot tell, or not without a search.
     async fn holds(&self, shown: &ShownReceipt) -> Option<bool> {
-        let Some(key) = receipt_key(shown) else {
-            return self.lost_history.searches.verdict(shown.receipt.fact);
-        };
-        self.read_set(vec![key]).await.ok()?.0.holds_receipt(shown)
+        self.read_set(vec![receipt_key(shown)?]).await.ok()?.0.holds_receipt(shown)
     }
 
     fn halt(&self, proof: Arc<ShownReceipt>) {

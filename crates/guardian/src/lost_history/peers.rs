@@ -89,19 +89,12 @@ pub(crate) async fn run<E: Runtime>(
 }
 
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
-    /// Only finding the request ends a halt. A ledger that has merely passed its position may have
-    /// done so with another history.
+    /// Only looking the request up ends a halt. A ledger that has merely passed its position may have
+    /// done so with another history. A search would also find a replay by the member who showed it.
     async fn uphold(&mut self, proof: Arc<ShownReceipt>) -> Result<(), Error> {
-        match self.guardian.holds(&proof).await {
-            Some(true) => {
-                self.is_saved = false;
-                return self.guardian.end_halt().await;
-            }
-            // It may take a search.
-            None if self.guardian.position() >= proof.position() => {
-                self.guardian.consider(proof.clone()).await;
-            }
-            _ => {}
+        if self.guardian.holds(&proof).await == Some(true) {
+            self.is_saved = false;
+            return self.guardian.end_halt().await;
         }
         self.send(Recipients::All, &Message::Proof(proof));
         Ok(())

@@ -25,13 +25,16 @@ pub(super) struct Searches(Mutex<Lists>, Notify);
 struct Lists {
     /// The first is being looked for.
     waiting: VecDeque<Arc<ShownReceipt>>,
-    verdicts: VecDeque<(Acceptance, bool)>,
+    found: VecDeque<Acceptance>,
 }
 
 impl Searches {
-    /// Whether the ledger holds the request, if a search has found that out.
-    pub fn verdict(&self, fact: Acceptance) -> Option<bool> {
-        self.0.lock().verdicts.iter().find(|(it, _)| *it == fact).map(|(_, is_held)| *is_held)
+    pub fn has_found(&self, fact: Acceptance) -> bool {
+        self.0.lock().found.contains(&fact)
+    }
+
+    pub fn is_waiting(&self, fact: Acceptance) -> bool {
+        self.0.lock().waiting.iter().any(|it| it.receipt.fact == fact)
     }
 
     /// Queues a true receipt whose position the ledger has passed, if there is room.
@@ -49,10 +52,12 @@ impl Searches {
     }
 
     fn conclude(&self, fact: Acceptance, is_held: bool) {
-        let Lists { waiting, verdicts } = &mut *self.0.lock();
+        let Lists { waiting, found } = &mut *self.0.lock();
         waiting.pop_front();
-        verdicts.truncate(SEARCHES_MAX - 1);
-        verdicts.push_front((fact, is_held));
+        if is_held {
+            found.truncate(SEARCHES_MAX - 1);
+            found.push_front(fact);
+        }
     }
 }
 

@@ -383,8 +383,17 @@ fn a_members_lost_receipt_halts_the_mint_however_late_and_no_other_does() {
 
 #[test]
 fn a_halt_for_a_members_receipt_stays_on_another_history() {
+    assert_the_halt_stays_on("other");
+}
+
+#[test]
+fn a_halt_for_a_members_receipt_stays_though_its_request_is_replayed_at_the_same_position() {
+    assert_the_halt_stays_on("replayed");
+}
+
+fn assert_the_halt_stays_on(history: &str) {
     with_federation(4, async |local, member| {
-        halt_one_and_start_on(local, &member, "other").await;
+        halt_one_and_start_on(local, &member, history).await;
         let phase = local.status(guardian(0)).unwrap().phase;
         assert_eq!(phase, Phase::Halted { receipt_position: Position(2) });
         assert!(local.get(guardian(0), "/ready").is_err());
@@ -405,7 +414,7 @@ fn a_halt_for_a_members_receipt_ends_with_a_restart() {
 }
 
 /// Guardian 0 keeps a halt for a receipt of the "right" history, and has had time to think again.
-/// The "other" history has the same request, one place later.
+/// The "other" history has the same request one place later, and the "replayed" one in its place.
 async fn halt_one_and_start_on(
     local: &mut Local,
     member: &Member,
@@ -421,10 +430,13 @@ async fn halt_one_and_start_on(
 
     restore(local, "old");
     local.start_all().unwrap();
+    if history == "replayed" {
+        member.accepted(&lost).await;
+    }
     member.reissue(&notes[1..]).await;
     member.accepted(&lost).await;
     lose_gateway(local);
-    back_up(local, "other");
+    back_up(local, if history == "right" { "other" } else { history });
 
     restore(local, "old");
     local.start_all().unwrap();
@@ -438,7 +450,7 @@ async fn halt_one_and_start_on(
     restore(local, history);
     copy(proof, halt_folder(local, guardian(0)));
     start_guardians(local);
-    let end = Position(if history == "other" { 3 } else { 2 });
+    let end = Position(if history == "right" { 2 } else { 3 });
     wait_until(|| local.status(guardian(0)).is_ok_and(|status| status.mark.position >= end));
     wait_until(|| local.get(guardian(1), "/ready").is_ok());
     tokio::time::sleep(Duration::from_secs(5)).await;
