@@ -27,6 +27,6 @@ A backup without an anchor is the same case. It equals the folder that an upgrad
 
 Only a witness that does not go back helps: a member's receipt, which [halts the mint however late it is shown](bug-202-late-receipt.md), a gateway's, or a counter in hardware.
 
-For the same reason **a cold start still waits for the reserve.** If an anchor alone opened the gate, images would lose secured receipts too.
+For the same reason [a cold start still waits for the reserve](bug-204-cold-start-needs-the-reserve.md).
 
 **The test.** federation: `disk_images_from_before_an_outage_of_the_reserve_stay_closed` is expected to fail.

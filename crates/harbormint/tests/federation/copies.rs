@@ -3,14 +3,14 @@
 
 use std::{fs, ops::Range, process::Command};
 
-use harbormint_guardian::Wait;
+use harbormint_guardian::{Phase, Wait};
 use harbormint_protocol::{Nonce, OwnedNote};
 use harbormint_reserve::RowKeeper;
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
-    gate::{assert_closed, load, reboot, save, start, stop, wait_at_gate},
+    gate::{assert_closed, reboot, start, stop, wait_at_gate},
     harness::{Member, PROGRAM, guardian, with_federation},
     restart::restart,
     shell::wait_until,
@@ -99,9 +99,8 @@ fn a_backup_that_is_written_over_the_folder_in_place_stays_closed() {
     });
 }
 
-fn is_held_back(phase: harbormint_guardian::Phase) -> bool {
-    use harbormint_guardian::Phase::{Recovering, Waiting};
-    matches!(phase, Waiting(Wait::Copy) | Recovering)
+fn is_held_back(phase: Phase) -> bool {
+    matches!(phase, Phase::Waiting(Wait::Copy) | Phase::Recovering)
 }
 
 #[test]
@@ -119,6 +118,34 @@ fn backups_stay_closed_though_the_reserve_has_lost_its_rows() {
         empty(local, ALL);
         copy_all(local, "old", "");
         assert_copies_wait(local, &member, &spent).await;
+    });
+}
+
+#[test]
+fn backups_that_ran_beside_a_bystander_with_no_rows_spoil_no_true_folder() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        copy_all(local, "", "old");
+        start(local, 0..3);
+        member.reissue(&spent).await;
+        power_off(local);
+        change_reserve(local, "DELETE FROM guardian_rows");
+        let restored = [0, 1, 2].map(|number| local.layout().data(guardian(number)));
+        for data in &restored {
+            fs::rename(data, data.with_extension("true")).unwrap();
+            copy(data.with_extension("old"), data.clone());
+        }
+        start(local, ALL);
+        wait_at_gate(local, 0..3, |wait| wait == Wait::Copy);
+        assert_closed(local, &member, 0..3, &spent).await;
+
+        stop(local, ALL);
+        empty(local, 0..3);
+        restored.iter().for_each(|data| fs::rename(data.with_extension("true"), data).unwrap());
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&spent).await, [true]);
     });
 }
 
@@ -154,26 +181,6 @@ fn a_signed_restart_opens_a_mint_of_copies() {
     });
 }
 
-/// Such images are, bit for bit, the disks after a power cut that came just before the receipt.
-#[test]
-fn disk_images_from_before_an_outage_of_the_reserve_stay_closed() {
-    harbormint_known_bug::fails(203, "the images have opened", || {
-        with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
-            local.settled_status().unwrap();
-            local.kill(Node::Reserve).unwrap();
-            stop(local, ALL);
-            save(local, ALL, "old");
-            start(local, ALL);
-            member.reissue(&spent).await;
-            power_off(local);
-            load(local, ALL, "old");
-            local.start_all().unwrap();
-            assert_eq!(member.are_spent(&spent).await, [true], "the images have opened");
-        });
-    });
-}
-
 async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNote]) {
     if local.pid(Node::Reserve).is_none() {
         local.start(Node::Reserve).unwrap();
@@ -192,7 +199,7 @@ fn move_to_new_disks(local: &mut Local) {
     copy_all(local, "old", "");
 }
 
-fn power_off(local: &mut Local) {
+pub fn power_off(local: &mut Local) {
     stop(local, ALL);
     reboot(local, ALL);
     lose_gateway(local);

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// How long a mint that must stay closed is given to open. A sound one takes under a second.
-const TEMPTATION: Duration = Duration::from_secs(3);
+pub const TEMPTATION: Duration = Duration::from_secs(3);
 
 #[test]
 fn three_of_seven_go_back_to_backups() {

@@ -17,6 +17,7 @@ mod dashboard;
 mod forgers;
 mod gate;
 mod harness;
+mod images;
 mod keeper;
 mod line;
 mod link;

@@ -180,22 +180,37 @@ fn a_missing_vote_journal_is_noticed_though_nobody_remembers_a_vote() {
     });
 }
 
+/// Guardian 0 hears everything, and votes on it, but is not heard. Returns how far it had come.
+async fn roll_back_unheard(world: &mut World) -> u64 {
+    world.warm_up().await;
+    world.network.links().cut.extend((1..4).map(|peer| (0, peer)));
+    let backup = world.backup(0);
+    world.wait(1000).await;
+    let delivered = world.memory(0).height;
+    world.cut_power(0);
+    world.restore(0, backup);
+    assert!(world.memory(0).height + 10 < delivered);
+    world.network.links().cut.clear();
+    world.wait(500).await;
+    world.start(0);
+    delivered
+}
+
+#[test]
+fn a_rollback_that_no_peer_has_heard_is_noticed() {
+    harbormint_known_bug::fails(207, "it has forgotten votes", || {
+        simulate(0, 4, async |world| {
+            roll_back_unheard(world).await;
+            let role = role_after_probe(world, 0).await;
+            assert_eq!(role, Role::Recovering, "it has forgotten votes");
+        });
+    });
+}
+
 #[test]
 fn a_rollback_that_nobody_can_show_still_ends_above_all_that_was_delivered() {
     simulate(0, 4, async |world| {
-        world.warm_up().await;
-        // It hears everything, and votes on it, but is not heard.
-        world.network.links().cut.extend((1..4).map(|peer| (0, peer)));
-        let backup = world.backup(0);
-        world.wait(1000).await;
-        let delivered = world.memory(0).height;
-        world.cut_power(0);
-        world.restore(0, backup);
-        assert!(world.memory(0).height + 10 < delivered);
-        world.network.links().cut.clear();
-        world.wait(500).await;
-
-        world.start(0);
+        let delivered = roll_back_unheard(world).await;
         assert_eq!(role_after_probe(world, 0).await, Role::Voting);
         let fresh = |world: &World| world.memory(0).status?.fresh_height;
         world.wait_until(2, "a fresh block", |world| fresh(world).is_some()).await;

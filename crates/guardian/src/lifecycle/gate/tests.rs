@@ -66,6 +66,18 @@ fn the_ledger_must_contain_every_row_by_hash() {
 }
 
 #[test]
+fn a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it() {
+    harbormint_known_bug::fails(206, "the other history has opened", || {
+        deterministic::Runner::default().start(async |context| {
+            let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
+            [0, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
+            let verdict = heard(None, Some(&rows(&[(5, THEIRS)]))).judge(&lineage).await;
+            assert!(verdict.unwrap().is_err(), "the other history has opened");
+        });
+    });
+}
+
+#[test]
 fn the_run_file_needs_no_reserve_and_overrules_one_that_trails_it() {
     let (witness, trailing) = (RunFile, rows(&[(9, OURS)]));
     for rows in [None, Some(&trailing)] {
