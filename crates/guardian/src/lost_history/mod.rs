@@ -112,7 +112,7 @@ impl<E: Runtime> Guardian<E> {
         let examine = async move { guardian.examine(copy).await };
         let standing = match self.context.timeout(SHOWN_WAIT_MAX, examine).await {
             Ok(standing) => standing,
-            Err(_) if receipt_key(&shown).is_none() => self.consider(shown).await,
+            Err(_) if shown.summary.is_none() => self.consider(shown).await,
             Err(_) => Standing::Settled,
         };
         let searches = &self.lost_history.searches;

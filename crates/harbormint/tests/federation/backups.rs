@@ -452,7 +452,11 @@ async fn halt_one_and_start_on(
     start_guardians(local);
     let end = Position(if history == "right" { 2 } else { 3 });
     wait_until(|| local.status(guardian(0)).is_ok_and(|status| status.mark.position >= end));
-    wait_until(|| local.get(guardian(1), "/ready").is_ok());
+    if history == "other" {
+        wait_until_halted(local, 2);
+    } else {
+        wait_until(|| local.get(guardian(1), "/ready").is_ok());
+    }
     tokio::time::sleep(Duration::from_secs(5)).await;
     notes
 }
