@@ -41,7 +41,7 @@ class Shop:
     async def deliver(self, _: str, body: bytes) -> tuple[int, bytes]:
         request, token = (json.loads(body)[name] for name in ("request", "token"))
         (takes, answer), notes = self.conduct[request], notes_of(token)
-        some = {"all": notes, "one": notes[:1], "none": []}[takes]
+        some = {"all": notes, "one": [max(notes, key=lambda it: it[8])], "none": []}[takes]
         async with self.turn:
             if some and token not in self.taken[request]:
                 got = await self.till("receive", bech32m("hmtoken", self.s.mint.id + vec(some)))
