@@ -11,7 +11,7 @@ the receipt was of the last quarter second, or the reserve was down when it was 
 
 - **A block waits for its row.** A guardian that answers applies no change until the reserve has stored a certificate that covers it.
   Holding the block, and not the replies, covers reads, refusals, payouts and reports in one place, and nothing piles up for a session.
-- **After half a second it goes on,** and waits for no row until one is stored within a quarter second. The reserve's timeout of 15 s could not do that job.
+- **After a failed call or half a second it goes on,** and waits for no row until one is stored within a quarter second. The reserve's timeout of 15 s could not do that job.
 - **The rows open no copy.** A guardian knows a copy by the anchor that the wallet uses. It waits for a fresh block or its run file, as it does while the reserve is down.
   The run file could not do that job, since a reboot takes it.
 - **The anchor is replaced before each answer that has no row,** so a backup from the same outage is a copy even if it is written over the folder in place.
@@ -31,10 +31,16 @@ The first two are cases of `lab/models`, where GB shows that with backups made o
 | No answer without a row | Reissues would rest on one server. |
 | A new anchor before every answer | Five fsyncs in a row for each block, to cover a backup that is under a second old while the reserve goes back too. |
 
+## What a separate review found in it
+
+- GB failed as first written, with an answer whose block a power cut then took. The program fsyncs a block before it applies it, so GB now assumes that, and the trace is W18.
+- A block waited its half second even if the call had failed at once. That outlasts a client's patience, and two tests of the room for payouts were turned away early.
+- Three tasks waited on one `watch`, which wakes them in a random order. The simulator no longer gave one trace for one seed.
+
 ## What it costs
 
 - Each change waits for a round trip to the reserve and its fsync, or for two if a call is under way. The reserve gets a call from each guardian for each such block, where it got four a second.
-- When the reserve fails, answers stall for half a second. After that each round of blocks waits for five fsyncs.
+- When the reserve hangs, answers stall for half a second. After that each round of blocks waits for five fsyncs.
 - More than f current copies stay closed after a reboot, until operators confirm them. The same goes for one copy while f others are silent.
 
 [Disk images](bug-203-images-without-rows.md) are what is left.

@@ -98,6 +98,7 @@ async fn write<E: Runtime>(
             let is_late = securing.progress().is_late;
             repeat_at = began + if is_late { ROW_RETRY_INTERVAL } else { ROW_REPEAT_INTERVAL };
         } else {
+            securing.note_lateness();
             context.sleep_until(began + ROW_RETRY_INTERVAL).await;
         }
     }

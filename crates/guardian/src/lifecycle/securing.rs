@@ -7,10 +7,11 @@
 use std::{convert::Infallible, sync::Arc};
 
 use commonware_macros::select;
+use commonware_utils::sync::Mutex;
 use harbormint_disk::{Anchoring, Folder, Origin};
 use harbormint_ordering::Status;
 use harbormint_protocol::Era;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
     Error, Runtime,
@@ -29,8 +30,10 @@ pub(crate) struct Securing<E> {
     /// What the anchor said at the start.
     pub origin: Origin<Anchored>,
     /// With the height that it was last renewed at in this run.
-    anchor: Mutex<(Anchoring<Anchored>, Option<u64>)>,
-    progress: watch::Sender<Progress>,
+    anchor: AsyncMutex<(Anchoring<Anchored>, Option<u64>)>,
+    progress: Mutex<Progress>,
+    /// A `watch` would wake its tasks in a random order, which no seed repeats.
+    progressed: Notify,
 }
 
 /// The heights that are `None` have not been set in this run.
@@ -42,7 +45,7 @@ pub(super) struct Progress {
     pub stored: Option<u64>,
     /// The last block that it may have answered from.
     answered: u64,
-    /// The reserve has kept a block waiting in vain, and has not been prompt since.
+    /// The reserve has failed a call or kept a block waiting in vain, and has not been prompt since.
     pub is_late: bool,
 }
 
@@ -56,28 +59,26 @@ impl<E: Runtime> Securing<E> {
         metrics: Arc<Metrics>,
     ) -> Result<Self, Error> {
         let anchor = Anchoring::<Anchored>::open(&context, folder).await?;
-        let (origin, anchor) = (anchor.origin()?, Mutex::new((anchor, None)));
+        let (origin, anchor) = (anchor.origin()?, AsyncMutex::new((anchor, None)));
         let answered = match origin {
             Origin::Original((its_era, height)) if its_era == era => height.max(answered),
             _ => answered,
         };
-        let progress = watch::Sender::default();
-        let securing = Self { context, era, ordering, metrics, origin, anchor, progress };
+        let (progress, progressed) = Default::default();
+        let securing =
+            Self { context, era, ordering, metrics, origin, anchor, progress, progressed };
         securing.update(|it| it.answered = answered);
         Ok(securing)
     }
 
     /// Returns once this guardian may answer from the block at `height`.
     pub async fn secure(&self, height: u64) -> Result<(), Error> {
-        let is_first = self.progress.borrow().wanted.is_none();
+        let is_first = self.progress().wanted.is_none();
         self.update(|it| it.wanted = Some(height));
         let is_stored = |it: &Progress| it.stored >= Some(height);
         select! {
             _ = self.until(|it| is_stored(it) || it.is_late) => {},
-            () = self.context.sleep(ROW_PATIENCE) => {
-                tracing::warn!("the reserve is late with this guardian's row: answering without");
-                self.update(|it| it.is_late = true);
-            },
+            () = self.context.sleep(ROW_PATIENCE) => self.note_lateness(),
         }
         if is_first || !is_stored(&self.progress()) {
             self.anchor_at(height).await?;
@@ -116,19 +117,33 @@ impl<E: Runtime> Securing<E> {
         self.update(|it| (it.stored, it.is_late) = (Some(height), it.is_late && !is_prompt));
     }
 
-    pub(super) fn progress(&self) -> Progress {
-        *self.progress.borrow()
+    /// No block waits for a row from now on, until one is prompt.
+    pub(super) fn note_lateness(&self) {
+        if !self.progress().is_late {
+            tracing::warn!("the reserve is late with this guardian's row: answering without");
+        }
+        self.update(|it| it.is_late = true);
     }
 
-    pub(super) async fn until(&self, is_so: impl FnMut(&Progress) -> bool) -> Progress {
-        *self.progress.subscribe().wait_for(is_so).await.expect("we hold the sender")
+    pub(super) fn progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
+    pub(super) async fn until(&self, is_so: impl Fn(&Progress) -> bool) -> Progress {
+        loop {
+            let (progressed, progress) = (self.progressed.notified(), self.progress());
+            if is_so(&progress) {
+                return progress;
+            }
+            progressed.await;
+        }
     }
 
     fn update(&self, change: impl FnOnce(&mut Progress)) {
-        self.progress.send_modify(|it| {
-            change(it);
-            let unsecured = it.answered.saturating_sub(it.stored.unwrap_or_default());
-            show(&self.metrics.unsecured_blocks, unsecured);
-        });
+        let progress = &mut *self.progress.lock();
+        change(progress);
+        let unsecured = progress.answered.saturating_sub(progress.stored.unwrap_or_default());
+        show(&self.metrics.unsecured_blocks, unsecured);
+        self.progressed.notify_waiters();
     }
 }

@@ -343,6 +343,28 @@ fn an_operator_shows_a_members_receipt() {
     });
 }
 
+#[test]
+fn images_that_have_only_moved_the_pin_do_not_shut_the_true_folders_out() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+        lose_gateway(local);
+        back_up(local, "right");
+        restore(local, "old");
+        local.start_all().unwrap();
+        let pin = local.settled_status().unwrap().pin;
+        member.transfer(Amount(1)).await;
+        wait_until(|| local.guardians().all(|node| local.status(node).unwrap().pin != pin));
+
+        stop(local);
+        crate::gate::load(local, 0..4, "right");
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&notes).await, [true]);
+    });
+}
+
 /// Epochs are so short that the records lie in many segments.
 #[test]
 fn a_members_lost_receipt_halts_the_mint_however_late_and_no_other_does() {

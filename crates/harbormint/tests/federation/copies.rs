@@ -150,6 +150,25 @@ fn backups_that_ran_beside_a_bystander_with_no_rows_spoil_no_true_folder() {
 }
 
 #[test]
+fn a_copy_of_the_reserve_from_before_the_first_block_opens_no_empty_folders() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        power_off(local);
+        empty(local, ALL);
+        local.kill(Node::Reserve).unwrap();
+        change_reserve(local, "DELETE FROM guardian_rows");
+        change_reserve(local, "DELETE FROM opened");
+        let reserve = local.layout().data(Node::Reserve);
+        fs::rename(&reserve, reserve.with_extension("old")).unwrap();
+        copy(reserve.with_extension("old"), reserve);
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
+        start(local, ALL);
+        assert_closed(local, &member, ALL, &notes).await;
+    });
+}
+
+#[test]
 fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3]).await;
@@ -178,6 +197,29 @@ fn a_signed_restart_opens_a_mint_of_copies() {
         wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
         restart(local, 0, ALL, "");
         member.reissue(&notes).await;
+    });
+}
+
+#[test]
+fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
+    harbormint_known_bug::fails(210, "a receipt is lost", || {
+        with_federation(4, async |local, member| {
+            let spent = member.deposit(&[3]).await;
+            local.settled_status().unwrap();
+            local.kill(Node::Reserve).unwrap();
+            stop(local, ALL);
+            copy_all(local, "", "old");
+            start(local, ALL);
+            member.reissue(&spent).await;
+            power_off(local);
+            empty(local, ALL);
+            copy_all(local, "old", "");
+            local.start(Node::Reserve).unwrap();
+            start(local, ALL);
+            wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
+            restart(local, 0, ALL, "");
+            assert_eq!(member.are_spent(&spent).await, [true], "a receipt is lost");
+        });
     });
 }
 

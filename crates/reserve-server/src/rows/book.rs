@@ -60,7 +60,11 @@ impl Book {
             rows.extend(decode::<Row>(&bytes).ok().filter(|row| row.block.era == era));
         }
         let opened = self.tables.read("SELECT 1 FROM opened WHERE mint = ?", [mint.0], |_| Ok(()));
-        let has_opened = opened?.is_some() || !rows.is_empty() || eras != Eras::default();
+        // A copy may be from before the mint opened.
+        let has_opened = opened?.is_some()
+            || !rows.is_empty()
+            || eras != Eras::default()
+            || self.tables.is_copy()?;
         Ok(Rows { era, is_frozen: eras.is_sealed(), has_opened, rows })
     }
 
