@@ -6,7 +6,7 @@ use harbormint_guardian::Phase;
 use harbormint_testkit::local::Node;
 
 use crate::{
-    backups::change_reserve,
+    backups::{change_reserve, log},
     copies::power_off,
     gate::{TEMPTATION, load, save, start, stop},
     harness::{guardian, with_federation},
@@ -79,9 +79,13 @@ fn images_that_ran_beside_a_bystander_with_no_rows_spoil_no_true_folder() {
             load(local, 0..3, "true");
             start(local, 1..4);
             let is_judged = |phase| !matches!(phase, Phase::Starting | Phase::Probing);
-            wait_until(|| local.status(guardian(1)).is_ok_and(|it| is_judged(it.phase)));
-            let phase = local.status(guardian(1)).unwrap().phase;
-            assert_ne!(phase, Phase::Recovering, "a true folder is taken for old");
+            // It recovers, or else stops at the bystander's certificate.
+            let phase = || local.status(guardian(1)).map(|it| it.phase);
+            let has_stopped =
+                || log(local, guardian(1)).contains("conflicts with what was finalized");
+            wait_until(|| phase().is_ok_and(is_judged) || has_stopped());
+            tokio::time::sleep(TEMPTATION).await;
+            assert!(matches!(phase(), Ok(Phase::Live)), "a true folder is taken for old");
         });
     });
 }
