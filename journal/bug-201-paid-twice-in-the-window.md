@@ -34,7 +34,8 @@ The first two are cases of `lab/models`, where GB shows that with backups made o
 ## What a separate review found in it
 
 - GB failed as first written, with an answer whose block a power cut then took. The program fsyncs a block before it applies it, so GB now assumes that, and the trace is W18.
-- A block waited its half second even if the call had failed at once. That outlasts a client's patience, and two tests of the room for payouts were turned away early.
+- A block waited its half second even if the call had failed at once.
+- Without the reserve, a guardian with a slow disk trails the others by its anchor's fsyncs. That uncovered [bug 213](bug-213-last-lane-never-tried.md).
 - Three tasks waited on one `watch`, which wakes them in a random order. The simulator no longer gave one trace for one seed.
 
 ## What it costs

@@ -89,8 +89,8 @@ impl Submission {
         if context.federation.committee().includes_honest(self.paused.len()) {
             return Some(Error::Paused);
         }
-        // One lane may be full while the next is not, so all are tried that can be counted on.
-        if self.full.len() >= context.federation.t() {
+        // One lane may be full while the next is not, so all are tried. Only t need answer.
+        if self.full.len() >= context.federation.t() && !self.may_yet_find_room(context) {
             return Some(Error::PayoutsBacklogged);
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
@@ -229,6 +229,13 @@ impl Submission {
         // This soon after it was handed on, that is the likely cause.
         if self.holder.is_some() && since(self.handed_at, context.now) <= context.pace.patience() {
             context.pace.served(self.handed_at);
+        }
+    }
+
+    fn may_yet_find_room(&self, context: &Context) -> bool {
+        match self.holder {
+            Some(holder) => !self.full.contains(holder) && context.now < self.due(context),
+            None => !context.sessions.connected().without(self.tried).without(self.full).is_empty(),
         }
     }
 

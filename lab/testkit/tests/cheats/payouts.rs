@@ -91,7 +91,7 @@ fn a_client_brings_ten_thousand_and_is_then_told_that_payouts_wait() {
             accepted.extend(join_all(some.iter().map(|it| is_accepted(it, Route::Any))).await);
         }
         assert!(accepted[..9_500].iter().all(|it| *it), "one was turned away early");
-        // A client gives up once t lanes are full. The last may have a few places left.
+        // Once t lanes are full, a client does not wait long for the last, which may have places left.
         for (request, accepted) in requests.iter().zip(&mut accepted) {
             for guardian in world.federation.guardian_ids() {
                 *accepted = *accepted || is_accepted(request, Route::Exactly(guardian)).await;
