@@ -6,6 +6,7 @@
 
 **The cause.** A client tries a late guardian last, and gave up once t lanes were full. Our first guess, the half second that a block waits for its row, was wrong.
 
-**The fix.** It also tries the other guardians that it is connected to. A silent one delays the error by the client's patience.
+**The fix.** It also tries the other guardians that it is connected to. If one of those is only busy, so is the answer.
+Each silent one delays the error by the client's patience and a second, and a cheat can turn it into "busy".
 
 **The tests.** cheats: `a_client_brings_ten_thousand_and_is_then_told_that_payouts_wait`, `a_member_cannot_wedge_the_payouts_with_the_guardians_word_on_his_oldest_ones`.

@@ -16,7 +16,9 @@ use crate::{
     caller::Caller,
     context::Context,
     doubt::Doubt,
-    limits::{HOLD_RELEASE_SPEED, PATIENCE_MAX, REST_MAX, RETRY_AFTER, SESSION_WAIT},
+    limits::{
+        HOLD_RELEASE_SPEED, PATIENCE_MAX, PAYOUTS_RETRY_AFTER, REST_MAX, RETRY_AFTER, SESSION_WAIT,
+    },
     pace::since,
     sessions::Set,
 };
@@ -90,8 +92,13 @@ impl Submission {
             return Some(Error::Paused);
         }
         // One lane may be full while the next is not, so all are tried. Only t need answer.
-        if self.full.len() >= context.federation.t() && !self.may_yet_find_room(context) {
-            return Some(Error::PayoutsBacklogged);
+        if self.is_at_last_lanes(context) && !self.may_yet_find_room(context) {
+            // A guardian looks at its room first, so one that is busy has some.
+            return Some(if self.busy.without(self.full).is_empty() {
+                Error::PayoutsBacklogged
+            } else {
+                Error::Busy { retry_after: self.retry_after }
+            });
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
         let is_put_off =
@@ -144,7 +151,8 @@ impl Submission {
             return None;
         }
         let mut next = if is_dropped { self.choose(signers, context) } else { None };
-        if next.is_none() && !self.tried.is_empty() && self.time_out(context) {
+        let may_time_out = !self.tried.is_empty() && !self.is_at_last_lanes(context);
+        if next.is_none() && may_time_out && self.time_out(context) {
             next = self.choose(None, context);
         }
 
@@ -232,9 +240,14 @@ impl Submission {
         }
     }
 
+    fn is_at_last_lanes(&self, context: &Context) -> bool {
+        self.full.len() >= context.federation.t()
+    }
+
+    /// A slow holder gets the time for which the caller would be sent away, too.
     fn may_yet_find_room(&self, context: &Context) -> bool {
         match self.holder {
-            Some(holder) => !self.full.contains(holder) && context.now < self.due(context),
+            Some(_) => context.now < self.due(context) + PAYOUTS_RETRY_AFTER,
             None => !context.sessions.connected().without(self.tried).without(self.full).is_empty(),
         }
     }
