@@ -89,8 +89,8 @@ pub(crate) async fn run<E: Runtime>(
 }
 
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
-    /// Only finding the request ends a halt. A ledger that has merely passed its position may have
-    /// done so with another history.
+    /// Only looking the request up ends a halt. A ledger that has merely passed its position may have
+    /// done so with another history. A search would also find a replay by the member who showed it.
     async fn uphold(&mut self, proof: Arc<ShownReceipt>) -> Result<(), Error> {
         if self.guardian.holds(&proof).await == Some(true) {
             self.is_saved = false;
@@ -107,7 +107,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
             self.guardian.consider(reached).await;
         }
         if self.inquiry.is_none() {
-            let Some(shown) = self.guardian.lost_history.0.lock().ahead.take() else { return };
+            let Some(shown) = self.guardian.lost_history.known.lock().ahead.take() else { return };
             let mut nonce = Nonce([0; 32]);
             rng.fill_bytes(&mut nonce.0);
             self.inquiry = Some((shown.clone(), Inquiry::new(shown.position(), nonce)));
