@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { TOKEN_CHECK_WAIT_MS } from "../core/limits.ts";
+import { PATIENCE_MS as WALLETS_PATIENCE_MS, TOKEN_CHECK_WAIT_MS } from "../core/limits.ts";
 import { until } from "./federation.ts";
 import { photograph, type Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";
@@ -61,6 +61,47 @@ describe("at a mint with a fee", () => {
     await cy.receive(token, /already spent|^Receive 64\?/);
     for (const { page } of [bo, cy]) assert.equal(await page.getByLabel("Confirmation").count(), 0);
     await photograph(cy.page, "spent-at-fee");
+  });
+
+  test("a payment that was free when it began asks before it takes a fee", async () => {
+    const [ada, bo] = await Promise.all([member("5000"), member("5000")]);
+    await ada.go();
+    const all = /[\d,]+/.exec(await ada.page.getByLabel("Balance").innerText())![0];
+    const tab = await ada.newTab();
+    await ada.go("Send");
+    await ada.type("Amount", all);
+    await ada.beUnhurried();
+    await ada.beUnhurried(WALLETS_PATIENCE_MS);
+    await ada.page.route("**/notices", (route) => route.abort());
+    await ada.press("Show the payment");
+    await ada.sees(/^No answer has come yet/);
+    await tab.receive(await bo.send("3000"), "Receive 3,000?");
+    await tab.press("Receive it");
+    await tab.sees("Done");
+    await ada.page.unrouteAll();
+    const token = ada.page.getByLabel("Token");
+    await token.or(ada.page.getByLabel("Confirmation")).waitFor();
+    assert.equal(await token.count(), 0);
+    assert.match(await ada.fact("Fee"), /\d/);
+    await ada.press("Send it");
+    await token.waitFor();
+  });
+
+  test("the question about recovering one token goes when another is entered", async () => {
+    const [ada, closed] = await Promise.all([member("5000"), member()]);
+    const tokens = new Map<string, string>();
+    for (const price of ["740", "30"]) tokens.set(price, await ada.pay(await closed.ask(price)));
+    const stall = await closed.newTab();
+    await stall.go("Receive");
+    for (const [price, token] of tokens) {
+      await stall.take(token);
+      await stall.press("Receive it");
+      await stall.sees(/must be recovered/);
+      assert.equal(await stall.page.getByLabel("Confirmation").count(), 1);
+      await stall.press("Recover it");
+      await stall.page.getByText(`Receive ${price}?`).nth(1).waitFor();
+      await stall.page.getByRole("button", { name: "Go back" }).first().click();
+    }
   });
 
   test("a restore from the settings names one fee, and leaves the history's tokens good", async () => {

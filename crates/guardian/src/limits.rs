@@ -25,8 +25,10 @@ pub const SESSION_UNCOUNTED_BYTES: usize = 128 << 10;
 pub const SESSIONS_MAX: usize = 8_192;
 /// One part in this many of those seats is never taken from the sessions that spoke first.
 pub const SEATS_KEPT_PARTS: usize = 4;
-/// A start that waits longer for the disk says so.
-pub const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+/// Between two checks that the disk answers.
+pub const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// With a lower limit on open files, clients could take the guardian's own, so it does not start.
+pub const DESCRIPTORS_MIN: usize = 512;
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
 pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.
@@ -89,6 +91,10 @@ pub const COMPARE_INTERVAL: Duration = Duration::from_secs(30);
 pub const BOARD_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a session waits for the verdict on the receipt that it has shown.
 pub const SHOWN_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Bare receipts that wait to be looked for in the ledger's files, and finds that are remembered.
+pub const SEARCHES_MAX: usize = 64;
+/// Each such search is followed by a rest this many times as long, since anybody can cause one.
+pub const SEARCH_REST_PARTS: u32 = 3;
 /// A true receipt with its summary takes at most 41 KB.
 pub const SHOWN_BYTES_MAX: usize = 64 << 10;
 /// Connections to the status pages,

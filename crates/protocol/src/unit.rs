@@ -32,7 +32,7 @@ thread_local! {
 }
 
 /// Reads what a person has typed. Either a point or a comma may come before the decimals, and a text
-/// that could mean two amounts is refused.
+/// that could mean two amounts is refused, unless it is how amounts are shown.
 pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
     let (code, decimals) = unit.map_or(("", 0), |it| (&it.code, usize::from(it.decimals)));
     let (text, code) = (text.trim().to_ascii_uppercase(), code.to_ascii_uppercase());
@@ -41,6 +41,8 @@ pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount
     let amount = match (read(text, '.', ','), read(text, ',', '.')) {
         // As before there were units, only a comma groups the digits of a whole number.
         (english, _) if decimals == 0 => english,
+        // This is how a unit with three decimals is shown.
+        (Some(shown), Some(_)) if decimals == 3 && text.contains('.') => Some(shown),
         (Some(english), Some(other)) => Some(english).filter(|it| *it == other),
         (english, other) => english.or(other),
     };
@@ -59,6 +61,8 @@ fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
     let is_grouped = groups.len() == 1
         || (1..=3).contains(&groups[0].len())
             && !groups[0].starts_with('0')
+            // In `1.250 000` the space may part decimals.
+            && [1, groups.len()].contains(&whole.split(group).count())
             && groups[1..].iter().all(|it| it.len() == 3);
     let digits = groups.concat();
     let is_number = digits.chars().chain(part.chars()).all(|c| c.is_ascii_digit())
@@ -120,24 +124,46 @@ mod tests {
         );
         assert_eq!([read("0.125", 3), read("1250.125", 3)], [125, 1_250_125].map(Some));
         let refused = [
-            "1,250", "1.250", "12.505", "12.", "", "-5", "1e3", "12 50", "5 USD", "1,25,0",
+            "1,250",
+            "1.250",
+            "12.505",
+            "12.",
+            "",
+            "-5",
+            "1e3",
+            "12 50",
+            "5 USD",
+            "1,25,0",
             "1,250,50",
+            "1.250 000",
+            "1 250,000",
+            "𞥘𞥗",
         ];
         for text in refused.into_iter().chain(["184467440737095517"]) {
             assert_eq!(read(text, 2), None, "{text}");
         }
-        assert_eq!([read("1,250", 3), read("1.250", 4)], [None, None]);
+        assert_eq!([read("1,250", 3), read("1.250", 4), read("1.250 000", 6)], [None; 3]);
+        assert_eq!(read("1 250,500", 3), Some(1_250_500));
     }
 
     #[test]
     fn a_mint_without_a_unit_takes_whole_numbers() {
         let read = |text| parse_amount(text, None).ok().map(|it| it.0);
         assert_eq!(["1250", "+1250", "1,250", "1 250"].map(read), [Some(1250); 4]);
-        assert_eq!(["12.50", "1.250", "12,50", "1250 EUR"].map(read), [None; 4]);
+        assert_eq!(["12.50", "1.250", "12,50", "1250 EUR", "1 250,000"].map(read), [None; 5]);
     }
 
     #[test]
     fn what_is_shown_is_read_back() {
+        for decimals in 0..=DECIMALS_MAX {
+            let unit = Some(unit(decimals));
+            Unit::show_on_this_thread(unit.clone());
+            for amount in (0..15).map(|digits| Amount(123_456_789_012_345 / 10u64.pow(digits))) {
+                assert_eq!(parse_amount(&amount.to_string(), unit.as_ref()), Ok(amount));
+            }
+            let BadAmount(example) = parse_amount("x", unit.as_ref()).unwrap_err();
+            assert!(parse_amount(&example, unit.as_ref()).is_ok(), "{example}");
+        }
         for (decimals, amount, shown) in
             [(2, 1250, "12.50 EUR"), (2, 5, "0.05 EUR"), (0, 7, "7 EUR")]
         {

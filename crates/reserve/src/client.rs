@@ -11,7 +11,7 @@ use harbormint_protocol::{
     RequestId, TransferId,
 };
 use harbormint_transport::{proxy::Proxy, read_body, tls};
-use reqwest::{Client, Method, RequestBuilder};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -87,7 +87,12 @@ impl HttpReserve {
     /// Whether it now runs from a copy of its folder that nobody has vouched for.
     pub async fn is_copy(&self) -> Result<bool, Error> {
         let nonce = Nonce(rand::random());
-        let signed = self.get(format!("/folder?nonce={nonce}")).await?;
+        let response = respond(self.call(Method::GET, &format!("/folder?nonce={nonce}"))).await?;
+        // A reserve of an earlier release notices no copy, and has no such page.
+        if response.status() == StatusCode::NOT_FOUND {
+            return Ok(false);
+        }
+        let signed = read(response).await?;
         Ok(self.open(signed, |said: &Folder| said.nonce == nonce)?.is_copy)
     }
 
@@ -215,16 +220,36 @@ impl Accounts for HttpReserve {
 ///
 /// `Ok` and [`Error::Refused`] are final. After any other error, send the same adjustment again.
 pub async fn adjust(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
+    enter(url, "/adjustments", identity, adjustment).await
+}
+
+/// [`adjust`] for an entry that the reserve has made before, and lost with its folder.
+pub async fn replay(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
+    enter(url, "/adjustments/replayed", identity, adjustment).await
+}
+
+async fn enter(
+    url: &str,
+    path: &str,
+    identity: &SigningKey,
+    adjustment: Adjustment,
+) -> Result<(), Error> {
     let (http, key) = (tls::client_for([url]).build().map_err(unreachable)?, identity.public());
-    let call = http.post(format!("{}/adjustments", url.trim_end_matches('/')));
+    let call = http.post(format!("{}{path}", url.trim_end_matches('/')));
     let signed: Signed<Verdict> = send(call.json(&Signed::new(identity, adjustment))).await?;
     let verdict = signed.open(&key).filter(|it| it.transfer == adjustment.id(&key));
     verdict.ok_or_else(forged)?.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
 async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
-    let call = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS));
-    let mut response = call.send().await.map_err(unreachable)?;
+    read(respond(call).await?).await
+}
+
+async fn respond(call: RequestBuilder) -> Result<Response, Error> {
+    call.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).send().await.map_err(unreachable)
+}
+
+async fn read<T: DeserializeOwned>(mut response: Response) -> Result<T, Error> {
     let body = read_body(&mut response, BODY_BYTES_MAX).await.map_err(unreachable)?;
     let body = body.ok_or_else(forged)?;
     if response.status().is_success() {

@@ -15,7 +15,7 @@ use super::{
 };
 
 const STALE_COPY: &str = "These files are a copy or a backup, and may be out of date. `harbormint wallet \
-                          restore` restores them, which moves the money here from the original.";
+                          restore` restores them, which moves all that is left here from the original.";
 const COPY_IN_USE: &str = "Another copy of this wallet may be in use. `harbormint wallet check --all` \
                            finds all that it has spent.";
 
@@ -58,7 +58,8 @@ impl Report {
         }
         let warning = format!(
             "This is as of the wallet's last contact, since {silence}. If you have restored your 12 \
-             words on another device since, the money is there, and a token from here is worthless."
+             words on another device since, or used an image of this disk, a token from here may be \
+             worthless."
         );
         self.json["warning"] = warning.as_str().into();
         Self { is_mint_silent: true, ..self.adding(&warning) }
@@ -97,9 +98,7 @@ pub fn error(error: &Error) -> Report {
             report.json["operation"] = operation_json(first)
         }
         Error::Preparing(Failure::Spent { .. }) => report = report.adding(COPY_IN_USE),
-        Error::NoAnswer { .. } | Error::Stopped => {
-            report = report.adding("This command has paid nothing. You can run it again.");
-        }
+        Error::OtherAddress => report = report.adding("Give it to `harbormint wallet recover`."),
         _ => {}
     }
     report
@@ -222,7 +221,11 @@ pub fn account(
             (json["amount"], json["accounts"]) =
                 (json!(total), rows.clone().map(row_json).collect());
             let rows = rows.map(|(address, amount)| format!("  {address} {amount}"));
-            lines([format!("Your accounts at the reserve hold {total}.")].into_iter().chain(rows))
+            let sum = format!(
+                "Your accounts at the reserve hold {total}. What another device has redeemed counts \
+                 only after a restore here."
+            );
+            lines([sum].into_iter().chain(rows))
         }
         Err(error) => format!("What your accounts hold is not known: {error}."),
     };
@@ -254,6 +257,7 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
         ),
         json: json!({
             "balance": balance_json(balance),
+            "is_copy": wallet.is_copy()?,
             "offline_price_max": wallet.reach()?,
             "unfinished": unfinished.iter().map(operation_json).collect::<Value>(),
         }),
@@ -326,11 +330,19 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
 }
 
 /// For a token that is locked to a request which the wallet was waiting for.
-pub fn paid_in_person(wallet: &Wallet, accepted: Operation) -> Report {
+pub fn paid_in_person(wallet: &Wallet, accepted: Operation, quoted_fee: Amount) -> Report {
     let now = wallet.operation(accepted.number).ok().flatten().unwrap_or(accepted);
+    if !matches!(now.status, Status::Pending | Status::Done) {
+        return progress(wallet, &Progress::of(now));
+    }
     let mut json = json!({ "operation": operation_json(&now), "final": true });
     json["balance"] = json!(wallet.balance().ok().map(balance_json));
-    let text = format!("Accepted {}. It is final.", now.amount);
+    let fee = if now.status == Status::Pending { quoted_fee } else { now.fee };
+    let mut text = format!("Accepted {}. It is final.", now.amount);
+    if fee > Amount::ZERO {
+        let net = now.amount.try_sub(fee).unwrap_or_default();
+        text += &format!(" The mint's fee is {fee}, which leaves {net}.");
+    }
     let aside = match now.status {
         Status::Pending => {
             "It is spendable, and in your backup, once `harbormint wallet check` has reissued it. Keep the token until then."
@@ -423,4 +435,19 @@ fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: 
         "spendable": spendable, "pending": pending,
         "unconfirmed": unconfirmed, "locked": locked, "unclaimed": unclaimed,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_of_doubles_gets_any_balance_exactly() {
+        let spendable = Amount((1 << 53) + 1);
+        let json = balance_json(Balance { spendable, ..Balance::default() });
+        let read = json["spendable"].as_f64().map(|it| Amount(it as u64));
+        harbormint_known_bug::fails(256, "rounded", || {
+            assert!(read.is_none_or(|it| it == spendable), "rounded");
+        });
+    }
 }

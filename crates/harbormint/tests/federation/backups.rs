@@ -13,10 +13,13 @@ use std::{
 use harbormint_client::Answer;
 use harbormint_guardian::Phase;
 use harbormint_protocol::*;
-use harbormint_testkit::local::{Local, Node};
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
 use crate::{
-    harness::{Member, PATIENCE, PROGRAM, guardian, lose_direct_client, payout, with_federation},
+    harness::{
+        Folder, Member, PATIENCE, PROGRAM, guardian, lose_direct_client, payout, with_federation,
+        with_new_member,
+    },
     line::Heard,
     restart::restart,
     shell::{Shell, wait_until},
@@ -58,6 +61,7 @@ fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
         assert!(log(local, guardian(0)).contains("a keyset is closed"));
         let status = shell.refuse(&format!("status {}", local.url(guardian(0))));
         assert!(status.contains("a keyset is closed"), "{status}");
+        assert!([guardian(0), GATEWAY].iter().all(|node| local.get(*node, "/ready").is_err()));
         assert!(shell.refuse(&format!("audit {invite}")).contains("A keyset is closed"));
 
         // No note is issued, no deposit is stuck, and what is outstanding can be redeemed.
@@ -330,7 +334,7 @@ fn an_operator_shows_a_members_receipt() {
         fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
         let federation = local.layout().federation();
         let show = format!("proof show receipt --federation {}", federation.display());
-        assert!(shell.succeed(&show).contains("A quorum is past position 2"));
+        assert!(shell.succeed(&show).contains("A quorum has seen the receipt, and serves"));
 
         lose_gateway(local);
         restore(local, "old");
@@ -341,9 +345,78 @@ fn an_operator_shows_a_members_receipt() {
 }
 
 #[test]
-fn a_halt_for_a_members_receipt_stays_on_another_history() {
+fn images_that_have_only_moved_the_pin_do_not_shut_the_true_folders_out() {
     with_federation(4, async |local, member| {
-        halt_one_and_start_on(local, &member, "other").await;
+        let notes = member.deposit(&[3]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+        lose_gateway(local);
+        back_up(local, "right");
+        restore(local, "old");
+        local.start_all().unwrap();
+        let pin = local.settled_status().unwrap().pin;
+        member.transfer(Amount(1)).await;
+        wait_until(|| local.guardians().all(|node| local.status(node).unwrap().pin != pin));
+
+        stop(local);
+        crate::gate::load(local, 0..4, "right");
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&notes).await, [true]);
+    });
+}
+
+/// Epochs are so short that the records lie in many segments.
+#[test]
+fn a_members_lost_receipt_halts_the_mint_however_late_and_no_other_does() {
+    let rules = EpochRules { blocks_max: 2, segment_entries_min: 1, ..EpochRules::default() };
+    let (folder, shell) = (Folder::new(), Shell::new());
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let local =
+        &mut Local::found(PROGRAM.as_ref(), layout, ports, 4, |it| it.epochs = rules).unwrap();
+    let federation = local.layout().federation();
+    let show = |receipt: &Receipt| {
+        fs::write(shell.path("receipt"), hex::encode(encode(receipt))).unwrap();
+        format!("proof show receipt --federation {}", federation.display())
+    };
+    let (mut notes, mut receipts) = (Vec::new(), Vec::new());
+    with_new_member(local, async |local, member| {
+        notes = member.deposit(&[3, 4, 5]).await;
+        for is_lost in [false, true] {
+            if is_lost {
+                back_up(local, "old");
+                local.start_all().unwrap();
+            }
+            let note = &notes[usize::from(is_lost)..][..1];
+            receipts.push(member.accepted(&member.replacing(note).spend(note)).await.receipt);
+        }
+        lose_gateway(local);
+        restore(local, "old");
+    });
+    with_new_member(local, async |local, member| {
+        let mut notes = notes.split_off(1);
+        for _ in 0..8 {
+            notes = member.reissue(&notes).await;
+        }
+        assert!(shell.succeed(&show(&receipts[0])).contains("and serves"));
+        shell.refuse(&show(&receipts[1]));
+        wait_until_halted(local, receipts[1].fact.position.0);
+    });
+}
+
+#[test]
+fn a_halt_for_a_members_receipt_stays_on_another_history() {
+    assert_the_halt_stays_on("other");
+}
+
+#[test]
+fn a_halt_for_a_members_receipt_stays_though_its_request_is_replayed_at_the_same_position() {
+    assert_the_halt_stays_on("replayed");
+}
+
+fn assert_the_halt_stays_on(history: &str) {
+    with_federation(4, async |local, member| {
+        halt_one_and_start_on(local, &member, history).await;
         let phase = local.status(guardian(0)).unwrap().phase;
         assert_eq!(phase, Phase::Halted { receipt_position: Position(2) });
         assert!(local.get(guardian(0), "/ready").is_err());
@@ -364,7 +437,7 @@ fn a_halt_for_a_members_receipt_ends_with_a_restart() {
 }
 
 /// Guardian 0 keeps a halt for a receipt of the "right" history, and has had time to think again.
-/// The "other" history has the same request, one place later.
+/// The "other" history has the same request one place later, and the "replayed" one in its place.
 async fn halt_one_and_start_on(
     local: &mut Local,
     member: &Member,
@@ -380,10 +453,13 @@ async fn halt_one_and_start_on(
 
     restore(local, "old");
     local.start_all().unwrap();
+    if history == "replayed" {
+        member.accepted(&lost).await;
+    }
     member.reissue(&notes[1..]).await;
     member.accepted(&lost).await;
     lose_gateway(local);
-    back_up(local, "other");
+    back_up(local, if history == "right" { "other" } else { history });
 
     restore(local, "old");
     local.start_all().unwrap();
@@ -397,9 +473,13 @@ async fn halt_one_and_start_on(
     restore(local, history);
     copy(proof, halt_folder(local, guardian(0)));
     start_guardians(local);
-    let end = Position(if history == "other" { 3 } else { 2 });
+    let end = Position(if history == "right" { 2 } else { 3 });
     wait_until(|| local.status(guardian(0)).is_ok_and(|status| status.mark.position >= end));
-    wait_until(|| local.get(guardian(1), "/ready").is_ok());
+    if history == "other" {
+        wait_until_halted(local, 2);
+    } else {
+        wait_until(|| local.get(guardian(1), "/ready").is_ok());
+    }
     tokio::time::sleep(Duration::from_secs(5)).await;
     notes
 }

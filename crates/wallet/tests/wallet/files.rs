@@ -113,3 +113,27 @@ async fn a_wallet_of_a_later_version_is_refused_untouched() {
     let refusal = Wallet::open(folder.path()).err().unwrap().to_string();
     assert!(refusal.contains("newer version") && std::fs::read(&path).unwrap() == before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn words_or_counters_that_have_rotted_are_noticed() {
+    let other_words = format!("words = '{}about'", "abandon ".repeat(11));
+    for damage in [&other_words, "recorded_counter = recorded_counter + 4096"] {
+        let alice = Member::funded(&World::new(1), 100).await;
+        alice.file().execute(&format!("UPDATE wallet SET {damage}"), ()).unwrap();
+        drop(alice.wallet);
+        let error = Wallet::open(alice.folder.path()).err().unwrap();
+        assert!(error.code() == 704 && error.to_string().contains("restore"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_cut_short_is_refused() {
+    let Member { wallet, folder } = Member::funded(&World::new(1), 100).await;
+    drop(wallet);
+    let path = folder.path().join("wallet.sqlite");
+    let whole = std::fs::read(&path).unwrap();
+    for length in [100, 4096, whole.len() / 2, whole.len() - 4096] {
+        std::fs::write(&path, &whole[..length]).unwrap();
+        assert_eq!(Wallet::open(folder.path()).err().map(|it| it.code()), Some(704), "{length}");
+    }
+}
