@@ -17,6 +17,8 @@ pub(crate) mod epochs;
 pub(crate) mod gossip;
 pub(crate) mod handover;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 pub use harbormint_checkpoint::{Inventory, SignedInventory};
 pub use survey::{Choices, Objection, Survey};
