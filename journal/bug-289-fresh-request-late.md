@@ -8,6 +8,8 @@
 
 **Fix.** It does.
 
-**Cost.** One more read for each `resume`. A request between the restore and the next read is still refused.
+**Cost.** One more read for each `resume`.
+
+**What is left.** A request between the restore and the next read is still refused. A test in `web/test/known-bugs.test.ts` shows that, and is expected to fail.
 
 **Test.** `web/test/asking.test.ts`.
