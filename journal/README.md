@@ -94,6 +94,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [floods](floods.md): the floods of the benchmark, and what they did to a mint without defences.
 - [policing-peers](policing-peers.md): what a cheat's messages can cost the other guardians.
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
+- [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
 
 **Bugs**
 
@@ -128,7 +129,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [27](bug-27-redeeming-everything.md): Redeeming the whole balance pays fees and then fails.
 - [28](bug-28-replayed-page.md): A replayed page from the reserve hides a deposit from a restore.
 - [29](bug-29-one-gateway-blocks-a-join.md): One gateway blocks every join.
-- [30](bug-30-linking.md): The wallets' habits link issue and spend. Amounts remain, as a limit of the design.
+- [30](bug-30-linking.md): The wallets' habits link issue and spend. **Open** for amounts.
 - [31](bug-31-smaller-untruths.md): Smaller untruths.
 - [32](bug-32-crowded-out-block.md): a leader kept two guardians from fetching a notarized block.
 - [33](bug-33-appeasing-censor.md): a leader censored everything for its whole term.
@@ -215,7 +216,141 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [114](bug-114-rotten-list-of-transfers.md): after one flipped bit at the reserve, a restore missed a deposit.
 - [115](bug-115-draft-without-a-salt.md): after an upgrade, the web wallet never finished a pending request.
 - [116](bug-116-old-reserve.md): a reserve that went back to a backup let money be deposited twice.
-- [118](bug-118-lucky-seeds.md): tests that passed by the luck of their seed.
+- [118](bug-118-lucky-seeds.md): tests that passed by the luck of their seed. **Partly mended.**
 - [120](bug-120-full-disks.md): one unit filled every disk.
 - [122](bug-122-failed-unlink.md): a failed unlink counted as done.
 - [Every log damaged](bug-every-log-damaged.md): one flipped bit in each ordering log closed the mint for good.
+
+**Bugs since `c2d3a44`**
+
+All are mended unless they say otherwise.
+
+- [200](bug-200-gauge-says-secured.md): the gauge said that nothing was unsecured.
+- [201](bug-201-paid-twice-in-the-window.md): a token paid twice after more than f went back to backups.
+- [202](bug-202-late-receipt.md): a lost receipt halted nobody once the ledger had passed it.
+- [203](bug-203-images-without-rows.md): disk images open a mint that has lost receipts without rows. **Open.**
+- [204](bug-204-cold-start-needs-the-reserve.md): after a power cut of more than f, the mint waits for the reserve. **Open.**
+- [205](bug-205-true-folders-taken-for-old.md): the true folders did not reopen a mint whose backups had run. **Partly mended.**
+- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over. **Open.**
+- [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved. **Open.**
+- [208](bug-208-dropped-row-was-acknowledged.md): the reserve acknowledged a row that it had dropped.
+- [209](bug-209-probe-overfills-its-disk.md): the probe's `full_disks` died of ENOSPC.
+- [210](bug-210-restart-from-copies.md): a signed restart from backups needs no `--accept-loss`. **Open.**
+- [211](bug-211-mint-starts-from-nothing.md): a reserve from its founding day let a used mint start from nothing.
+- [212](bug-212-pin-shuts-true-folders-out.md): a move of the pin shut the true folders out.
+- [213](bug-213-last-lane-never-tried.md): redemptions were turned away while a slow guardian had room.
+- [220](bug-220-repeat-credits-twice.md): the advised repeat of a credit could credit twice.
+- [221](bug-221-reserve-loses-a-credit.md): a restored reserve lost a confirmed credit unnoticed. **Partly mended.**
+- [222](bug-222-withdrawn-approvals.md): withdrawn approvals came back with the reserve's backup. **Partly mended.**
+- [223](bug-223-deposits-after-wind-down.md): a restarted reserve took deposits after a wind-down. **Partly mended.**
+- [224](bug-224-move-in-the-file.md): `setup move` did nothing for a guardian that an amendment had moved.
+- [225](bug-225-who-follows-amendments.md): some programs followed no amendment. **Partly mended.**
+- [226](bug-226-lost-amendment-lingers.md): a guardian kept a lost amendment across a signed restart.
+- [227](bug-227-fee-past-the-expiry.md): a transfer with a fee could land past its expiry.
+- [228](bug-228-audit-without-unit.md): the audit showed 50.00 EUR as 5000.
+- [229](bug-229-carried-shown-as-waiting.md): `amend` said that a carried amendment still lacked an approval.
+- [230](bug-230-rejected-transfer-is-made.md): a rejected transfer can be made later. **Open.**
+- [231](bug-231-one-unit-fills-the-reserve.md): one unit can fill the reserve's disk. **Open.**
+- [232](bug-232-sealed-era-gives-receipts.md): a sealed era went on giving receipts.
+- [233](bug-233-move-to-ipv6.md): a guardian that was moved to IPv6 never listened there.
+- [234](bug-234-invite-after-three-moves.md): an invite died once three guardians had moved.
+- [235](bug-235-upgrade-by-turns.md): folders were upgraded though no quorum ran the new program at once.
+- [236](bug-236-throttled-udp.md): throttled UDP stalled the mint.
+- [237](bug-237-dead-address-of-a-peer.md): a dead address of a guardian's name cost 10 s at a time.
+- [238](bug-238-audit-of-an-older-reserve.md): the audit failed until the reserve was upgraded.
+- [239](bug-239-false-era-escapes-proof.md): a cheat that names a false era escapes proof. **Open.**
+- [240](bug-240-stopped-payment-was-made.md): Ctrl-C said "paid nothing" of a payment that was made.
+- [241](bug-241-request-paid-twice.md): a request was paid again after a restore.
+- [242](bug-242-backup-copied-over.md): a backup that was copied over the folder passed for the original.
+- [243](bug-243-copy-restored-itself.md): a copy restored itself unasked, and voided payments.
+- [244](bug-244-disk-image-printed-spent-tokens.md): a disk image showed spent money, and printed it in a token.
+- [245](bug-245-waiting-request-lost-its-sale.md): `request --wait` lost a sale, or misreported it.
+- [246](bug-246-silent-shop.md): a silent shop lost its proof, and stopped `check`.
+- [247](bug-247-paste-at-a-terminal.md): a paste was cut short, or ran on into the shell.
+- [248](bug-248-pay-from-a-file.md): `pay < request` asked nobody.
+- [249](bug-249-gateways-after-an-amendment.md): amended gateways showed the member to the guardians, or were never tried.
+- [250](bug-250-restore-killed-at-its-start.md): a restore that was killed at its start could not be run again.
+- [251](bug-251-amounts-with-three-decimals.md): amounts could not be typed as printed, or were read a million times too large.
+- [252](bug-252-wallet-after-a-loss.md): after the mint or the reserve lost history, money could not be found.
+- [253](bug-253-too-many-notes-for-a-shop.md): a shop was sent more notes than it takes.
+- [254](bug-254-backup-that-finds-nothing.md): damaged words went unnoticed, and a long backup could not be read.
+- [255](bug-255-what-the-ledger-cannot-tell.md): what the ledger cannot tell the command-line wallet. **Open.**
+- [256](bug-256-json-for-scripts.md): JavaScript rounds a large balance, and `send` cannot be repeated. **Open.**
+- [270](bug-270-a-thousand-times-the-amount.md): the page sent a thousand times what was typed.
+- [271](bug-271-request-paid-again-after-a-restore.md): a request was paid again after a restore.
+- [272](bug-272-damaged-node-store.md): a damaged store went unnoticed, or killed the process. **Partly mended.**
+- [273](bug-273-done-for-a-token-that-came-back.md): a payment that came back was done, and a collected one was returned.
+- [274](bug-274-offer-held-the-balance.md): a restore's offer held the balance, went stale, or was not made.
+- [275](bug-275-token-too-long-for-a-shop.md): a shop was sent a token that it had to refuse.
+- [276](bug-276-asking-lost-the-proof.md): learning that a shop's token was spent lost the proof.
+- [277](bug-277-web-wallet-missed-a-moved-reserve.md): the library called a reserve that had moved.
+- [278](bug-278-web-wallet-after-a-loss.md): after an accepted loss, the words missed new money, and a restore went unnoticed.
+- [279](bug-279-web-wallet-lost-deposit.md): a deposit that the reserve lost stayed pending, or failed for good.
+- [280](bug-280-wrong-sums-in-lines-and-quotes.md): lines and quotes had wrong sums.
+- [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet. **Open.**
+- [282](bug-282-opening-undid-a-commit.md): opening a shared `NodeStore` undid another process's commit.
+- [283](bug-283-arabic-comma.md): the Arabic comma sent a thousand times the amount.
+- [284](bug-284-surplus-called-final.md): a stall was told of a surplus that was not final.
+- [285](bug-285-recovered-rest.md): a rest that was recovered left its sale missing.
+- [286](bug-286-fee-over-its-quote.md): a fee was higher than the one that was shown. **Partly mended.**
+- [287](bug-287-first-visit-lost-a-file.md): one bad download broke the page of a first visit.
+- [288](bug-288-empty-till.md): an empty till passed over a restore, and called a spent token final.
+- [289](bug-289-fresh-request-late.md): a shop refused a request that it had made after a restore. **Partly mended.**
+- [290](bug-290-stale-recovery-question.md): the question about one token stayed beside the next.
+- [291](bug-291-blocked-reserve.md): a reserve that the browser blocks was called silent.
+- [292](bug-292-browser-tests-under-load.md): what failed when the browser tests ran under load.
+- [300](bug-300-double-tap.md): a double tap also answered the confirmation.
+- [301](bug-301-sale-in-parts.md): a stall read "Paid" with most of the price at risk.
+- [302](bug-302-no-new-payment.md): a real payment was called "no new payment".
+- [303](bug-303-restored-shop.md): a restored shop took a second payment for one request. **Partly mended.**
+- [304](bug-304-overtaken-till.md): a till that knew of a restore elsewhere called a spent token final.
+- [305](bug-305-shop-answers.md): a shop refused a token in doubt, and never answered for one under the fee.
+- [306](bug-306-example-shop.md): the example shop missed an order that `resume` finished.
+- [307](bug-307-reload-hides-deposit.md): a reload hid a deposit that went through.
+- [308](bug-308-lock-promised.md): "You cannot take it back" preceded a token that anyone could take.
+- [309](bug-309-send-hides-money.md): losing the signal in Send hid the money that waited.
+- [310](bug-310-accounts-not-shown.md): the screens hid the accounts that held a member's money.
+- [311](bug-311-silent-screens.md): screens were silent in an outage, and kept what no longer held.
+- [312](bug-312-restore-screen-and-spent-offer.md): settings promised what a restore does not do, and Receive offered a spent token.
+- [330](bug-330-id-in-an-invite.md): a browser test took a piece of an invite for an amendment's id.
+- [331](bug-331-acknowledged-out-of-turn.md): a property test denied that an acknowledgement may count the second time.
+- [332](bug-332-asking-each-other.md): two guardians that were behind asked each other, and the mint stood for a minute. **Partly mended.**
+- [333](bug-333-empty-job.md): a guardian panicked at a job with no order.
+- [334](bug-334-stale-denials.md): a gateway denied a deposit that the reserve had made.
+- [335](bug-335-leftovers-of-an-index.md): a kill in an index build filled the disk for good.
+- [336](bug-336-held-until-the-mint-closed.md): one hung disk closed the mint for good.
+- [350](bug-350-written-off-receipt-is-paid.md): a redemption that was written off is still paid. **Open.**
+- [351](bug-351-copy-takes-a-debit.md): a copy of the reserve made a debit that the original had refused.
+- [352](bug-352-restart-on-a-copy.md): a restart trusted the rows of a copy.
+- [353](bug-353-history-gone-while-serving.md): `recover` called the history of a sound mint gone.
+- [354](bug-354-keepers-amounts.md): `reserve debit ADDRESS 40` took 0.40 EUR, and said "40".
+- [355](bug-355-old-release-opens-a-copy.md): the last release took a marked copy for the original.
+- [356](bug-356-new-invite-after-setup-move.md): a new invite dials an amended address that `setup move` has replaced. **Open.**
+- [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn can be spent again. **Open.**
+- [370](bug-370-proxy-exposes-the-dashboard.md): a plain proxy exposes the dashboard.
+- [371](bug-371-open-with-short-disks.md): a mint that turns every request away says that it is open. **Partly mended.**
+- [372](bug-372-ready-with-a-closed-keyset.md): `/ready` is 200 after an overdraft.
+- [373](bug-373-ready-with-a-stuck-disk.md): an idle guardian with a stuck disk is ready.
+- [374](bug-374-ready-after-a-thaw.md): a guardian that has thawed is ready too early.
+- [375](bug-375-slow-workers-trusted-again.md): slow workers are trusted again.
+- [376](bug-376-worker-of-any-release.md): a worker's release check passes any release.
+- [377](bug-377-core-dumps-hold-keys.md): core dumps hold keys.
+- [378](bug-378-certificates-and-sighup.md): a gateway misses a renewal, and SIGHUP kills it.
+- [379](bug-379-sigterm-in-a-container.md): a container's first process ignores SIGTERM.
+- [380](bug-380-start-waits-in-syncfs.md): a start waits for other programs' files.
+- [381](bug-381-too-few-files.md): too few open files are blamed on the disk.
+- [382](bug-382-unresolved-name.md): a gateway never mentions a name that does not resolve.
+- [383](bug-383-empty-gateway-key.md): an empty key file blocks a gateway for good.
+- [384](bug-384-dashboard-misleads.md): the dashboard shows 50.00 EUR as 5,000, and hides a wind-down.
+- [385](bug-385-real-names-refused.md): names like "St. Mary’s" are refused.
+- [386](bug-386-guide-lacks-the-web-wallet.md): the guide never serves the web wallet.
+- [387](bug-387-dev-on-a-copy.md): `dev` never opens a copy of its folder.
+- [400](bug-400-one-chunk-rotten-everywhere.md): one chunk that rots at every guardian closes the mint.
+- [401](bug-401-repair-fills-the-quarantine.md): a long repair fills the quarantine.
+- [402](bug-402-bad-sector-in-a-header.md): a bad sector in a file's header stops a guardian. **Open.**
+- [403](bug-403-lost-in-every-log.md): a block that no guardian can read closes the mint. **Open.**
+- [404](bug-404-no-fetch-on-a-thin-link.md): a guardian on a link of 0.5 Mbit/s cannot fetch a checkpoint. **Open.**
+- [405](bug-405-eras-outgrow-a-message.md): the list of eras outgrows a message. **Open.**
+- [406](bug-406-pause-without-checkpoints.md): the mint pauses while f guardians sign no checkpoint and one more is down. **Open.**
+- [407](bug-407-crowd-takes-the-payouts-room.md): while the reserve is down, a stranger can take all room for payouts. **Open.**
+- [450](bug-450-offer-of-nothing.md): a restore's offer outlives its money. **Open.**

@@ -40,7 +40,7 @@ though others know them. The judge excuses just the notes of such refusals, and 
 
 One more request, and its fees, for each shared operation and each deposit that a restore finds. The wallet's file is now of version 3, and older ones are upgraded.
 
-If a payment is pending when the files are copied, one copy may make it while the other gets error 201. It then ends as [not known](bug-19-failed-but-paid.md#cost-and-what-is-left), and the wallet
+If a payment is pending when the files are copied, one copy may make it while the other gets error 201. It then ends as [not known](bug-19-failed-but-paid.md#copies), and the wallet
 tells the member to ask the payee before paying again. A separate review found that warning missing from JSON, from the history, and for a pending token that the original had received.
 `a_backup_warns_that_what_was_pending…`, in [`reports.rs`](../crates/harbormint/tests/wallet/reports.rs), failed before it was added.
 

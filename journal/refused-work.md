@@ -23,3 +23,37 @@ CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331]
 |---|---|
 | Two guardians that were behind asked each other | [332](bug-332-asking-each-other.md), with its fix |
 | The panic in the workers' queue had no test | [333](bug-333-empty-job.md), with its test |
+| A guardian that had thawed said that it was ready | [374](bug-374-ready-after-a-thaw.md), mended |
+| A guardian that was starting denied amendments | [225](bug-225-who-follows-amendments.md), mended |
+| The true folders waited for ever after backups had run | [205](bug-205-true-folders-taken-for-old.md), mended for files, and open for disk images |
+| A client was told that payouts wait while a lane had room | [213](bug-213-last-lane-never-tried.md), mended |
+| A hung disk showed late if the mint fell quiet | [373](bug-373-ready-with-a-stuck-disk.md), mended |
+| A start waited in `syncfs` | [380](bug-380-start-waits-in-syncfs.md), mended |
+| A plain proxy exposed the dashboard | [370](bug-370-proxy-exposes-the-dashboard.md), mended |
+| A gateway read its certificate once, and SIGHUP killed it | [378](bug-378-certificates-and-sighup.md), mended |
+| The guide ended at a web wallet that could not deposit | [386](bug-386-guide-lacks-the-web-wallet.md), mended |
+| A browser test took a piece of an invite for an id | [330](bug-330-id-in-an-invite.md), mended |
+| A cheat costs a leader on a slow link its term | [65](bug-65-hindered-repair.md), open |
+| Two small limits of ordering, and a leader that paces itself | [118](bug-118-lucky-seeds.md), open |
+
+### Still open
+
+None of these loses money or gives a wrong answer, and none has a test that is expected to fail. Most were seen on that work's own commits, in code that it shared with `c2d3a44`. We did not run them again.
+The last column names its entry in the patch.
+
+| bug | in that work | entry |
+|---|---|---|
+| `--memory-mb 512` reached 825 MB under load. `c2d3a44` had [reached 563](larger-than-memory.md). | 498 MB, with fewer cores | `memory-under-load` |
+| After a thaw, two more failures stall the mint for 14 s, and once did for longer. It is what [332](bug-332-asking-each-other.md) leaves. | not traced | `promise-checks` |
+| Overload outlasted its burst. Refused calls earn nothing, so a gateway reads HTTP/2 ever more slowly. | mended in `transport/src/http/memory.rs`, and by the new limit | `balancing` |
+| A sudden load is turned away for seconds, and gateways refuse what the mint could serve, above all with two dead. | mended by the new limit, which may have broken `thin_links` | `one-rule-for-the-limit` |
+| At 50,000 a second, an empty guardian of `c2d3a44` went live only when the load had ended. | mended | `catching-up-at-speed` |
+| A slow guardian gives up running jobs, and signs twice. | mended | `curve-work` |
+| A short pause of a fast link sheds load, and bursts of jobs take all of a guardian's own cores. | mended | `fast-lanes`, `workers` |
+| The mint stalled for 1.4 s as a cheat's flood ended. | open | `floods` |
+| The Rust wallet's calls slow down with its past. A restore asks about each past lock in a call of its own, which took 593 s for 4,000. | mended in part | `shops-and-payrolls` |
+| The web wallet refuses `12,50 €` and `12,-`, and says what to type. | mended | `shops-and-payrolls` |
+| `cargo package` fails, and `setup invite` does not wait for a gateway that is starting. | mended | `operating` |
+| On a busy machine the checks can fail a sound mint: the checker's rule on a late disk fault, and the probe's `dishonest_shops`, `index_on_disk` and `half_recovered_folders`. | mended | `closing-review`, `promise-checks` |
+| So can the checker's rule on `/ready`, and perhaps the probe's `pruning_past_cheats`. | open | `closing-review`, `review-of-rotation-and-the-shop` |
+| The benchmark's cheat never lets clients move to QUIC. | seen in `far_peak` | `peak-on-many-machines` |
