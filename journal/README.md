@@ -235,7 +235,7 @@ All are mended unless they say otherwise.
 - [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved. **Open.**
 - [208](bug-208-dropped-row-was-acknowledged.md): the reserve acknowledged a row that it had dropped.
 - [209](bug-209-probe-overfills-its-disk.md): the probe's `full_disks` died of ENOSPC.
-- [210](bug-210-restart-from-copies.md): a signed restart from backups needs no `--accept-loss`. **Open.**
+- [210](bug-210-restart-from-copies.md): a signed restart from backups needs no `--accept-loss`.
 - [211](bug-211-mint-starts-from-nothing.md): a reserve from its founding day let a used mint start from nothing.
 - [212](bug-212-pin-shuts-true-folders-out.md): a move of the pin shut the true folders out.
 - [213](bug-213-last-lane-never-tried.md): redemptions were turned away while a slow guardian had room.
@@ -326,9 +326,9 @@ All are mended unless they say otherwise.
 - [354](bug-354-keepers-amounts.md): `reserve debit ADDRESS 40` took 0.40 EUR, and said "40".
 - [355](bug-355-old-release-opens-a-copy.md): the last release took a marked copy for the original.
 - [356](bug-356-new-invite-after-setup-move.md): a new invite dials an amended address that `setup move` has replaced. **Open.**
-- [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn can be spent again. **Open.**
+- [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn can be spent again.
 - [370](bug-370-proxy-exposes-the-dashboard.md): a plain proxy exposes the dashboard.
-- [371](bug-371-open-with-short-disks.md): a mint that turns every request away says that it is open. **Partly mended.**
+- [371](bug-371-open-with-short-disks.md): a mint that turns every request away says that it is open.
 - [372](bug-372-ready-with-a-closed-keyset.md): `/ready` is 200 after an overdraft.
 - [373](bug-373-ready-with-a-stuck-disk.md): an idle guardian with a stuck disk is ready.
 - [374](bug-374-ready-after-a-thaw.md): a guardian that has thawed is ready too early.
@@ -353,4 +353,12 @@ All are mended unless they say otherwise.
 - [405](bug-405-eras-outgrow-a-message.md): the list of eras outgrows a message. **Open.**
 - [406](bug-406-pause-without-checkpoints.md): the mint pauses while f guardians sign no checkpoint and one more is down. **Open.**
 - [407](bug-407-crowd-takes-the-payouts-room.md): while the reserve is down, a stranger can take all room for payouts. **Open.**
+- [430](bug-430-leftover-run-file.md): a leftover run file opened a known copy.
+- [431](bug-431-rows-of-a-copied-reserve.md): the rows of a reserve that knew it was a copy opened the gate.
+- [432](bug-432-backup-without-state.md): a backup without the record of its anchor passes for the original. **Open.**
+- [433](bug-433-unsigned-success-of-a-row.md): anyone on the way can say that a row is stored. **Open.**
+- [440](bug-440-gateway-unready-while-served.md): gateways failed `/ready` while the mint served.
+- [441](bug-441-cheat-claims-room.md): a cheat that claims room keeps gateways ready. **Open.**
+- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. **Open.**
+- [443](bug-443-survivor-and-reserve-moved.md): a signed restart finds nothing once the survivor and the reserve have both moved. **Open.**
 - [450](bug-450-offer-of-nothing.md): a restore's offer outlives its money. **Open.**
