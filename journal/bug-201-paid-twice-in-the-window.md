@@ -12,7 +12,7 @@ the receipt was of the last quarter second, or the reserve was down when it was 
 - **A block waits for its row.** A guardian that answers applies no change until the reserve has stored a certificate that covers it.
   Holding the block, and not the replies, covers reads, refusals, payouts and reports in one place, and nothing piles up for a session.
 - **After a failed call or half a second it goes on,** and waits for no row until one is stored within a quarter second. The reserve's timeout of 15 s could not do that job.
-- **The rows open no copy.** A guardian knows a copy by the anchor that the wallet uses. It waits for a fresh block or its run file, as it does while the reserve is down.
+- **The rows open no copy.** A guardian knows a copy by the anchor that the wallet uses. It waits for a fresh block. At first its run file opened it too, which was [bug 430](bug-430-leftover-run-file.md).
   The run file could not do that job, since a reboot takes it.
 - **The anchor is replaced before each answer that has no row,** so a backup from the same outage is a copy even if it is written over the folder in place.
   The record has the log's height too, for a backup that took the log before the block and the anchor after it.
@@ -21,7 +21,7 @@ the receipt was of the last quarter second, or the reserve was down when it was 
 
 ## What lost
 
-The first two are cases of `lab/models`, where GB shows that with backups made of files no receipt is ever contradicted. The rest were weighed on paper.
+The first two are cases of `lab/models`, where GB shows that with backups made of files no receipt is ever contradicted. The model has no leftover run file, no [partial backup](bug-432-backup-without-state.md) and no confirmed copy. The rest were weighed on paper.
 
 | variant | how it fails |
 |---|---|
@@ -42,7 +42,7 @@ The first two are cases of `lab/models`, where GB shows that with backups made o
 
 - Each change waits for a round trip to the reserve and its fsync, or for two if a call is under way. The reserve gets a call from each guardian for each such block, where it got four a second.
 - When the reserve hangs, answers stall for half a second. After that each round of blocks waits for five fsyncs.
-- More than f current copies stay closed after a reboot, until operators confirm them. The same goes for one copy while f others are silent.
+- More than f current copies stay closed until operators confirm them. The same goes for one copy while f others are silent.
 
 [Disk images](bug-203-images-without-rows.md) are what is left.
 

@@ -7,7 +7,7 @@
 **The cause.** In one history the guardian crashed before the vote, and must vote if a joint power cut is to heal. In the other it voted, and the disk went back. Its disk and its peers' answers are the same in both:
 [bug 4](bug-04-missed-rollback.md) has the pair for a rollback, and [bug 16](bug-16-rot-in-the-last-write.md) for rot.
 
-**What [the anchor](bug-201-paid-twice-in-the-window.md) changes.** After a reboot, a copy votes only once the others have ordered a block without it. So does a folder whose log ends before the height that its anchor records.
-A copy that its run file vouches for still votes at once. To hold that back too would close a mint whose folders were all moved without a reboot, to spare one guardian a conviction.
+**What [the anchor](bug-201-paid-twice-in-the-window.md) changes.** A copy votes only once the others have ordered a block without it, [whatever its run file says](bug-430-leftover-run-file.md). So does a folder whose log ends before the height that its anchor records.
+Disk images and rot are what is left.
 
 **The test.** ordering: `a_rollback_that_no_peer_has_heard_is_noticed` is expected to fail.

@@ -48,7 +48,7 @@ pub enum Wait {
         /// Who knows of it.
         witness: Witness,
     },
-    /// The data folder is a copy, and the rows may lack blocks that the original has answered from.
+    /// The data folder is a copy, and may lack blocks that the original has answered from.
     Copy,
     /// The ledger is empty, and the reserve says that the mint has been open.
     Ledger,
@@ -107,7 +107,7 @@ impl Testimony<'_> {
                 Fit::Ahead | Fit::Contained => {}
             }
         }
-        // Rows may always be stale, since a guardian that cannot reach the reserve goes on.
+        // Both may be stale, since a guardian that cannot reach the reserve goes on.
         let is_original = match self.origin {
             Origin::Unanchored => true,
             // Part of the folder may have been put back, without the anchor.
@@ -116,7 +116,7 @@ impl Testimony<'_> {
             }
             Origin::Copy => false,
         };
-        Ok(if verdict == Ok(Witness::Reserve) && !is_original { Err(Wait::Copy) } else { verdict })
+        Ok(if verdict.is_ok() && !is_original { Err(Wait::Copy) } else { verdict })
     }
 
     /// Whether the reserve has shown its frozen rows, and the ledger contains them all.

@@ -2,7 +2,7 @@
 //!
 //! The witness is its row at the reserve, which outlasts anything that happens to the data folder.
 //! But reissues must not rest on the reserve. While that is late, the witness is a new anchor: every
-//! backup from before the block is then known for a copy, and the rows open no copy (`gate.rs`).
+//! backup from before the block is then known for a copy, which only a fresh block opens (`gate.rs`).
 
 use std::{convert::Infallible, sync::Arc};
 

@@ -7,10 +7,11 @@ use harbormint_guardian::{Phase, Wait};
 use harbormint_protocol::{Nonce, OwnedNote};
 use harbormint_reserve::RowKeeper;
 use harbormint_testkit::local::{Local, Node};
+use tokio::time::timeout;
 
 use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
-    gate::{assert_closed, reboot, start, stop, wait_at_gate},
+    gate::{TEMPTATION, assert_closed, reboot, start, stop, wait_at_gate},
     harness::{Member, PROGRAM, guardian, with_federation},
     restart::restart,
     shell::wait_until,
@@ -70,6 +71,29 @@ fn backups_from_before_an_outage_of_the_reserve_stay_closed_and_the_true_folders
         move_all(local, "true", "");
         local.start_all().unwrap();
         assert_eq!(member.are_spent(&spent).await, [true]);
+    });
+}
+
+/// A move is called off: the guardians have served elsewhere, and their first machines never rebooted.
+#[test]
+fn run_files_that_are_left_over_open_no_backups() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        copy_all(local, "", "old");
+        let memories = Vec::from_iter(local.guardians().flat_map(|node| local.run_folder(node)));
+        memories.iter().for_each(|it| fs::rename(it, it.with_extension("first")).unwrap());
+        local.start_all().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        memories.iter().for_each(|it| fs::rename(it.with_extension("first"), it).unwrap());
+        empty(local, ALL);
+        copy_all(local, "old", "");
+        start(local, ALL);
+        assert_stay_closed(local, &member, &spent).await;
+        wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
     });
 }
 
@@ -221,6 +245,14 @@ fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
             assert_eq!(member.are_spent(&spent).await, [true], "a receipt is lost");
         });
     });
+}
+
+async fn assert_stay_closed(local: &Local, member: &Member, spent: &[OwnedNote]) {
+    let phase = || local.status(guardian(0)).map(|it| it.phase);
+    wait_until(|| matches!(phase(), Ok(Phase::Waiting(_) | Phase::Live)));
+    let second = timeout(TEMPTATION, member.reissue(spent)).await;
+    assert!(second.is_err(), "a note is spent twice");
+    assert_closed(local, member, ALL, spent).await;
 }
 
 async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNote]) {

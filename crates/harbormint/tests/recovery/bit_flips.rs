@@ -137,7 +137,7 @@ fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
         stage.members.spend();
         let everyone = stop_all(stage);
         let folders = Vec::from_iter(everyone.iter().map(|guardian| stage.data(*guardian)));
-        folders.iter().for_each(|data| folder::copy(data, &data.with_extension("sound")));
+        folders.iter().for_each(|data| folder::image(data, &data.with_extension("sound")));
         let kind = "segments";
         for &region in &CONTENTS[..2] {
             let mut expected = Vec::new();
@@ -163,7 +163,7 @@ fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
             stage.kill(&everyone);
             for data in &folders {
                 fs::remove_dir_all(data).unwrap();
-                folder::copy(&data.with_extension("sound"), data);
+                folder::image(&data.with_extension("sound"), data);
             }
         }
         stage.start(&everyone);

@@ -44,6 +44,15 @@ pub fn copy(from: &Path, to: &Path) {
     }
 }
 
+/// A copy that is the true folder once it is back: a hard link keeps the anchor as it is.
+pub fn image(from: &Path, to: &Path) {
+    copy(from, to);
+    for anchor in files(&from.join("anchor")) {
+        let place = to.join(anchor.strip_prefix(from).unwrap());
+        fs::remove_file(&place).and_then(|()| fs::hard_link(anchor, place)).unwrap();
+    }
+}
+
 /// Flips every bit from `offset` on, at most `most` bytes, in place.
 pub fn rot(path: &Path, offset: u64, most: usize) {
     let contents = fs::read(path).unwrap();

@@ -55,7 +55,7 @@ fn nobody_goes_live_when_all_lack_their_log() {
         stage.kill(&everyone);
         let whole = |stage: &Stage, guardian| stage.data(guardian).with_extension("whole");
         for &guardian in &everyone {
-            folder::copy(&stage.data(guardian), &whole(stage, guardian));
+            folder::image(&stage.data(guardian), &whole(stage, guardian));
             for name in ["ordering-log", "ordering-synced"] {
                 fs::remove_dir_all(stage.data(guardian).join(name)).unwrap();
             }

@@ -95,7 +95,7 @@ fn rows_that_have_been_heard_overrule_a_stale_run_file() {
 }
 
 #[test]
-fn the_rows_open_no_copy_and_every_other_witness_does() {
+fn only_a_fresh_block_opens_a_copy() {
     let rows = rows(&[(9, OURS)]);
     for (origin, verdict) in [
         (Origin::Unanchored, Ok(Reserve)),
@@ -106,7 +106,7 @@ fn the_rows_open_no_copy_and_every_other_witness_does() {
     ] {
         let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
         assert_eq!(judge(10, with(None)), verdict, "{origin:?}");
-        assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
+        assert_eq!(judge(10, with(Some((10, OURS)))), verdict.and(Ok(RunFile)));
         let fresh = Testimony { has_applied_fresh_block: true, ..with(None) };
         assert_eq!(judge(10, fresh), Ok(FreshBlock));
     }
