@@ -20,8 +20,8 @@ So every guardian does in B what it does in A. One of three promises must give w
 2. Reissues go on while the reserve is down. Otherwise B has no receipt.
 3. No receipt is lost beyond f.
 
-We keep the first two, since the brief promises safety only up to f. The same pair fits a reserve that goes back to T with the images, even if it knows that it is a copy:
-in A it is restored after a power cut, and the true folders must open.
+We keep the first two, since the brief promises safety only up to f. The same pair fits a reserve that goes back to T with the images, if it is an image too, or a copy that its keeper has confirmed.
+One that knows that it is a copy [opens nobody](bug-431-rows-of-a-copied-reserve.md).
 
 A backup without an anchor is the same case. It equals the folder that an upgrade from `c2d3a44` starts on. It is held back once the reserve has a row of any later change.
 

@@ -16,9 +16,9 @@
 |---|---|
 | the pin alone | It misses the last second, all that comes while the mint is closed, and every refusal. |
 | a copy goes on by itself once it extends the pin | The same. |
-| a copy does not start | Guardians need its rows to reopen, and operators its journal and board. |
+| a copy does not start | Its rows still hold old folders back, though they [open none](bug-431-rows-of-a-copied-reserve.md), and operators need its journal and board. |
 | a new anchor only at each start | A backup of a running reserve, copied over the folder, would find its anchor. |
-| a new anchor in each commit | Rows are committed with every block, and a stale row opens no guardian. |
+| a new anchor in each commit | Rows are committed with every block, and a stale row opens no guardian's copy. It does open an image, if a backup that lacks only rows is written over the reserve's folder in place. |
 
 **The cost.** A commit with a verdict, payout or approval has three more syncs, and rows that share it wait for them. Not measured.
 Each guardian orders up to one more entry a second while the journal grows. A move to a new disk takes one command.

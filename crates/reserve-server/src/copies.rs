@@ -11,18 +11,19 @@ use std::{
 };
 
 use harbormint_anchor::Anchor;
-use harbormint_protocol::{decode, encode};
+use harbormint_protocol::{Era, FederationId, decode, encode};
 use rusqlite::Result;
 
 use crate::{book::Book, tables::Tables};
 
-/// It has no row in a database from before there were anchors.
+/// `folder` has no row in a database from before there were anchors.
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS folder (
         one INTEGER PRIMARY KEY CHECK (one = 1),
         anchor BLOB NOT NULL,
         is_copy INTEGER NOT NULL
     ) STRICT;
+    CREATE TABLE IF NOT EXISTS restarted_here (mint BLOB PRIMARY KEY, era BLOB NOT NULL) STRICT;
 ";
 
 /// The subfolder that holds the anchor.
@@ -45,6 +46,7 @@ impl Anchorage {
             book.has_news = true;
             if !is_original {
                 book.tables.set_copy(true)?;
+                book.tables.write("DELETE FROM restarted_here", ())?;
                 book.clear_board(rand::random())?;
             }
             Ok(())
@@ -79,6 +81,16 @@ impl Tables {
     /// Whether this is a copy that nobody has vouched for.
     pub fn is_copy(&self) -> Result<bool> {
         Ok(self.read("SELECT is_copy FROM folder", (), |row| row.get(0))?.unwrap_or_default())
+    }
+
+    /// Whether `era` began in this very folder, so that the one it was copied from has no row of it.
+    pub fn was_restarted_here(&self, mint: FederationId, era: Era) -> Result<bool> {
+        let query = "SELECT 1 FROM restarted_here WHERE mint = ? AND era = ?";
+        Ok(self.read(query, [mint.0, era.0], |_| Ok(()))?.is_some())
+    }
+
+    pub fn note_restart(&self, mint: FederationId, era: Era) -> Result<()> {
+        self.write("REPLACE INTO restarted_here VALUES (?, ?)", [mint.0, era.0])
     }
 
     pub fn set_copy(&self, is_copy: bool) -> Result<()> {

@@ -60,7 +60,7 @@ fn change(folder: &Path, statements: &str) {
 }
 
 const NO_ROWS: Rows =
-    Rows { era: Era::FIRST, is_frozen: false, has_opened: false, rows: Vec::new() };
+    Rows { era: Era::FIRST, is_frozen: false, has_opened: false, rows: Vec::new(), is_copy: false };
 
 #[test]
 fn each_guardians_highest_row_outlasts_a_restart() {

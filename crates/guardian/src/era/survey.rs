@@ -193,6 +193,7 @@ mod tests {
             era,
             is_frozen: is_sealed,
             has_opened: true,
+            is_copy: false,
             rows: [block, forged].map(row).into(),
         };
 

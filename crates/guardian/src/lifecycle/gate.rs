@@ -50,6 +50,8 @@ pub enum Wait {
     },
     /// The data folder is a copy, and may lack blocks that the original has answered from.
     Copy,
+    /// The reserve runs from a copy of its folder, whose rows may lack final blocks.
+    ReserveCopy,
     /// The ledger is empty, and the reserve says that the mint has been open.
     Ledger,
     /// The reserve says that the ledger's era has been sealed, or is of another.
@@ -116,7 +118,13 @@ impl Testimony<'_> {
             }
             Origin::Copy => false,
         };
-        Ok(if verdict.is_ok() && !is_original { Err(Wait::Copy) } else { verdict })
+        Ok(match verdict {
+            Ok(_) if !is_original => Err(Wait::Copy),
+            Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
+                Err(Wait::ReserveCopy)
+            }
+            verdict => verdict,
+        })
     }
 
     /// Whether the reserve has shown its frozen rows, and the ledger contains them all.
@@ -181,6 +189,11 @@ impl fmt::Display for Wait {
                 f,
                 "its data folder is a copy, which may lack the last receipts. It opens once the \
                  other guardians order a block without it, or its operator confirms the copy"
+            ),
+            Self::ReserveCopy => write!(
+                f,
+                "the reserve runs from a copy, and cannot confirm that its data folder is current. \
+                 The keeper must start the reserve's newest folder, or confirm that this is it"
             ),
             Self::Ledger => write!(f, "its ledger is empty, and the mint has been open before"),
             Self::Restart => {

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
-    gate::{TEMPTATION, assert_closed, reboot, start, stop, wait_at_gate},
+    gate::{TEMPTATION, assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
     harness::{Member, PROGRAM, guardian, with_federation},
     restart::restart,
     shell::wait_until,
@@ -189,6 +189,39 @@ fn a_copy_of_the_reserve_from_before_the_first_block_opens_no_empty_folders() {
         local.wait_until_ready(Node::Reserve).unwrap();
         start(local, ALL);
         assert_closed(local, &member, ALL, &notes).await;
+    });
+}
+
+#[test]
+fn a_copy_of_the_reserve_opens_no_images_and_opens_the_true_folders_once_it_is_confirmed() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        stop(local, ALL);
+        save(local, ALL, "old");
+        let reserve = local.layout().data(Node::Reserve);
+        copy(reserve.clone(), reserve.with_extension("old"));
+        local.start_all().unwrap();
+        member.reissue(&spent).await;
+        secure(local, &member).await;
+        power_off(local);
+        save(local, ALL, "true");
+        load(local, ALL, "old");
+        local.kill(Node::Reserve).unwrap();
+        fs::remove_dir_all(&reserve).unwrap();
+        copy(reserve.with_extension("old"), reserve.clone());
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
+        start(local, ALL);
+        assert_stay_closed(local, &member, &spent).await;
+
+        stop(local, ALL);
+        load(local, ALL, "true");
+        local.kill(Node::Reserve).unwrap();
+        harbormint_reserve_server::confirm(&reserve).unwrap();
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&spent).await, [true]);
     });
 }
 

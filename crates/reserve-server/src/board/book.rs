@@ -95,6 +95,9 @@ impl Book {
             && let Some(eras) = minutes.eras.resolve(&self.identity, mint, carried)
         {
             self.set_eras(mint, &eras)?;
+            if !eras.is_sealed() {
+                self.tables.note_restart(mint, eras.current())?;
+            }
         }
         self.has_news = true;
         Ok(Ok(()))

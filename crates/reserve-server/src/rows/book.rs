@@ -65,7 +65,8 @@ impl Book {
             || !rows.is_empty()
             || eras != Eras::default()
             || self.tables.is_copy()?;
-        Ok(Rows { era, is_frozen: eras.is_sealed(), has_opened, rows })
+        let is_copy = self.tables.is_copy()? && !self.tables.was_restarted_here(mint, era)?;
+        Ok(Rows { era, is_frozen: eras.is_sealed(), has_opened, rows, is_copy })
     }
 
     /// Keeps the higher of `row` and its guardian's earlier one, which gives way if it has rotted.

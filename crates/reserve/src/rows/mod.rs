@@ -10,7 +10,7 @@ mod client;
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ordering::FinalBlock;
-use harbormint_protocol::{Era, Federation, FederationId, GuardianId, Nonce, hash};
+use harbormint_protocol::{Era, Federation, FederationId, GuardianId, Nonce, hash, trailing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -51,6 +51,10 @@ pub struct Rows {
     pub has_opened: bool,
     /// At most one for each guardian. They are not verified: only a valid one counts.
     pub rows: Vec<Row>,
+    /// Whether they are from an unconfirmed copy of the reserve's folder, whose original may have
+    /// later ones. They then hold guardians back as any do, and open none.
+    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
+    pub is_copy: bool,
 }
 
 /// What the reserve signs in answer to a call for the rows.

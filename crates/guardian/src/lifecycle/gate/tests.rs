@@ -23,7 +23,7 @@ fn rows(blocks: &[(u64, u8)]) -> Rows {
     let signature = Signature([0; 64]);
     let row = |(id, at): (u8, &_)| Row { guardian: GuardianId(id), block: block(*at), signature };
     let rows = (0..).zip(blocks).map(row).collect();
-    Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows }
+    Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows, is_copy: false }
 }
 
 /// The ledger has `height` blocks, of which the older half are known only from the disk.
@@ -110,6 +110,15 @@ fn only_a_fresh_block_opens_a_copy() {
         let fresh = Testimony { has_applied_fresh_block: true, ..with(None) };
         assert_eq!(judge(10, fresh), Ok(FreshBlock));
     }
+}
+
+#[test]
+fn rows_of_a_copy_of_the_reserve_hold_back_and_do_not_open() {
+    let copied = |height| Rows { is_copy: true, ..rows(&[(height, OURS)]) };
+    let (file, behind) = (Some((10, OURS)), Wait::Block { height: 11, witness: Reserve });
+    assert_eq!(judge(10, heard(None, Some(&copied(10)))), Err(Wait::ReserveCopy));
+    assert_eq!(judge(10, heard(file, Some(&copied(10)))), Ok(RunFile));
+    assert_eq!(judge(10, heard(file, Some(&copied(11)))), Err(behind));
 }
 
 #[test]
