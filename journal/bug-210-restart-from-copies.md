@@ -1,13 +1,26 @@
-# Bug 210: a signed restart from backups needs no `--accept-loss`
+# Bug 210: a signed restart from backups needed no `--accept-loss`
 
-**Open.** A separate test showed it on real processes. It can be mended, and no fix has been tried yet.
+**Found by** a separate test, on real processes.
 
-**How it shows.** A receipt is given while the reserve is down, and all guardians go back to backups. They wait, as copies. t operators sign a restart, and the note can be spent again.
-`recover` says that a receipt beyond the rows is kept only if the longest ledger holds it, but not that every ledger is a copy.
+**How it showed.** A receipt was given while the reserve was down, and all guardians went back to backups. They waited, as copies. t operators signed a restart, and the note was spent again.
+`recover` did not say that every ledger was a copy.
 
-**The cause.** An inventory does not say whether its folder is a copy, and a sealed era makes any copy an original.
+**The cause.** An inventory did not say whether its folder was a copy, and a sealed era made any copy an original.
 
-**What it would take.** Inventories say so, and `recover restart` asks for `--accept-loss` unless f+1 ledgers are originals or confirmed. That changes a signed format, so both releases' commands must be catered for.
-It has a price too: an accepted loss also stops the lost receipt from [halting the mint](bug-202-late-receipt.md), which today it still does.
+**The fix.** An inventory says whether its folder is the original, a copy, or blank. If one is a copy, `recover restart` asks for `--accept-loss` unless f+1 are originals or confirmed, since so many include a signer of every receipt.
+A blank folder does not count: it may have fetched its ledger from the backups.
 
-**The test.** federation: `a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted` is expected to fail.
+The anchor that a folder gets at a seal records what the folder was, so a second start does not forget it. That is one more byte in the existing register.
+An original's signed inventory has the bytes that it had. The other two end in one more.
+
+**What it costs.**
+
+- An accepted loss also stops the lost receipt from [halting the mint](bug-202-late-receipt.md).
+- Current copies must be confirmed before a restart without that option.
+- `recover` of `c2d3a44` cannot read the inventory of a copy or a blank folder. A guardian of that release passes for an original.
+
+**What remains.** With no copy among them, fewer than f+1 originals still restart without the option, as when six disks of seven are lost. A receipt that has no row is then lost if none of those holds it.
+`--without N` leaves out what N says of its folder too, since N may lie.
+
+**The tests.** federation: `a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted`, and `a_signed_restart_opens_a_mint_of_copies_of_which_more_than_f_are_confirmed`, which replaces a test that asserted the bug.
+guardian: `a_copy_is_a_loss_unless_more_than_f_folders_are_originals`.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_protocol::{
-    Digest, Era, Federation, GuardianId, LedgerHead, Nonce, ShownReceipt, hash,
+    Digest, Era, Federation, GuardianId, LedgerHead, Nonce, ShownReceipt, hash, trailing,
 };
 
 /// What a guardian holds. It gives one only once it has applied all that is on its disk.
@@ -25,11 +25,31 @@ pub struct Inventory {
     pub holds_rows: bool,
     /// The receipt that it has halted for.
     pub halted_for: Option<ShownReceipt>,
+    /// What its data folder is. A [`SignedInventory`] has this after the signature.
+    #[borsh(skip)]
+    pub provenance: Provenance,
+}
+
+/// Whether a data folder holds every block that its guardian has answered from in this era.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Provenance {
+    /// It does: it is the one that the guardian last answered from, or its operator has confirmed it.
+    #[default]
+    Original,
+    /// It is a copy, of any age.
+    Copy,
+    /// It has no anchor, as when it began empty.
+    Blank,
 }
 
 /// An inventory in answer to a nonce.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SignedInventory(Inventory, Signature);
+pub struct SignedInventory {
+    inventory: Inventory,
+    signature: Signature,
+    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
+    provenance: Provenance,
+}
 
 impl SignedInventory {
     /// Puts `identity`'s name to `inventory`.
@@ -40,7 +60,7 @@ impl SignedInventory {
         inventory: Inventory,
     ) -> Self {
         let signature = identity.sign(&message(federation, nonce, &inventory));
-        Self(inventory, signature)
+        Self { provenance: inventory.provenance, inventory, signature }
     }
 
     /// The inventory, if `guardian` signed it in answer to `nonce`.
@@ -50,11 +70,17 @@ impl SignedInventory {
         guardian: GuardianId,
         nonce: Nonce,
     ) -> Option<Inventory> {
-        let (Self(inventory, signature), signer) = (self, federation.guardian(guardian)?.identity);
+        let Self { inventory, signature, provenance } = self;
+        let inventory = Inventory { provenance, ..inventory };
+        let signer = federation.guardian(guardian)?.identity;
         signer.verify(&message(federation, nonce, &inventory), &signature).then_some(inventory)
     }
 }
 
 fn message(federation: &Federation, nonce: Nonce, inventory: &Inventory) -> [u8; 32] {
-    hash("harbormint/1/inventory", &(federation.id(), nonce, inventory)).0
+    let said = (federation.id(), nonce, inventory);
+    match inventory.provenance {
+        Provenance::Original => hash("harbormint/1/inventory", &said).0,
+        other => hash("harbormint/1/inventory", &(said, other)).0,
+    }
 }

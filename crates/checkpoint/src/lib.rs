@@ -7,6 +7,6 @@ mod redemptions;
 mod report;
 
 pub use checkpoint::{Certified, Checkpoint, Endorsement, Heading, digest};
-pub use inventory::{Inventory, SignedInventory};
+pub use inventory::{Inventory, Provenance, SignedInventory};
 pub use redemptions::{PAGE_REDEMPTIONS_MAX, Redemptions, RedemptionsQuery};
 pub use report::{Credits, PAGE_CREDITS_MAX, Report, Totals};

@@ -18,5 +18,5 @@ pub(crate) mod gossip;
 pub(crate) mod handover;
 mod survey;
 
-pub use harbormint_checkpoint::{Inventory, SignedInventory};
+pub use harbormint_checkpoint::{Inventory, Provenance, SignedInventory};
 pub use survey::{Choices, Objection, Survey};

@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Position, Restart};
 use harbormint_reserve::Rows;
 
-use super::Inventory;
+use super::{Inventory, Provenance};
 
 /// What the reserve and the guardians that answered hold.
 pub struct Survey {
     quorum: usize,
+    /// So many guardians include a signer of every receipt.
+    originals_min: usize,
     eras: Eras,
     secured_height: u64,
     inventories: BTreeMap<GuardianId, Inventory>,
@@ -75,6 +77,14 @@ pub enum Objection {
          that holds it. If there is none, add `--accept-loss`"
     )]
     LostBlock(GuardianId, u64),
+    #[error(
+        "guardian {guardian} runs on a copy of its data folder, which may lack the last receipts, so \
+         spent notes may be spent again. It takes {needed} original folders to rule that out, and \
+         this mint has {originals}. Put back the folders that the guardians last served from, or \
+         confirm copies that were made after they last ran, with `harbormint guardian \
+         --confirm-copy`. If only backups are left, add `--accept-loss`"
+    )]
+    Copies { guardian: GuardianId, originals: usize, needed: usize },
 }
 
 impl Survey {
@@ -93,7 +103,8 @@ impl Survey {
         let heights = rows.map(|row| row.block.height()).chain(eras.restarts().map(|it| it.height));
         let secured_height = heights.max().unwrap_or(0);
         let absent = federation.guardian_ids().filter(|id| !inventories.contains_key(id)).collect();
-        Self { quorum: federation.t(), eras, secured_height, inventories, absent }
+        let (quorum, originals_min) = (federation.t(), federation.n() - federation.t() + 1);
+        Self { quorum, originals_min, eras, secured_height, inventories, absent }
     }
 
     /// The height up to which no restart may lose anything.
@@ -140,7 +151,16 @@ impl Survey {
             halt.or((it.answered_height > own.height)
                 .then_some(Objection::LostBlock(id, it.answered_height)))
         };
-        self.heeded(without).find_map(sign).or((!own.holds_rows).then_some(Objection::OtherBranch))
+        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch);
+        self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
+    }
+
+    /// Objects if some folders are copies, and too few others can vouch for the longest ledger.
+    fn copies(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
+        let all = |kind| self.heeded(without).filter(move |(_, it)| it.provenance == kind);
+        let (guardian, _) = all(Provenance::Copy).next()?;
+        let (originals, needed) = (all(Provenance::Original).count(), self.originals_min);
+        (originals < needed).then_some(Objection::Copies { guardian, originals, needed })
     }
 
     /// Who has the longest ledger, and its height.
@@ -209,6 +229,7 @@ mod tests {
                 answered_height: 0,
                 holds_rows: true,
                 halted_for: None,
+                provenance: Provenance::Original,
             };
             change(id.0, &mut it);
             (id, it)
@@ -269,6 +290,20 @@ mod tests {
         let survey = survey(true, &[6; 3], |_, _| ());
         assert_eq!(restart(&survey, true, &[]), Err(Objection::Absent(GuardianId(3))));
         assert_eq!(restart(&survey, false, &[3]), Ok(6));
+    }
+
+    #[test]
+    fn a_copy_is_a_loss_unless_more_than_f_folders_are_originals() {
+        use Provenance::{Blank, Copy, Original};
+        let of = |all: [Provenance; 4]| {
+            survey(true, &[6; 4], |id, it| it.provenance = all[usize::from(id)])
+        };
+        let copies = Objection::Copies { guardian: GuardianId(3), originals: 1, needed: 2 };
+        let one = of([Original, Blank, Blank, Copy]);
+        assert_eq!(restart(&one, false, &[]), Err(copies));
+        assert_eq!(restart(&one, true, &[]), Ok(6));
+        assert_eq!(restart(&one, false, &[3]), Ok(6));
+        assert_eq!(restart(&of([Copy, Copy, Original, Original]), false, &[]), Ok(6));
     }
 
     #[test]

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     lineage::{BlockId, Fit, Lineage},
-    securing::Anchored,
+    securing::{Anchored, provenance},
 };
-use crate::Error;
+use crate::{Error, era::Provenance};
 
 /// Who vouches that a data folder is current, or shows that it is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,16 +110,9 @@ impl Testimony<'_> {
             }
         }
         // Both may be stale, since a guardian that cannot reach the reserve goes on.
-        let is_original = match self.origin {
-            Origin::Unanchored => true,
-            // Part of the folder may have been put back, without the anchor.
-            Origin::Original((era, height)) => {
-                era != self.eras.current() || height <= lineage.height()
-            }
-            Origin::Copy => false,
-        };
+        let folder = provenance(self.origin, self.eras.current(), lineage.height());
         Ok(match verdict {
-            Ok(_) if !is_original => Err(Wait::Copy),
+            Ok(_) if folder == Provenance::Copy => Err(Wait::Copy),
             Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
                 Err(Wait::ReserveCopy)
             }

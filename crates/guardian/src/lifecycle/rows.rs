@@ -41,7 +41,7 @@ async fn read<E: Runtime>(
                 // The era takes no more answers, and the operators choose what the next begins
                 // with. So no folder is more current than the one that they have started.
                 if rows.is_frozen && rows.era == guardian.eras.current() {
-                    securing.anchor_at(0).await?;
+                    securing.anchor_for_next_era().await?;
                 }
                 let federation = guardian.federation.clone();
                 let valid = guardian.pool.run(Stage::Chore, move |_| {

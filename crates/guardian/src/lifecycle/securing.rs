@@ -15,12 +15,28 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
     Error, Runtime,
+    era::Provenance,
     limits::{ANCHOR_INTERVAL, ROW_PATIENCE},
     metrics::{Metrics, show},
 };
 
-/// A height that the log had durably reached when the folder was anchored, and its era.
-pub(crate) type Anchored = (Era, u64);
+/// The era in which the folder was anchored, a height that its log had durably reached, and what it
+/// counts as until that era ends.
+pub(crate) type Anchored = (Era, u64, Provenance);
+
+/// What a folder of this `origin` is, once its ledger has come to `height` in `era`.
+pub(crate) fn provenance(origin: Origin<Anchored>, era: Era, height: u64) -> Provenance {
+    match origin {
+        Origin::Unanchored => Provenance::Blank,
+        Origin::Copy => Provenance::Copy,
+        Origin::Original((its_era, ..)) if its_era != era => Provenance::Original,
+        // Part of the folder may have been put back, without the anchor.
+        Origin::Original((_, reached, Provenance::Original)) if reached > height => {
+            Provenance::Copy
+        }
+        Origin::Original((.., provenance)) => provenance,
+    }
+}
 
 pub(crate) struct Securing<E> {
     context: E,
@@ -61,7 +77,7 @@ impl<E: Runtime> Securing<E> {
         let anchor = Anchoring::<Anchored>::open(&context, folder).await?;
         let (origin, anchor) = (anchor.origin()?, AsyncMutex::new((anchor, None)));
         let answered = match origin {
-            Origin::Original((its_era, height)) if its_era == era => height.max(answered),
+            Origin::Original((its_era, height, _)) if its_era == era => height.max(answered),
             _ => answered,
         };
         let (progress, progressed) = Default::default();
@@ -97,13 +113,23 @@ impl<E: Runtime> Securing<E> {
         }
     }
 
+    /// Makes this folder the original of the next era. In this one it stays what it is.
+    pub(super) async fn anchor_for_next_era(&self) -> Result<(), Error> {
+        let (anchor, _) = &mut *self.anchor.lock().await;
+        let provenance = match anchor.origin()? {
+            Origin::Original(_) => return Ok(()),
+            other => provenance(other, self.era, 0),
+        };
+        Ok(anchor.renew(&self.context, (self.era, 0, provenance)).await?)
+    }
+
     /// Makes this folder the original, unless that has been done since it reached `height`.
-    pub(super) async fn anchor_at(&self, height: u64) -> Result<(), Error> {
+    async fn anchor_at(&self, height: u64) -> Result<(), Error> {
         let (anchor, anchored) = &mut *self.anchor.lock().await;
         if *anchored < Some(height) {
             // One renewal does for all the blocks that wait.
             let height = height.max(self.ordering.borrow().delivered_height);
-            anchor.renew(&self.context, (self.era, height)).await?;
+            anchor.renew(&self.context, (self.era, height, Provenance::Original)).await?;
             *anchored = Some(height);
         }
         Ok(())

@@ -7,7 +7,7 @@ use harbormint_disk::{Anchoring, Folder, Partition};
 use harbormint_protocol::Era;
 
 use super::{runner, wait_until_free};
-use crate::{Error, lifecycle::securing::Anchored};
+use crate::{Error, era::Provenance, lifecycle::securing::Anchored};
 
 /// Makes the folder of a stopped guardian the original. It must still hold all the reserve's rows.
 pub fn confirm_copy(data: &Path) -> Result<(), Error> {
@@ -19,6 +19,6 @@ pub fn confirm_copy(data: &Path) -> Result<(), Error> {
     runner(data, 1).start(|context| async move {
         folder.check_versions(&context).await?;
         let mut anchor = Anchoring::<Anchored>::open(&context, &folder).await?;
-        Ok(anchor.renew(&context, (Era::FIRST, 0)).await?)
+        Ok(anchor.renew(&context, (Era::FIRST, 0, Provenance::Original)).await?)
     })
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use harbormint_guardian::era::{Choices, Inventory, Objection, Survey};
+use harbormint_guardian::era::{Choices, Inventory, Objection, Provenance, Survey};
 use harbormint_protocol::{Eras, Federation, Motion, Restart, encode};
 use harbormint_reserve::{Minutes, RowKeeper};
 use harbormint_transport::tls;
@@ -156,6 +156,7 @@ fn holds(inventory: &Inventory, eras: &Eras) -> String {
         (inventory.is_sealed, ", sealed"),
         (inventory.is_sealed && !inventory.holds_rows, ", lacks rows"),
         (inventory.halted_for.is_some(), ", halted"),
+        (inventory.provenance == Provenance::Copy, ", a copy"),
     ];
     let notes: String =
         notes.into_iter().filter_map(|(is_so, note)| is_so.then_some(note)).collect();

@@ -13,7 +13,7 @@ use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
     gate::{TEMPTATION, assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
     harness::{Member, PROGRAM, guardian, with_federation},
-    restart::restart,
+    restart::{recover, restart},
     shell::wait_until,
 };
 
@@ -230,11 +230,7 @@ fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3]).await;
         move_to_new_disks(local);
-        for data in (0..3).map(|number| local.layout().data(guardian(number))) {
-            let mut confirm = Command::new(PROGRAM);
-            confirm.args(["guardian", "--confirm-copy", "--keys=unused", "--data"]).arg(data);
-            assert!(confirm.output().unwrap().status.success());
-        }
+        confirm(local, 0..3);
         local.start_all().unwrap();
         let notes = member.reissue(&notes).await;
 
@@ -246,24 +242,31 @@ fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
 }
 
 #[test]
-fn a_signed_restart_opens_a_mint_of_copies() {
+fn a_signed_restart_opens_a_mint_of_copies_of_which_more_than_f_are_confirmed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3]).await;
         move_to_new_disks(local);
+        for number in 0..2 {
+            start(local, ALL);
+            assert_restart_is_refused(local);
+            stop(local, ALL);
+            confirm(local, number..number + 1);
+        }
         start(local, ALL);
-        wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
         restart(local, 0, ALL, "");
         member.reissue(&notes).await;
     });
 }
 
+/// An emptied folder fetches the backups' ledger, and is no better witness than they are.
 #[test]
 fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
-    harbormint_known_bug::fails(210, "a receipt is lost", || {
+    for emptied in [0..0, 1..4] {
         with_federation(4, async |local, member| {
             let spent = member.deposit(&[3]).await;
             local.settled_status().unwrap();
             local.kill(Node::Reserve).unwrap();
+            local.settled_status().unwrap();
             stop(local, ALL);
             copy_all(local, "", "old");
             start(local, ALL);
@@ -271,13 +274,18 @@ fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
             power_off(local);
             empty(local, ALL);
             copy_all(local, "old", "");
+            empty(local, emptied.clone());
             local.start(Node::Reserve).unwrap();
-            start(local, ALL);
-            wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
-            restart(local, 0, ALL, "");
-            assert_eq!(member.are_spent(&spent).await, [true], "a receipt is lost");
+            // To have been sealed makes no copy an original.
+            for _ in 0..2 {
+                stop(local, ALL);
+                start(local, ALL);
+                assert_restart_is_refused(local);
+            }
+            restart(local, 0, ALL, "--accept-loss");
+            member.deposit(&[2]).await;
         });
-    });
+    }
 }
 
 async fn assert_stay_closed(local: &Local, member: &Member, spent: &[OwnedNote]) {
@@ -297,6 +305,24 @@ async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNo
     assert_closed(local, member, ALL, spent).await;
     let pin = local.get(guardian(0), &format!("/pin/{}", Nonce([0; 32])));
     assert!(format!("{:#}", pin.unwrap_err()).contains("503"), "it has signed its pin");
+}
+
+fn confirm(local: &Local, numbers: Range<u8>) {
+    for data in numbers.map(|number| local.layout().data(guardian(number))) {
+        let mut confirm = Command::new(PROGRAM);
+        confirm.args(["guardian", "--confirm-copy", "--keys=unused", "--data"]).arg(data);
+        assert!(confirm.output().unwrap().status.success());
+    }
+}
+
+/// Seals the first era, and sees that operator 0 may not restart it without accepting a loss.
+fn assert_restart_is_refused(local: &Local) {
+    (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
+    wait_at_gate(local, ALL, |wait| wait == Wait::Restart);
+    wait_until(|| {
+        let said = recover(local, 0, "restart 0").expect_err("a restart of copies is approved");
+        said.contains("runs on a copy") && !said.contains("lacks rows")
+    });
 }
 
 fn move_to_new_disks(local: &mut Local) {

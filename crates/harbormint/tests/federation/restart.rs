@@ -482,7 +482,7 @@ pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str)
 }
 
 /// What `harbormint recover` prints, as `Err` if it fails.
-fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String> {
+pub fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String> {
     let mut command = Command::new(PROGRAM);
     command.arg("recover").args(step.split_whitespace());
     let output =

@@ -42,7 +42,7 @@ fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
         eras: &ERAS,
         has_applied_fresh_block: false,
         run_file: run_file.map(|at| (Era::FIRST, id(at))),
-        origin: Origin::Original((Era::FIRST, 0)),
+        origin: Origin::Original((Era::FIRST, 0, Provenance::Original)),
         rows,
     }
 }
@@ -99,9 +99,11 @@ fn only_a_fresh_block_opens_a_copy() {
     let rows = rows(&[(9, OURS)]);
     for (origin, verdict) in [
         (Origin::Unanchored, Ok(Reserve)),
-        (Origin::Original((Era::FIRST, 10)), Ok(Reserve)),
-        (Origin::Original((Era([1; 32]), 11)), Ok(Reserve)),
-        (Origin::Original((Era::FIRST, 11)), Err(Wait::Copy)),
+        (Origin::Original((Era::FIRST, 10, Provenance::Original)), Ok(Reserve)),
+        (Origin::Original((Era([1; 32]), 11, Provenance::Original)), Ok(Reserve)),
+        (Origin::Original((Era::FIRST, 11, Provenance::Original)), Err(Wait::Copy)),
+        (Origin::Original((Era::FIRST, 0, Provenance::Copy)), Err(Wait::Copy)),
+        (Origin::Original((Era([1; 32]), 0, Provenance::Copy)), Ok(Reserve)),
         (Origin::Copy, Err(Wait::Copy)),
     ] {
         let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
