@@ -44,7 +44,8 @@ The first two are cases of `lab/models`, where GB shows that with backups made o
 - When the reserve hangs, answers stall for half a second. After that each round of blocks waits for five fsyncs.
 - More than f current copies stay closed until operators confirm them. The same goes for one copy while f others are silent.
 
-[Disk images](bug-203-images-without-rows.md) are what is left.
+[Disk images](bug-203-images-without-rows.md), [backups without `state/`](bug-432-backup-without-state.md) and [a row's unsigned success](bug-433-unsigned-success-of-a-row.md) are what is left.
+After one failed call, a reserve that always takes over a quarter second is never waited for again.
 
 **The tests.** federation: `copies::`. simulator: `backups_answer_nobody_though_no_pause_and_no_reserve_came_before_them`. The probe: `all_from_backups_in_an_outage`.
 

@@ -99,6 +99,25 @@ fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature()
     });
 }
 
+#[test]
+fn an_unsigned_success_does_not_pass_for_a_stored_row() {
+    harbormint_known_bug::fails(433, "it was believed", || {
+        let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+        run(&cast, folder.path(), async |_, _| {
+            let said = impostor(&cast, "null".into()).await.put_row(row(&cast, 0, 5, 0)).await;
+            assert!(said.is_err(), "it was believed");
+        });
+    });
+}
+
+/// A server that gives one answer to every call.
+async fn impostor(cast: &Cast, answer: String) -> HttpReserve {
+    let (listener, url) = listen().await;
+    let routes = Router::new().fallback(async move || answer);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    HttpReserve::new(&cast.dealt.federation, Some(&url))
+}
+
 /// W08 of the model.
 #[test]
 fn a_recorded_answer_is_not_believed() {
@@ -107,10 +126,7 @@ fn a_recorded_answer_is_not_believed() {
         let (mint, nonce) = (cast.dealt.federation.id(), Nonce([0; 32]));
         let answer = reqwest::get(format!("{url}/mints/{mint}/rows?nonce={nonce}")).await.unwrap();
         let recording = answer.error_for_status().unwrap().text().await.unwrap();
-        let (listener, url) = listen().await;
-        let routes = Router::new().fallback(async move || recording);
-        tokio::spawn(axum::serve(listener, routes).into_future());
-        let replayed = HttpReserve::new(&cast.dealt.federation, Some(&url)).rows().await;
+        let replayed = impostor(&cast, recording).await.rows().await;
         assert!(matches!(replayed, Err(Error::Unknown(why)) if why.contains("not its signed")));
     });
 }

@@ -263,17 +263,7 @@ fn a_signed_restart_opens_a_mint_of_copies_of_which_more_than_f_are_confirmed() 
 fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
     for emptied in [0..0, 1..4] {
         with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
-            local.settled_status().unwrap();
-            local.kill(Node::Reserve).unwrap();
-            local.settled_status().unwrap();
-            stop(local, ALL);
-            copy_all(local, "", "old");
-            start(local, ALL);
-            member.reissue(&spent).await;
-            power_off(local);
-            empty(local, ALL);
-            copy_all(local, "old", "");
+            lose_a_receipt_to_backups(local, &member).await;
             empty(local, emptied.clone());
             local.start(Node::Reserve).unwrap();
             // To have been sealed makes no copy an original.
@@ -286,6 +276,36 @@ fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
             member.deposit(&[2]).await;
         });
     }
+}
+
+#[test]
+fn backups_without_the_record_of_their_anchor_stay_closed() {
+    harbormint_known_bug::fails(432, "the backups have opened", || {
+        with_federation(4, async |local, member| {
+            let spent = lose_a_receipt_to_backups(local, &member).await;
+            for node in local.guardians() {
+                fs::remove_dir_all(local.layout().data(node).join("state")).unwrap();
+            }
+            local.start_all().unwrap();
+            assert_eq!(member.are_spent(&spent).await, [true], "the backups have opened");
+        });
+    });
+}
+
+/// Leaves the reserve and the guardians off. Returns notes whose spend no row or folder holds.
+async fn lose_a_receipt_to_backups(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let spent = member.deposit(&[3]).await;
+    local.settled_status().unwrap();
+    local.kill(Node::Reserve).unwrap();
+    local.settled_status().unwrap();
+    stop(local, ALL);
+    copy_all(local, "", "old");
+    start(local, ALL);
+    member.reissue(&spent).await;
+    power_off(local);
+    empty(local, ALL);
+    copy_all(local, "old", "");
+    spent
 }
 
 async fn assert_stay_closed(local: &Local, member: &Member, spent: &[OwnedNote]) {
