@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     lineage::{BlockId, Fit, Lineage},
-    securing::Anchored,
+    securing::{Anchored, provenance},
 };
-use crate::Error;
+use crate::{Error, era::Provenance};
 
 /// Who vouches that a data folder is current, or shows that it is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +48,10 @@ pub enum Wait {
         /// Who knows of it.
         witness: Witness,
     },
-    /// The data folder is a copy, and the rows may lack blocks that the original has answered from.
+    /// The data folder is a copy, and may lack blocks that the original has answered from.
     Copy,
+    /// The reserve runs from a copy of its folder, whose rows may lack final blocks.
+    ReserveCopy,
     /// The ledger is empty, and the reserve says that the mint has been open.
     Ledger,
     /// The reserve says that the ledger's era has been sealed, or is of another.
@@ -107,16 +109,15 @@ impl Testimony<'_> {
                 Fit::Ahead | Fit::Contained => {}
             }
         }
-        // Rows may always be stale, since a guardian that cannot reach the reserve goes on.
-        let is_original = match self.origin {
-            Origin::Unanchored => true,
-            // Part of the folder may have been put back, without the anchor.
-            Origin::Original((era, height)) => {
-                era != self.eras.current() || height <= lineage.height()
+        // Both may be stale, since a guardian that cannot reach the reserve goes on.
+        let folder = provenance(self.origin, self.eras.current(), lineage.height());
+        Ok(match verdict {
+            Ok(_) if folder == Provenance::Copy => Err(Wait::Copy),
+            Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
+                Err(Wait::ReserveCopy)
             }
-            Origin::Copy => false,
-        };
-        Ok(if verdict == Ok(Witness::Reserve) && !is_original { Err(Wait::Copy) } else { verdict })
+            verdict => verdict,
+        })
     }
 
     /// Whether the reserve has shown its frozen rows, and the ledger contains them all.
@@ -181,6 +182,11 @@ impl fmt::Display for Wait {
                 f,
                 "its data folder is a copy, which may lack the last receipts. It opens once the \
                  other guardians order a block without it, or its operator confirms the copy"
+            ),
+            Self::ReserveCopy => write!(
+                f,
+                "the reserve runs from a copy, and cannot confirm that its data folder is current. \
+                 The keeper must start the reserve's newest folder, or confirm that this is it"
             ),
             Self::Ledger => write!(f, "its ledger is empty, and the mint has been open before"),
             Self::Restart => {

@@ -7,12 +7,13 @@ use harbormint_guardian::{Phase, Wait};
 use harbormint_protocol::{Nonce, OwnedNote};
 use harbormint_reserve::RowKeeper;
 use harbormint_testkit::local::{Local, Node};
+use tokio::time::timeout;
 
 use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
-    gate::{assert_closed, reboot, start, stop, wait_at_gate},
+    gate::{TEMPTATION, assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
     harness::{Member, PROGRAM, guardian, with_federation},
-    restart::restart,
+    restart::{recover, restart},
     shell::wait_until,
 };
 
@@ -70,6 +71,29 @@ fn backups_from_before_an_outage_of_the_reserve_stay_closed_and_the_true_folders
         move_all(local, "true", "");
         local.start_all().unwrap();
         assert_eq!(member.are_spent(&spent).await, [true]);
+    });
+}
+
+/// A move is called off: the guardians have served elsewhere, and their first machines never rebooted.
+#[test]
+fn run_files_that_are_left_over_open_no_backups() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        copy_all(local, "", "old");
+        let memories = Vec::from_iter(local.guardians().flat_map(|node| local.run_folder(node)));
+        memories.iter().for_each(|it| fs::rename(it, it.with_extension("first")).unwrap());
+        local.start_all().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        memories.iter().for_each(|it| fs::rename(it.with_extension("first"), it).unwrap());
+        empty(local, ALL);
+        copy_all(local, "old", "");
+        start(local, ALL);
+        assert_stay_closed(local, &member, &spent).await;
+        wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
     });
 }
 
@@ -169,15 +193,44 @@ fn a_copy_of_the_reserve_from_before_the_first_block_opens_no_empty_folders() {
 }
 
 #[test]
+fn a_copy_of_the_reserve_opens_no_images_and_opens_the_true_folders_once_it_is_confirmed() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        stop(local, ALL);
+        save(local, ALL, "old");
+        let reserve = local.layout().data(Node::Reserve);
+        copy(reserve.clone(), reserve.with_extension("old"));
+        local.start_all().unwrap();
+        member.reissue(&spent).await;
+        secure(local, &member).await;
+        power_off(local);
+        save(local, ALL, "true");
+        load(local, ALL, "old");
+        local.kill(Node::Reserve).unwrap();
+        fs::remove_dir_all(&reserve).unwrap();
+        copy(reserve.with_extension("old"), reserve.clone());
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
+        start(local, ALL);
+        assert_stay_closed(local, &member, &spent).await;
+
+        stop(local, ALL);
+        load(local, ALL, "true");
+        local.kill(Node::Reserve).unwrap();
+        harbormint_reserve_server::confirm(&reserve).unwrap();
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&spent).await, [true]);
+    });
+}
+
+#[test]
 fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3]).await;
         move_to_new_disks(local);
-        for data in (0..3).map(|number| local.layout().data(guardian(number))) {
-            let mut confirm = Command::new(PROGRAM);
-            confirm.args(["guardian", "--confirm-copy", "--keys=unused", "--data"]).arg(data);
-            assert!(confirm.output().unwrap().status.success());
-        }
+        confirm(local, 0..3);
         local.start_all().unwrap();
         let notes = member.reissue(&notes).await;
 
@@ -189,38 +242,78 @@ fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
 }
 
 #[test]
-fn a_signed_restart_opens_a_mint_of_copies() {
+fn a_signed_restart_opens_a_mint_of_copies_of_which_more_than_f_are_confirmed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3]).await;
         move_to_new_disks(local);
+        for number in 0..2 {
+            start(local, ALL);
+            assert_restart_is_refused(local);
+            stop(local, ALL);
+            confirm(local, number..number + 1);
+        }
         start(local, ALL);
-        wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
         restart(local, 0, ALL, "");
         member.reissue(&notes).await;
     });
 }
 
+/// An emptied folder fetches the backups' ledger, and is no better witness than they are.
 #[test]
 fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
-    harbormint_known_bug::fails(210, "a receipt is lost", || {
+    for emptied in [0..0, 1..4] {
         with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
-            local.settled_status().unwrap();
-            local.kill(Node::Reserve).unwrap();
-            stop(local, ALL);
-            copy_all(local, "", "old");
-            start(local, ALL);
-            member.reissue(&spent).await;
-            power_off(local);
-            empty(local, ALL);
-            copy_all(local, "old", "");
+            lose_a_receipt_to_backups(local, &member).await;
+            empty(local, emptied.clone());
             local.start(Node::Reserve).unwrap();
-            start(local, ALL);
-            wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
-            restart(local, 0, ALL, "");
-            assert_eq!(member.are_spent(&spent).await, [true], "a receipt is lost");
+            // To have been sealed makes no copy an original.
+            for _ in 0..2 {
+                stop(local, ALL);
+                start(local, ALL);
+                assert_restart_is_refused(local);
+            }
+            restart(local, 0, ALL, "--accept-loss");
+            member.deposit(&[2]).await;
+        });
+    }
+}
+
+#[test]
+fn backups_without_the_record_of_their_anchor_stay_closed() {
+    harbormint_known_bug::fails(432, "the backups have opened", || {
+        with_federation(4, async |local, member| {
+            let spent = lose_a_receipt_to_backups(local, &member).await;
+            for node in local.guardians() {
+                fs::remove_dir_all(local.layout().data(node).join("state")).unwrap();
+            }
+            local.start_all().unwrap();
+            assert_eq!(member.are_spent(&spent).await, [true], "the backups have opened");
         });
     });
+}
+
+/// Leaves the reserve and the guardians off. Returns notes whose spend no row or folder holds.
+async fn lose_a_receipt_to_backups(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let spent = member.deposit(&[3]).await;
+    local.settled_status().unwrap();
+    local.kill(Node::Reserve).unwrap();
+    local.settled_status().unwrap();
+    stop(local, ALL);
+    copy_all(local, "", "old");
+    start(local, ALL);
+    member.reissue(&spent).await;
+    power_off(local);
+    empty(local, ALL);
+    copy_all(local, "old", "");
+    spent
+}
+
+async fn assert_stay_closed(local: &Local, member: &Member, spent: &[OwnedNote]) {
+    let phase = || local.status(guardian(0)).map(|it| it.phase);
+    wait_until(|| matches!(phase(), Ok(Phase::Waiting(_) | Phase::Live)));
+    let second = timeout(TEMPTATION, member.reissue(spent)).await;
+    assert!(second.is_err(), "a note is spent twice");
+    assert_closed(local, member, ALL, spent).await;
 }
 
 async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNote]) {
@@ -232,6 +325,24 @@ async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNo
     assert_closed(local, member, ALL, spent).await;
     let pin = local.get(guardian(0), &format!("/pin/{}", Nonce([0; 32])));
     assert!(format!("{:#}", pin.unwrap_err()).contains("503"), "it has signed its pin");
+}
+
+fn confirm(local: &Local, numbers: Range<u8>) {
+    for data in numbers.map(|number| local.layout().data(guardian(number))) {
+        let mut confirm = Command::new(PROGRAM);
+        confirm.args(["guardian", "--confirm-copy", "--keys=unused", "--data"]).arg(data);
+        assert!(confirm.output().unwrap().status.success());
+    }
+}
+
+/// Seals the first era, and sees that operator 0 may not restart it without accepting a loss.
+fn assert_restart_is_refused(local: &Local) {
+    (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
+    wait_at_gate(local, ALL, |wait| wait == Wait::Restart);
+    wait_until(|| {
+        let said = recover(local, 0, "restart 0").expect_err("a restart of copies is approved");
+        said.contains("runs on a copy") && !said.contains("lacks rows")
+    });
 }
 
 fn move_to_new_disks(local: &mut Local) {

@@ -23,7 +23,7 @@ fn rows(blocks: &[(u64, u8)]) -> Rows {
     let signature = Signature([0; 64]);
     let row = |(id, at): (u8, &_)| Row { guardian: GuardianId(id), block: block(*at), signature };
     let rows = (0..).zip(blocks).map(row).collect();
-    Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows }
+    Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows, is_copy: false }
 }
 
 /// The ledger has `height` blocks, of which the older half are known only from the disk.
@@ -42,7 +42,7 @@ fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
         eras: &ERAS,
         has_applied_fresh_block: false,
         run_file: run_file.map(|at| (Era::FIRST, id(at))),
-        origin: Origin::Original((Era::FIRST, 0)),
+        origin: Origin::Original((Era::FIRST, 0, Provenance::Original)),
         rows,
     }
 }
@@ -95,21 +95,32 @@ fn rows_that_have_been_heard_overrule_a_stale_run_file() {
 }
 
 #[test]
-fn the_rows_open_no_copy_and_every_other_witness_does() {
+fn only_a_fresh_block_opens_a_copy() {
     let rows = rows(&[(9, OURS)]);
     for (origin, verdict) in [
         (Origin::Unanchored, Ok(Reserve)),
-        (Origin::Original((Era::FIRST, 10)), Ok(Reserve)),
-        (Origin::Original((Era([1; 32]), 11)), Ok(Reserve)),
-        (Origin::Original((Era::FIRST, 11)), Err(Wait::Copy)),
+        (Origin::Original((Era::FIRST, 10, Provenance::Original)), Ok(Reserve)),
+        (Origin::Original((Era([1; 32]), 11, Provenance::Original)), Ok(Reserve)),
+        (Origin::Original((Era::FIRST, 11, Provenance::Original)), Err(Wait::Copy)),
+        (Origin::Original((Era::FIRST, 0, Provenance::Copy)), Err(Wait::Copy)),
+        (Origin::Original((Era([1; 32]), 0, Provenance::Copy)), Ok(Reserve)),
         (Origin::Copy, Err(Wait::Copy)),
     ] {
         let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
         assert_eq!(judge(10, with(None)), verdict, "{origin:?}");
-        assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
+        assert_eq!(judge(10, with(Some((10, OURS)))), verdict.and(Ok(RunFile)));
         let fresh = Testimony { has_applied_fresh_block: true, ..with(None) };
         assert_eq!(judge(10, fresh), Ok(FreshBlock));
     }
+}
+
+#[test]
+fn rows_of_a_copy_of_the_reserve_hold_back_and_do_not_open() {
+    let copied = |height| Rows { is_copy: true, ..rows(&[(height, OURS)]) };
+    let (file, behind) = (Some((10, OURS)), Wait::Block { height: 11, witness: Reserve });
+    assert_eq!(judge(10, heard(None, Some(&copied(10)))), Err(Wait::ReserveCopy));
+    assert_eq!(judge(10, heard(file, Some(&copied(10)))), Ok(RunFile));
+    assert_eq!(judge(10, heard(file, Some(&copied(11)))), Err(behind));
 }
 
 #[test]
