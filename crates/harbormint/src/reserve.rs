@@ -80,6 +80,8 @@ struct Entry {
     reference: Option<String>,
 
     /// This repeats an entry that the reserve has lost. One that runs from a backup takes no other debit.
+    ///
+    /// If the account cannot cover such a debit, it is made as soon as the money comes.
     #[arg(long)]
     from_records: bool,
 }
@@ -129,14 +131,25 @@ impl Entry {
         let adjustment =
             Adjustment { account: account.0, direction, amount: Amount(amount), reference };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let outcome = match from_records {
-            true => runtime.block_on(replay(&url, &key, adjustment)),
-            false => runtime.block_on(adjust(&url, &key, adjustment)),
-        };
+        let outcome = runtime.block_on(async {
+            if from_records {
+                replay(&url, &key, adjustment).await?;
+            }
+            // After a replay, this only asks whether the entry is made or waits.
+            adjust(&url, &key, adjustment).await
+        });
         let amount = format!("{amount} of the smallest unit");
         match (outcome, direction) {
             (Ok(()), Direction::Credit) => println!("{account} is credited with {amount}."),
             (Ok(()), Direction::Debit) => println!("{account} is debited by {amount}."),
+            (Err(Error::Rejected(Rejection::NoFunds)), _) => {
+                let news = format!(
+                    "{account} does not hold {amount} yet. The debit is on record, and is made as \
+                     soon as it does. Until then the account can pay nothing"
+                );
+                ensure!(from_records, news);
+                println!("{news}.");
+            }
             (Err(Error::Rejected(Rejection::Copy)), _) => bail!(
                 "nothing was changed: the reserve runs from a backup, so the account may hold less \
                  than it shows. Hand nothing out. If you did so before, add --from-records"

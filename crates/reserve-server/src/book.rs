@@ -132,7 +132,7 @@ impl Book {
         let length = self.tables.length()?;
         let paid = self.pay(mint, receipt.0)?.then_some(request);
         if self.tables.length()? > length {
-            self.tables.add_undelivered(mint)?;
+            self.tables.add_undelivered(mint, length + 1)?;
         }
         Ok(Paid::sign(&self.identity, mint, paid.into_iter().collect()))
     }
@@ -233,7 +233,8 @@ impl Book {
         }
         count(&mut self.mints, movement);
         self.has_news = true;
-        tables.add_movement(movement.id(&self.identity.public()), movement)
+        tables.add_movement(movement.id(&self.identity.public()), movement)?;
+        to.map_or(Ok(()), |payee| self.collect_arrears(payee))
     }
 }
 

@@ -3,6 +3,7 @@
 //! Its rules are in `book.rs` and `verdicts.rs`, and run either behind HTTP ([`serve`]) or in the
 //! caller's process ([`LocalReserve`]). The crate `reserve` has its interface and its client.
 
+mod arrears;
 mod board;
 mod book;
 mod chain;

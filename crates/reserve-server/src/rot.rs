@@ -30,6 +30,9 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     }
 
     let identity: PublicKey = connection.query_row("SELECT identity FROM reserve", (), decoded)?;
+    if crate::arrears::has_rotted(connection, &identity)? {
+        return Ok(Some("a debit that waits is not the one that was entered"));
+    }
     // By account, what the journal leaves that the tables do not show. `None` is the outside.
     let mut missing = BTreeMap::<Option<Account>, i128>::new();
     let mut mints = BTreeSet::new();

@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    board, chain, copies, refusals, rows,
+    arrears, board, chain, copies, refusals, rows,
     tables::{Tables, decoded},
 };
 
@@ -15,8 +15,15 @@ pub(crate) const VERSION: u32 = 7;
 const RELEASED: [u32; 3] = [0, 5, 6];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
-const PARTS: &[&str] =
-    &[BOOK, chain::SCHEMA, refusals::SCHEMA, rows::SCHEMA, board::SCHEMA, copies::SCHEMA];
+const PARTS: &[&str] = &[
+    BOOK,
+    chain::SCHEMA,
+    refusals::SCHEMA,
+    rows::SCHEMA,
+    board::SCHEMA,
+    copies::SCHEMA,
+    arrears::SCHEMA,
+];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.

@@ -187,9 +187,9 @@ impl Tables {
         self.0.prepare_cached(query)?.query_map(values, decoded)?.collect()
     }
 
-    /// Notes that the last movement is a payout which no guardian has delivered.
-    pub fn add_undelivered(&self, mint: FederationId) -> Result<()> {
-        self.write("INSERT INTO undelivered VALUES (?, ?)", (mint.0, self.length()?))
+    /// Notes that movement `number` is a payout which no guardian has delivered.
+    pub fn add_undelivered(&self, mint: FederationId, number: u64) -> Result<()> {
+        self.write("INSERT INTO undelivered VALUES (?, ?)", (mint.0, number))
     }
 
     /// Notes that a guardian has delivered the payout `id`, which was made without it.

@@ -36,7 +36,10 @@ impl Book {
         }
         if let Some(payer) = transfer.from {
             let balance = self.tables.balance(payer)?;
-            let is_short = !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance);
+            let is_short = !transfer
+                .amount
+                .try_add(fee)
+                .map_or(Ok(false), |cost| self.can_pay(payer, cost))?;
             // The fee would take the last place before the expiry. It may be dropped, so this
             // refusal needs a record.
             let is_late =
@@ -65,7 +68,8 @@ impl Book {
 
     /// The same for an adjustment, which only the keeper can sign.
     ///
-    /// `is_replay` is the keeper's word that the original of this folder has made it.
+    /// `is_replay` is the keeper's word that the original of this folder has made it. Such a debit is
+    /// not refused for lack of funds: it [waits](crate::arrears) for them.
     pub fn adjust(&mut self, signed: Signed<Adjustment>, is_replay: bool) -> Answer<Verdict> {
         let Some(adjustment) = signed.open(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
@@ -75,6 +79,9 @@ impl Book {
             return Ok(Ok(recorded));
         }
         let Adjustment { account, direction, amount, .. } = adjustment;
+        if !is_replay && self.arrears(account)?.contains(&adjustment) {
+            return Ok(Err(Rejection::NoFunds));
+        }
         // The member may have spent the money at the original, and would now be handed it again.
         if direction == Direction::Debit && !is_replay && self.tables.is_copy()? {
             return Ok(Err(Rejection::Copy));
@@ -83,12 +90,12 @@ impl Book {
             _ if amount == Amount::ZERO => Some(Refusal::NoAmount),
             Direction::Credit => (!self.fits(amount, SUPPLY_MAX)?).then_some(Refusal::SupplyLimit),
             Direction::Debit if self.is_mint(account) => Some(Refusal::MintAccount),
-            Direction::Debit => {
-                (self.tables.balance(account)? < amount).then_some(Refusal::InsufficientFunds)
-            }
+            Direction::Debit => (!is_replay && !self.can_pay(account, amount)?)
+                .then_some(Refusal::InsufficientFunds),
         };
         match refusal {
             Some(refusal) => self.refuse(id, refusal)?,
+            None if is_replay && direction == Direction::Debit => self.owe(adjustment)?,
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
         Ok(Ok(Verdict { transfer: id, refusal }))

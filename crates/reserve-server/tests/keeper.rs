@@ -11,6 +11,7 @@ use harbormint_reserve::{
     Direction::{self, Credit, Debit},
     Error, HttpReserve, Refusal, Rejection, Reserve, Subject, Terms, Transfer, adjust,
     limits::{REFUSALS_PER_PAYER_MAX, SUPPLY_MAX},
+    replay,
 };
 use harbormint_reserve_server::{LocalReserve, save_identity, serve_on};
 use tempfile::TempDir;
@@ -44,6 +45,16 @@ impl Kept {
         let (amount, reference) = (Amount(amount), Nonce([0; 32]));
         let adjustment = Adjustment { account, direction, amount, reference };
         adjust(&self.url, &self.cast.dealt.reserve, adjustment).await
+    }
+
+    async fn repeat_debit(&self, account: Account, amount: u64) -> Result<(), Error> {
+        let debit = Adjustment {
+            account,
+            direction: Debit,
+            amount: Amount(amount),
+            reference: Nonce([0; 32]),
+        };
+        replay(&self.url, &self.cast.dealt.reserve, debit).await
     }
 
     fn rows(&self, table: &str) -> usize {
@@ -255,14 +266,38 @@ async fn a_folder_is_of_a_version_that_no_release_without_anchors_opens() {
 }
 
 /// The journal lacks a payout, and the debit by which its payee took the cash.
-#[test]
-fn a_payout_that_is_made_again_is_not_there_to_be_spent_again() {
-    fails(357, "she has it twice", async {
-        let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
-        kept.enter(Credit, cast.account(), 40).await.unwrap();
-        reserve.transfer(cast.deposit(40, 0)).await.unwrap();
-        let _ = kept.enter(Debit, PAYEE, 40).await;
-        assert!(reserve.present(cast.receipt(0..5, redemption(1, 40))).await.unwrap());
-        assert_eq!(reserve.balance(PAYEE).await, Ok(Amount::ZERO), "she has it twice");
-    });
+#[tokio::test]
+async fn a_payout_that_is_made_again_is_not_there_to_be_spent_again() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    kept.enter(Credit, cast.account(), 90).await.unwrap();
+    reserve.transfer(cast.deposit(90, 0)).await.unwrap();
+    let receipt = cast.receipt(0..5, redemption(1, 40));
+    let verdicts = [kept.repeat_debit(PAYEE, 40).await, kept.repeat_debit(PAYEE, 40).await];
+    assert!(reserve.present(receipt.clone()).await.unwrap());
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount::ZERO), "she has it twice");
+    assert_eq!(verdicts, [Ok(()), Ok(())]);
+    // The payout is the third movement, and no longer the last.
+    assert_eq!(reserve.latest_payouts().await, Ok(vec![receipt]));
+
+    kept.repeat_debit(PAYEE, 40).await.unwrap();
+    assert!(reserve.present(cast.receipt(0..5, redemption(2, 50))).await.unwrap());
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(50)));
+}
+
+#[tokio::test]
+async fn an_account_pays_nothing_while_a_repeated_debit_waits_for_the_rest() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    let (account, short) = (cast.account(), Error::from(Refusal::InsufficientFunds));
+    for amount in [40, 50] {
+        kept.repeat_debit(account, amount).await.unwrap();
+    }
+    kept.enter(Credit, account, 30).await.unwrap();
+    assert_eq!(reserve.transfer(cast.deposit(30, 0)).await, Err(short.clone()));
+    assert_eq!(kept.enter(Debit, account, 30).await, Err(short));
+    assert_eq!(kept.enter(Debit, account, 40).await, Err(Rejection::NoFunds.into()));
+
+    kept.enter(Credit, account, 65).await.unwrap();
+    kept.enter(Debit, account, 40).await.unwrap();
+    assert_eq!(reserve.balance(account).await, Ok(Amount(5)));
+    reserve.transfer(cast.deposit(5, 0)).await.unwrap();
 }

@@ -224,6 +224,9 @@ pub async fn adjust(url: &str, identity: &SigningKey, adjustment: Adjustment) ->
 }
 
 /// [`adjust`] for an entry that the reserve has made before, and lost with its folder.
+///
+/// After `Ok`, a debit that its account cannot cover is made as soon as it can. Until then
+/// [`adjust`] answers it with [`Rejection::NoFunds`](crate::Rejection::NoFunds).
 pub async fn replay(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
     enter(url, "/adjustments/replayed", identity, adjustment).await
 }

@@ -122,6 +122,15 @@ fn a_copy_takes_a_debit_only_from_the_keepers_records() {
         assert!(shell.fail(&debit).contains("Hand nothing out"));
         shell.succeed(&format!("{debit} --from-records"));
         assert_eq!(member.reserve.balance(account.0).await, Ok(Amount::ZERO));
+
+        // One that the account cannot cover waits, also through a restart.
+        let waits = format!("{debit} --reference second");
+        assert!(shell.succeed(&format!("{waits} --from-records")).contains("is on record"));
+        put_back(local, "true");
+        assert!(shell.fail(&waits).contains("is on record"));
+        shell.succeed(&debit.replacen("debit", "credit", 1));
+        assert_eq!(member.reserve.balance(account.0).await, Ok(Amount::ZERO));
+        assert!(shell.succeed(&waits).contains("is debited"));
     });
 }
 
