@@ -9,6 +9,6 @@
 **Fix.** It asks the function that admits. A short disk is an obstacle at once, and any other shortage once the ledger has stood still under it for 3 s. `GuardianStalled` pages for both.
 Such a guardian still signs, so its peers count it, and one with room rightly says that the mint is open. A short one gives the outage as `unknown`.
 
-**Cost.** Gateways fail `/ready` once more than f are short, though one guardian with room serves all. Telling those cases apart takes another bit in the reports, and so a new protocol version and a pause for the upgrade. We did not add it.
+**Cost.** It caused [bug 440](bug-440-gateway-unready-while-served.md).
 
 **Test.** `readiness::only_a_guardian_with_room_on_its_disk_says_that_the_mint_is_open`, and `turning_requests_away_is_an_obstacle_only_while_none_is_decided`.

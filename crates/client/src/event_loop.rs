@@ -29,14 +29,14 @@ use crate::{
         BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
         RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
-    link::{Link, News},
+    link::{Link, News, Ready},
     metrics::Metrics,
     owed::Owed,
     pace::Pace,
     pending_requests::PendingRequests,
     poll::{self, Poll},
     receipts::Receipts,
-    sessions::{Sessions, Set, State},
+    sessions::{Sessions, State},
     shares::{self, Combination, Lies},
     signers::Signers,
     submission::Submission,
@@ -48,7 +48,7 @@ pub struct Started {
     /// Bounded by its senders: each call holds a slot, each frame a permit, each result a worker.
     pub events: mpsc::UnboundedSender<Event>,
     pub connected: watch::Receiver<usize>,
-    pub ready: watch::Receiver<Set>,
+    pub ready: watch::Receiver<Ready>,
     pub convictions: watch::Receiver<Vec<Conviction>>,
     pub throttle: Arc<Mutex<Throttle>>,
 }
@@ -72,7 +72,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
     let throttle = Arc::new(Mutex::new(Throttle::new(runtime.current())));
-    let ready = watch::Sender::new(Set::default());
+    let ready = watch::Sender::new(Ready::default());
     let started = Started {
         events: events.clone(),
         connected: connected.subscribe(),
@@ -324,7 +324,7 @@ impl<E: Runtime> EventLoop<E> {
                 self.context.owed.hear(guardian, transfer);
             }
             // The link has noted it.
-            Notice::Ready(_) => {}
+            Notice::Ready(_) | Notice::OnlySigns => {}
         }
     }
 

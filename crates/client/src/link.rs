@@ -38,7 +38,15 @@ pub struct Link {
     pub tap: Option<Tap>,
     pub events: mpsc::UnboundedSender<Event>,
     /// The guardians that say that they are ready, if we ask. Each link keeps its own guardian's part.
-    pub ready: Option<watch::Sender<Set>>,
+    pub ready: Option<watch::Sender<Ready>>,
+}
+
+/// The guardians that are ready, by their own word.
+#[derive(Default)]
+pub struct Ready {
+    pub signing: Set,
+    /// Those of them that take new requests.
+    pub admitting: Set,
 }
 
 /// What a link tells the event loop.
@@ -123,7 +131,7 @@ impl Link {
                     let end = self.converse(&context, sender, receiver, &unread, &allowance).await;
                     debug!(%guardian, %end, "session ended");
                     self.report(News::Disconnected);
-                    self.set_ready(false);
+                    self.set_ready(Notice::Ready(false));
                     if context.current() >= steady_at {
                         delay = REDIAL_DELAY_MIN;
                     }
@@ -180,6 +188,10 @@ impl Link {
                 None => std::future::pending().await,
             }
         };
+        if self.ready.is_some() {
+            // In a frame of its own, since a guardian that does not know it ignores the whole frame.
+            self.send(&mut sender, &[Query::ExplainReadiness]).await?;
+        }
         let mut ask_ready = Box::pin(ready_timer(Duration::ZERO));
         loop {
             select! {
@@ -200,18 +212,23 @@ impl Link {
                     queries.extend(queued.drain(..).map(|(query, ..)| query));
                 },
             }
-            let mut frames = Vec::new();
-            pack(&queries, &mut frames);
+            self.send(&mut sender, &queries).await?;
             queries.clear();
-            for frame in frames {
-                self.show(Direction::Sent, &frame);
-                sender.send(frame).await?;
-            }
             // Each frame costs a system call and a wake-up, here and at the guardian.
             if queue.len() < WRITE_QUERIES_MAX {
                 context.sleep(WRITE_GAP).await;
             }
         }
+    }
+
+    async fn send(&self, sender: &mut Sender<impl Sink>, queries: &[Query]) -> Result<(), End> {
+        let mut frames = Vec::new();
+        pack(queries, &mut frames);
+        for frame in frames {
+            self.show(Direction::Sent, &frame);
+            sender.send(frame).await?;
+        }
+        Ok(())
     }
 
     async fn read(
@@ -225,7 +242,7 @@ impl Link {
             let permit = unread.clone().acquire_owned().await.expect("it is never closed");
             let silence = async {
                 context.sleep(READY_SILENCE_MAX).await;
-                self.set_ready(false);
+                self.set_ready(Notice::Ready(false));
                 context.sleep(SILENCE_TIMEOUT - READY_SILENCE_MAX).await;
             };
             let frame = select! {
@@ -237,10 +254,11 @@ impl Link {
             drop(allowance.pay(price::reply(&reply, frame.len())).await);
             self.report(match reply {
                 Reply::Notices(notices) => {
-                    if let Some(Notice::Ready(is_ready)) =
-                        notices.iter().rfind(|notice| matches!(notice, Notice::Ready(_)))
+                    if let Some(said) = notices
+                        .iter()
+                        .rfind(|it| matches!(it, Notice::Ready(_) | Notice::OnlySigns))
                     {
-                        self.set_ready(*is_ready);
+                        self.set_ready(*said);
                     }
                     News::Notices(notices, permit)
                 }
@@ -253,11 +271,15 @@ impl Link {
         }
     }
 
-    fn set_ready(&self, is_ready: bool) {
+    fn set_ready(&self, said: Notice) {
         let Some(ready) = &self.ready else { return };
-        ready.send_modify(|ready| match is_ready {
-            true => _ = ready.insert(self.guardian),
-            false => ready.remove(self.guardian),
+        ready.send_modify(|Ready { signing, admitting }| {
+            let put = |set: &mut Set, is_in| match is_in {
+                true => _ = set.insert(self.guardian),
+                false => set.remove(self.guardian),
+            };
+            put(signing, said != Notice::Ready(false));
+            put(admitting, said == Notice::Ready(true));
         });
     }
 

@@ -40,9 +40,11 @@ pub fn answer(query: &Query) -> Duration {
         }
         Query::List { .. } => bytes(ANSWER_BYTES + NOTICE_BYTES * PAGE_NOTICES),
         Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready => bytes(ANSWER_BYTES),
-        Query::Accuse(_) | Query::Show(_) | Query::ExplainPauses | Query::DivideShares => {
-            Duration::ZERO
-        }
+        Query::Accuse(_)
+        | Query::Show(_)
+        | Query::ExplainPauses
+        | Query::DivideShares
+        | Query::ExplainReadiness => Duration::ZERO,
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
     event::{Call, Event},
     event_loop,
     limits::RETRY_AFTER,
-    sessions::Set,
+    link::Ready,
     throttle::Throttle,
 };
 
@@ -57,7 +57,7 @@ struct Handle {
     deposits: Arc<Semaphore>,
     other_calls: Arc<Semaphore>,
     connected: watch::Receiver<usize>,
-    ready: watch::Receiver<Set>,
+    ready: watch::Receiver<Ready>,
     convictions: watch::Receiver<Vec<Conviction>>,
     /// Random, for reads whose answers do not matter.
     nonce: Nonce,
@@ -117,7 +117,12 @@ impl Quorum {
 
     /// How many of them say that they are ready, given [`Config::asks_ready`]. The mint needs t.
     pub fn ready(&self) -> usize {
-        self.0.ready.borrow().len()
+        self.0.ready.borrow().signing.len()
+    }
+
+    /// How many of those also take new requests. The mint needs one.
+    pub fn admitting(&self) -> usize {
+        self.0.ready.borrow().admitting.len()
     }
 
     /// Waits until there are sessions with `count` guardians.

@@ -151,8 +151,10 @@ impl Desk {
         let (quorum, t) = (&self.quorum, self.quorum.federation().t());
         let (connected, ready) = (quorum.connected(), quorum.ready());
         self.tls.as_ref().map_or(Ok(()), Tls::check_expiry)?;
-        if ready >= t {
+        if ready >= t && quorum.admitting() > 0 {
             Ok(())
+        } else if ready >= t {
+            Err("the mint does not serve: every guardian that is ready turns requests away".into())
         } else if connected < t {
             Err(format!("this gateway reaches {connected} guardians, and it takes {t}"))
         } else {

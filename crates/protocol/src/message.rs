@@ -76,6 +76,8 @@ pub enum Query {
     ExplainPauses,
     /// In this session, give shares as [`Statement::Divided`](crate::Statement::Divided). There is no answer.
     DivideShares = 14,
+    /// In this session, answer [`Query::Ready`] with [`Notice::OnlySigns`] where that is so. There is no answer.
+    ExplainReadiness,
 }
 
 /// What a guardian sends to a client.
@@ -120,6 +122,8 @@ pub enum Notice {
     AskAgain(Topic),
     /// The reserve has gone back, so this deposit or redemption waits. Reissues go on.
     Paused(Topic),
+    /// The guardian is ready for the requests that others admit, but turns new ones away.
+    OnlySigns,
 }
 
 /// What a query is about.

@@ -196,7 +196,12 @@ impl State {
 
     fn ask(&mut self, me: usize, query: Query) {
         let is_ping = matches!(&query, Query::Check { serials, .. } if serials.is_empty());
-        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses | Query::DivideShares) {
+        if !is_ping
+            && !matches!(
+                query,
+                Query::Ready | Query::ExplainPauses | Query::DivideShares | Query::ExplainReadiness
+            )
+        {
             self.queries.push((me, query.clone()));
         }
         let conduct = self.conduct[me];
@@ -242,6 +247,7 @@ impl State {
             | Query::Show(_)
             | Query::ExplainPauses
             | Query::DivideShares
+            | Query::ExplainReadiness
             | Query::Recall { .. } => {}
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));

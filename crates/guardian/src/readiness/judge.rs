@@ -15,7 +15,7 @@
 use std::time::SystemTime;
 
 use harbormint_ordering::Heard;
-use harbormint_protocol::Position;
+use harbormint_protocol::{Notice, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -233,8 +233,12 @@ impl Readiness {
     }
 
     /// What a guardian tells gateways, which count for themselves.
-    pub(crate) fn takes_requests(&self) -> bool {
-        self.obstacle.is_none() && self.outage != Some(Outage::KeysetClosed)
+    pub(crate) fn notice(&self, knows_only_signs: bool) -> Notice {
+        let signs = Obstacle::lets_sign(self.obstacle) && self.outage != Some(Outage::KeysetClosed);
+        match signs && self.obstacle.is_some() && knows_only_signs {
+            true => Notice::OnlySigns,
+            false => Notice::Ready(signs),
+        }
     }
 
     /// The state of a guardian in `phase` and of its mint, with the likely reasons, for an operator.

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use super::resources::Resources;
 use crate::{
-    Runtime,
+    Readiness, Runtime,
     guardian::Guardian,
     limits::{
         BULLETIN_BYTES_TARGET, BULLETIN_GAP, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX,
@@ -40,6 +40,8 @@ struct Shared {
     queue: Mutex<Option<Queue>>,
     filled: Notify,
     drained: Notify,
+    /// Whether the client knows [`Notice::OnlySigns`].
+    knows_only_signs: AtomicBool,
     /// Whether the client knows [`Notice::Paused`].
     knows_pauses: AtomicBool,
     divides_shares: AtomicBool,
@@ -61,10 +63,17 @@ const NOTICE_BYTES: usize = size_of::<Notice>();
 
 impl Outbox {
     pub fn new(resources: Arc<Resources>) -> (Self, Replies) {
-        let (filled, drained, knows_pauses, divides_shares) = Default::default();
+        let (filled, drained, knows_only_signs, knows_pauses, divides_shares) = Default::default();
         let queue = Mutex::new(Some(Queue::default()));
-        let shared =
-            Arc::new(Shared { resources, queue, filled, drained, knows_pauses, divides_shares });
+        let shared = Arc::new(Shared {
+            resources,
+            queue,
+            filled,
+            drained,
+            knows_only_signs,
+            knows_pauses,
+            divides_shares,
+        });
         (Self(shared.clone()), Replies(shared))
     }
 
@@ -94,6 +103,14 @@ impl Outbox {
 
     pub fn explain_pauses(&self) {
         self.0.knows_pauses.store(true, Relaxed);
+    }
+
+    pub fn explain_readiness(&self) {
+        self.0.knows_only_signs.store(true, Relaxed);
+    }
+
+    pub fn tell(&self, readiness: Readiness) {
+        self.notify(readiness.notice(self.0.knows_only_signs.load(Relaxed)));
     }
 
     pub fn divide_shares(&self) {

@@ -304,10 +304,8 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
                 let _payment = session.outbox.resources().answers.pay(price::PROOF).await;
                 guardian.hear(*proof).await;
             }
-            Query::Ready => {
-                let readiness = guardian.monitor.read(|status| status.readiness);
-                session.outbox.notify(Notice::Ready(readiness.takes_requests()));
-            }
+            Query::Ready => session.outbox.tell(guardian.monitor.read(|status| status.readiness)),
+            Query::ExplainReadiness => session.outbox.explain_readiness(),
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),
             Query::Show(_) => {}

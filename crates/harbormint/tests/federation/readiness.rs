@@ -91,10 +91,17 @@ fn only_a_guardian_with_room_on_its_disk_says_that_the_mint_is_open() {
         }
         member.deposit(&[0]).await;
         until("the mint to be open", || status(local, 0).1.contains("The mint is open")).await;
+        // A new gateway has heard nothing from before the disks ran short.
+        local.restart(Node::Gateway(0)).unwrap();
+        until("the gateway to be ready", || ready(local, Node::Gateway(0)).0 == 200).await;
 
         run_short(local, 0).await;
         assert!((0..4).all(|number| !status(local, number).1.contains("The mint is open")));
-        until("the gateway to be unready", || ready(local, Node::Gateway(0)).0 == 503).await;
+        until("the gateway to be unready", || {
+            let (code, why) = ready(local, Node::Gateway(0));
+            code == 503 && why.contains("turns requests away")
+        })
+        .await;
     });
 }
 
