@@ -19,6 +19,6 @@ Wallets ask only gateways or guardians, as before, so that the reserve learns no
 
 **The cost.** A guardian that is behind asks the others every 2 s, and a worker every 5 s. Neither had a loop that could do so: one waits for its ledger, and the other for its link.
 
-**What remains.** If the reserve has moved too, and its old URL is closed, empty guardians and `recover` need `--reserve-url`.
+**What remains.** If the reserve has moved too, and its old URL is closed, empty guardians and `recover` need `--reserve-url`: [bug 443](bug-443-survivor-and-reserve-moved.md).
 
 **The tests.** federation: `empty_guardians_deny_no_amendment_`, `a_new_invite_names_` and `a_worker_a_proof_and_a_gateway_`.

@@ -302,6 +302,22 @@ fn a_gateway_with_all_its_sessions_is_not_ready_while_the_mint_is_stalled_or_sil
 }
 
 #[test]
+fn a_cheat_that_claims_room_does_not_keep_a_gateway_ready() {
+    harbormint_known_bug::fails(441, "it believes the cheat", || {
+        run(async |scene| {
+            (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::OnlySigns));
+            until(async || scene.get("/ready").await.contains("turns requests away")).await;
+            scene.fakes.set(0, Conduct::Censors);
+            let fooled = until(async || scene.gateway.ready().await.is_ok());
+            assert!(
+                timeout(Duration::from_secs(20), fooled).await.is_err(),
+                "it believes the cheat"
+            );
+        });
+    });
+}
+
+#[test]
 fn a_proof_is_published_and_can_be_handed_in() {
     run(async |Scene { gateway, fakes, .. }| {
         fakes.set(2, Conduct::WrongShares(1));

@@ -61,6 +61,8 @@ pub enum Conduct {
     PausesDeposits,
     /// Says that it is ready though the mint has stalled.
     AlwaysReady,
+    /// Says that it turns new requests away.
+    OnlySigns,
     /// Sends 100 KB of notices that nobody asked for with each block.
     Babbles,
     /// Sends 300 of this notice with each block.
@@ -249,6 +251,7 @@ impl State {
             | Query::DivideShares
             | Query::ExplainReadiness
             | Query::Recall { .. } => {}
+            Query::Ready if conduct == Conduct::OnlySigns => self.notify(me, Notice::OnlySigns),
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }

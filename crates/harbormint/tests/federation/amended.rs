@@ -66,6 +66,15 @@ fn amend_last(local: &mut Local) -> [SocketAddr; 3] {
     move_guardian(local, 3, 4)
 }
 
+fn restart_empty(local: &mut Local, numbers: Range<u8>) {
+    for node in numbers.clone().map(guardian) {
+        local.kill(node).and_then(|()| local.clear_memory(node)).unwrap();
+        fs::remove_dir_all(local.layout().data(node)).unwrap();
+    }
+    numbers.clone().for_each(|it| local.start(guardian(it)).unwrap());
+    wait_until(|| local.status(guardian(numbers.start)).is_ok());
+}
+
 fn last_name(local: &Local) -> String {
     local.federation().charter().guardians[3].name.clone()
 }
@@ -152,12 +161,7 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
         let notes = member.deposit(&[0]).await;
         let site = amend_last(local);
         wait_until(|| get(&format!("http://{}/ready", site[2])).is_some());
-        for node in (0..3).map(guardian) {
-            local.kill(node).and_then(|()| local.clear_memory(node)).unwrap();
-            fs::remove_dir_all(local.layout().data(node)).unwrap();
-        }
-        (0..3).for_each(|it| local.start(guardian(it)).unwrap());
-        wait_until(|| local.status(guardian(0)).is_ok());
+        restart_empty(local, 0..3);
         for page in ["/amendments/1", "/ballots"] {
             assert!(local.get(guardian(0), page).unwrap_err().to_string().contains("503"));
         }
@@ -172,6 +176,27 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
             wait_until(|| (0..3).any(|operator| recover(operator, step).contains(done)));
         }
         member.reissue(&notes).await;
+    });
+}
+
+#[test]
+fn a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has() {
+    harbormint_known_bug::fails(443, "nothing can be recovered without the reserve", || {
+        with_federation(4, async |local, _| {
+            let site = amend_last(local);
+            let address = local.ports().guardian(GuardianId(5))[0];
+            carry(local, &format!("--reserve-url http://{address}"));
+            set(local, Node::Reserve, "--listen", &address.to_string());
+            local.restart(Node::Reserve).unwrap();
+            wait_until(|| get(&format!("http://{address}/ready")).is_some());
+            wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
+            restart_empty(local, 0..3);
+
+            let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
+            let file = get(&format!("http://{}/federation", site[2])).unwrap();
+            fs::write(shell.path("present"), file).unwrap();
+            shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
+        });
     });
 }
 

@@ -70,6 +70,20 @@ fn two_cheats_that_lead_badly_or_send_what_is_never_ordered_cause_no_false_alarm
 }
 
 #[test]
+fn guardians_notice_that_withheld_shares_halt_the_mint() {
+    harbormint_known_bug::fails(442, "a guardian calls the mint open", || {
+        simulate_one_epoch(7, async |world| {
+            stays_open(world, 1).await;
+            let leader = world.leader();
+            let [away, cheats @ ..] = [3, 4, 5].map(|step| (leader + step) % 7);
+            world.stop(away);
+            cheats.into_iter().for_each(|it| world.cheat(it, Attack::WithholdShares, 1.0));
+            halts_with_a_request(world).await;
+        });
+    });
+}
+
+#[test]
 fn a_slow_mint_makes_no_more_blocks_once_it_is_idle() {
     simulate_one_epoch(4, async |world| {
         (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(300)));
@@ -98,7 +112,8 @@ async fn halts_with_a_request(world: &World) {
     let told = async {
         // The deposit is attested first.
         world.sleep(NOTICE_MAX + Duration::from_millis(250)).await;
-        assert!(world.honest().iter().all(|it| world.status(*it).readiness.outage.is_some()));
+        let sees_outage = |guardian| world.status(guardian).readiness.outage.is_some();
+        assert!(world.honest().into_iter().all(sees_outage), "a guardian calls the mint open");
         world.sleep(Duration::from_millis(500)).await;
         assert!(world.client.ready() < world.federation.t());
     };
