@@ -61,6 +61,8 @@ pub enum Conduct {
     PausesDeposits,
     /// Says that it is ready though the mint has stalled.
     AlwaysReady,
+    /// Says that it turns new requests away.
+    OnlySigns,
     /// Sends 100 KB of notices that nobody asked for with each block.
     Babbles,
     /// Sends 300 of this notice with each block.
@@ -196,7 +198,12 @@ impl State {
 
     fn ask(&mut self, me: usize, query: Query) {
         let is_ping = matches!(&query, Query::Check { serials, .. } if serials.is_empty());
-        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses | Query::DivideShares) {
+        if !is_ping
+            && !matches!(
+                query,
+                Query::Ready | Query::ExplainPauses | Query::DivideShares | Query::ExplainReadiness
+            )
+        {
             self.queries.push((me, query.clone()));
         }
         let conduct = self.conduct[me];
@@ -242,7 +249,9 @@ impl State {
             | Query::Show(_)
             | Query::ExplainPauses
             | Query::DivideShares
+            | Query::ExplainReadiness
             | Query::Recall { .. } => {}
+            Query::Ready if conduct == Conduct::OnlySigns => self.notify(me, Notice::OnlySigns),
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }
