@@ -354,16 +354,16 @@ pub async fn assert_closed(
     numbers: Range<u8>,
     notes: &[OwnedNote],
 ) {
-    let is_shut = |number| {
-        let phase = local.status(guardian(number)).map(|status| status.phase);
-        matches!(phase, Ok(Phase::Waiting(_) | Phase::Recovering))
-    };
+    let phase = |number| local.status(guardian(number)).map(|status| status.phase);
+    let is_shut = |number| matches!(phase(number), Ok(Phase::Waiting(_) | Phase::Recovering));
     wait_until(|| numbers.clone().all(is_shut));
     let request = member.replacing(notes).spend(notes);
     let quorum = member.quorum();
     let answer = timeout(TEMPTATION, persist(|| quorum.submit(request.clone()))).await;
     assert!(!matches!(answer, Ok(Ok(Answer::Issued(_)))), "a closed mint has issued notes");
-    assert!(numbers.clone().all(is_shut), "a guardian has opened");
+    // One that recovers may be fetching a checkpoint just now. It must be shut again afterwards.
+    assert!(numbers.clone().all(|it| phase(it).unwrap() != Phase::Live), "a guardian has opened");
+    wait_until(|| numbers.clone().all(is_shut));
 }
 
 pub fn wait_at_gate(local: &Local, numbers: Range<u8>, is_it: impl Fn(Wait) -> bool) {
