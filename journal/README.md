@@ -319,6 +319,7 @@ All are mended unless they say otherwise.
 - [334](bug-334-stale-denials.md): a gateway denied a deposit that the reserve had made.
 - [335](bug-335-leftovers-of-an-index.md): a kill in an index build filled the disk for good.
 - [336](bug-336-held-until-the-mint-closed.md): one hung disk closed the mint for good.
+- [337](bug-337-three-tests-under-load.md): three tests failed on an overloaded machine.
 - [350](bug-350-written-off-receipt-is-paid.md): a redemption that was written off is still paid. **Open.**
 - [351](bug-351-copy-takes-a-debit.md): a copy of the reserve made a debit that the original had refused.
 - [352](bug-352-restart-on-a-copy.md): a restart trusted the rows of a copy.

@@ -44,6 +44,18 @@ The first two are cases of `lab/models`, where GB shows that with backups made o
 - When the reserve hangs, answers stall for half a second. After that each round of blocks waits for five fsyncs.
 - More than f current copies stay closed until operators confirm them. The same goes for one copy while f others are silent.
 
+Timed in turn against `c2d3a44`, at `1ec6b1f`, on one otherwise idle machine of 32 cores with the AVX2 back end. All seven guardians, the gateways and the load shared it, with 80 ms between guardians.
+**The reserve was 0 ms away,** so a real mint adds its round trip. No answer was wrong.
+
+| | `c2d3a44` | `1ec6b1f` |
+|---|---|---|
+| p50 at 2,000 a second, ms (`one_machine.toml`, 12 s) | 453; 443; 440 | 460; 451; 448 |
+| p99 there, ms | 536; 517; 527 | 549; 537; 530 |
+| highest rate with a p99 under 1 s (`ramp.toml`, 2,500 to 10,000 in 25 s) | 5,600; 5,700; 5,900 | 4,800; 5,800; 6,000 |
+
+The host was busy in the first pair. An earlier set of runs began its ramp at 8,000, which overloaded both: they served at most 4,900; 5,400; 5,200 and 5,000; 5,800; 5,000.
+With 200 ms added to the reserve's answers, a separate test saw a median of 0.72 s, against 0.12 to 0.34 s without. That machine was overloaded, so it needs measuring again.
+
 [Disk images](bug-203-images-without-rows.md), [backups without `state/`](bug-432-backup-without-state.md) and [a row's unsigned success](bug-433-unsigned-success-of-a-row.md) are what is left.
 After one failed call, a reserve that always takes over a quarter second is never waited for again.
 

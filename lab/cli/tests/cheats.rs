@@ -31,7 +31,8 @@ fn a_liar_is_named_through_a_gateway_and_the_proofs_hold_offline() {
     let mut local = federation(folder.path());
     let run = |arguments: &str| harbormint(folder.path(), arguments);
     let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
-    for arguments in [&format!("join {invite}"), "faucet 1000", "deposit 100"] {
+    // A proof grows with its request, and a slow gateway may yet ask the cheat about this one.
+    for arguments in [&format!("join {invite}"), "faucet 1000", "deposit 1"] {
         run(&format!("wallet {arguments} --timeout 600")).unwrap();
     }
     assert_eq!(local.get(JUDGE, "/proofs").unwrap(), "[]");

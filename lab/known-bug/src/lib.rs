@@ -2,7 +2,7 @@
 //!
 //! Such a test runs like any other. It adds a line to the file that `HARBORMINT_KNOWN_BUGS_FILE`
 //! names, and `cargo xtask test` ends with those lines. The number is that of the bug's file in
-//! `journal/`. `lab/blackbox/known_bug.py` does the same for Python.
+//! `journal/`.
 
 use std::{
     env,

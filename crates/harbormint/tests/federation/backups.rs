@@ -347,9 +347,10 @@ fn an_operator_shows_a_members_receipt() {
 #[test]
 fn images_that_have_only_moved_the_pin_do_not_shut_the_true_folders_out() {
     with_federation(4, async |local, member| {
-        let notes = member.deposit(&[3]).await;
+        // Before any request, or the images might order a second copy of it from another lane.
         back_up(local, "old");
         local.start_all().unwrap();
+        let notes = member.deposit(&[3]).await;
         member.reissue(&notes).await;
         lose_gateway(local);
         back_up(local, "right");

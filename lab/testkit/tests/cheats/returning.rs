@@ -72,6 +72,7 @@ fn a_listed_gateway_has_its_full_rate_from_its_first_second() {
             quick.push(all.into_iter().filter(|it| *it).count() as u32);
         }
         assert!(quick[0] == RATE && quick[1] < RATE / 2, "{quick:?}");
+        harbormint_known_bug::fails(78, "not listed", || assert_eq!(quick[1], RATE, "not listed"));
     });
 }
 
