@@ -289,6 +289,7 @@ All are mended unless they say otherwise.
 - [280](bug-280-wrong-sums-in-lines-and-quotes.md): lines and quotes had wrong sums.
 - [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet. **Open.**
 - [282](bug-282-opening-undid-a-commit.md): opening a shared `NodeStore` undid another process's commit.
+- [470](bug-470-node-store-grew-in-a-loop.md): the fix of 282 let a loop of calls fill the memory.
 - [283](bug-283-arabic-comma.md): the Arabic comma sent a thousand times the amount.
 - [284](bug-284-surplus-called-final.md): a stall was told of a surplus that was not final.
 - [285](bug-285-recovered-rest.md): a rest that was recovered left its sale missing.

@@ -4,6 +4,7 @@ import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
 import { createRequire } from "node:module";
 import { dirname, join } from "node:path";
+import { setImmediate } from "node:timers/promises";
 import { waitForLockSync } from "fs-native-extensions";
 import { open, type RootDatabase } from "lmdb";
 import { Code, Problem } from "./errors.ts";
@@ -37,8 +38,13 @@ export function prepareFolder(folder: string): void {
  * No two processes have the database open at once, since LMDB's own locks do not suffice: opening it can undo
  * another's commit, closing it can destroy a mutex that another is about to use, and containers share process ids.
  */
-export function withDatabase<T>(folder: string, work: (database: Database) => T): T {
-  return inTurn(folder, () => whileOpen(folder, work));
+export async function withDatabase<T>(folder: string, work: (database: Database) => T): Promise<T> {
+  try {
+    return inTurn(folder, () => whileOpen(folder, work));
+  } finally {
+    // Node frees a closed database only in its event loop, which a run of awaited calls would never reach.
+    await setImmediate();
+  }
 }
 
 export function orStorageError<T>(verb: string, work: () => T): T {

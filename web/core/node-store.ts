@@ -22,7 +22,7 @@ export class NodeStore implements RecordStore {
   }
 
   async transact(work: (get: Get) => Changes): Promise<void> {
-    withDatabase(this.#folder, (database) => commit(database, work));
+    await withDatabase(this.#folder, (database) => commit(database, work));
   }
 
   /** It need not be called, since no file is open between two calls. */

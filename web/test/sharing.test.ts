@@ -5,7 +5,7 @@ import { execFile } from "node:child_process";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { NodeStore } from "../core/node.ts";
 
@@ -32,8 +32,7 @@ for (const [where, program, ...options] of [
   ],
 ] as const)
   test(`processes that open, write and close ${where} keep every write`, async (t) => {
-    const folder = mkdtempSync(join(tmpdir(), "harbormint-sharing-"));
-    t.after(() => rmSync(folder, { recursive: true }));
+    const folder = newFolder(t);
     const count = () =>
       promisify(execFile)(program, [...options, "--input-type=module", "-e", COUNTER, folder]);
     const ends = await Promise.allSettled(Array.from({ length: PROCESSES }, count));
@@ -42,3 +41,24 @@ for (const [where, program, ...options] of [
       PROCESSES * WRITES,
     ]);
   });
+
+test("each call lets the event loop turn, which frees the database that it closed", async (t) => {
+  const store = new NodeStore(newFolder(t));
+  const calls = {
+    look: () => store.look((get) => get(["count"])),
+    transact: () => store.transact(() => ({ replacesAll: false, records: new Map() })),
+    refusal: () => assert.rejects(store.transact(() => assert.fail())),
+  };
+  for (const [name, call] of Object.entries(calls)) {
+    let hasTurned = false;
+    setImmediate(() => (hasTurned = true));
+    await call();
+    assert(hasTurned, name);
+  }
+});
+
+function newFolder(t: TestContext): string {
+  const folder = mkdtempSync(join(tmpdir(), "harbormint-sharing-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  return folder;
+}
