@@ -56,6 +56,14 @@ test("a request of an earlier release is taken by the first device alone", async
   assert.equal(await say(heir, request, await token()), "late");
 });
 
+test("a restored shop refuses a request of an earlier release, and the token pays a new one", async (t) => {
+  const { world, shop, order, token, say } = await shopping(t);
+  await world.run(shop.wallet.restore());
+  const paid = await token();
+  assert.equal(await say(shop, await unmarked(world, shop, 100n), paid), "late");
+  assert.equal(await say(shop, order(shop), paid), "paid");
+});
+
 test("a shop refuses no token that its copy may have signed for", async (t) => {
   const { world, shop, order, token, say } = await shopping(t);
   const [request, paid] = [order(shop), await token()];
