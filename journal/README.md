@@ -305,6 +305,7 @@ All are mended unless they say otherwise.
 - [302](bug-302-no-new-payment.md): a real payment was called "no new payment".
 - [303](bug-303-restored-shop.md): a restored shop took a second payment for one request. **Partly mended.**
 - [471](bug-471-upgrade-cancels-a-restored-shops-requests.md): the upgrade cancels a restored shop's open requests. **Kept on purpose.**
+- [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends use up its change. **Open.**
 - [304](bug-304-overtaken-till.md): a till that knew of a restore elsewhere called a spent token final.
 - [305](bug-305-shop-answers.md): a shop refused a token in doubt, and never answered for one under the fee.
 - [306](bug-306-example-shop.md): the example shop missed an order that `resume` finished.

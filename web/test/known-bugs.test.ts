@@ -76,6 +76,16 @@ test("known bug: a restore's offer outlives its money", async (t) => {
   stillFails(() => assert.deepEqual(offers, []));
 });
 
+test("known bug: online sends at a fee leave no change for paying offline", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const ada = await world.member(100_000n);
+  for (const amount of [1829n, 888n, 1652n, 1923n, 961n, 182n, 630n, 1147n])
+    await world.run(ada.wallet.send(amount));
+  await world.run(ada.wallet.resume());
+  const { offlineReach } = await ada.wallet.overview();
+  stillFails(() => assert(offlineReach >= 100n));
+});
+
 function stillFails(check: () => void): void {
   assert.throws(check, assert.AssertionError, "it is mended: make this an ordinary test");
 }
