@@ -20,5 +20,5 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
-pub use harbormint_checkpoint::{Inventory, SignedInventory};
+pub use harbormint_checkpoint::{Inventory, Provenance, SignedInventory};
 pub use survey::{Choices, Objection, Survey};

@@ -204,7 +204,7 @@ fn the_mint_serves_when_the_last_copy_of_a_block_lies_behind_a_ruined_header() {
 
 fn back_up(stage: &Stage) -> Vec<PathBuf> {
     let folders = Vec::from_iter(stage.everyone().into_iter().map(|it| stage.data(it)));
-    folders.iter().for_each(|data| folder::copy(data, &data.with_extension("sound")));
+    folders.iter().for_each(|data| folder::image(data, &data.with_extension("sound")));
     folders
 }
 
@@ -212,7 +212,7 @@ fn put_back(stage: &mut Stage, folders: &[PathBuf]) {
     stage.kill(&stage.everyone());
     for data in folders {
         fs::remove_dir_all(data).unwrap();
-        folder::copy(&data.with_extension("sound"), data);
+        folder::image(&data.with_extension("sound"), data);
     }
 }
 
