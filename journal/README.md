@@ -289,6 +289,7 @@ All are mended unless they say otherwise.
 - [280](bug-280-wrong-sums-in-lines-and-quotes.md): lines and quotes had wrong sums.
 - [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet. **Open.**
 - [282](bug-282-opening-undid-a-commit.md): opening a shared `NodeStore` undid another process's commit.
+- [470](bug-470-node-store-grew-in-a-loop.md): the fix of 282 let a loop of calls fill the memory.
 - [283](bug-283-arabic-comma.md): the Arabic comma sent a thousand times the amount.
 - [284](bug-284-surplus-called-final.md): a stall was told of a surplus that was not final.
 - [285](bug-285-recovered-rest.md): a rest that was recovered left its sale missing.
@@ -303,6 +304,8 @@ All are mended unless they say otherwise.
 - [301](bug-301-sale-in-parts.md): a stall read "Paid" with most of the price at risk.
 - [302](bug-302-no-new-payment.md): a real payment was called "no new payment".
 - [303](bug-303-restored-shop.md): a restored shop took a second payment for one request. **Partly mended.**
+- [471](bug-471-upgrade-cancels-a-restored-shops-requests.md): the upgrade cancels a restored shop's open requests. **Kept on purpose.**
+- [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends use up its change. **Open.**
 - [304](bug-304-overtaken-till.md): a till that knew of a restore elsewhere called a spent token final.
 - [305](bug-305-shop-answers.md): a shop refused a token in doubt, and never answered for one under the fee.
 - [306](bug-306-example-shop.md): the example shop missed an order that `resume` finished.
