@@ -13,3 +13,5 @@ Nothing says which is the true one: the same disks and messages come about if th
 It could ignore those of a history that never changed the ledger, but the bystanders would have to prove that, and unlearn final blocks. We have not tried it. A signed restart reopens the mint, and loses nothing.
 
 **The tests.** federation: `backups_that_ran_beside_a_bystander_with_no_rows_spoil_no_true_folder`. The same with `images_` is expected to fail.
+
+Images can also shut the true folders out with no bystander: they order a batch that was waiting when they were taken, and leave a row for it. That was [seen once](bug-337-three-tests-under-load.md), and has no test of its own.

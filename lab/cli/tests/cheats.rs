@@ -68,8 +68,8 @@ fn a_liar_is_named_through_a_gateway_and_the_proofs_hold_offline() {
     ];
     for file in files.map(|name| format!("{name}.proof")) {
         assert!(run(&format!("proof verify {file}")).unwrap().starts_with("Guardian 2 "));
-        let mut bytes = fs::read(folder.path().join(file)).unwrap();
-        assert!(bytes.len() < 2048);
+        let mut bytes = fs::read(folder.path().join(&file)).unwrap();
+        assert!(bytes.len() < 2048, "{file} has {} bytes", bytes.len());
         bytes[40] ^= 1;
         fs::write(folder.path().join("doctored"), bytes).unwrap();
         assert!(run("proof verify doctored").unwrap_err().contains("proves nothing"));

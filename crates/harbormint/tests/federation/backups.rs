@@ -347,10 +347,12 @@ fn an_operator_shows_a_members_receipt() {
 #[test]
 fn images_that_have_only_moved_the_pin_do_not_shut_the_true_folders_out() {
     with_federation(4, async |local, member| {
-        // Before any request, or the images might order a second copy of it from another lane.
+        let notes = member.deposit(&[3]).await;
+        // A start orders any second copy of it that waits in a lane. The images must not.
+        stop(local);
+        local.start_all().unwrap();
         back_up(local, "old");
         local.start_all().unwrap();
-        let notes = member.deposit(&[3]).await;
         member.reissue(&notes).await;
         lose_gateway(local);
         back_up(local, "right");

@@ -362,7 +362,11 @@ pub async fn assert_closed(
     let answer = timeout(TEMPTATION, persist(|| quorum.submit(request.clone()))).await;
     assert!(!matches!(answer, Ok(Ok(Answer::Issued(_)))), "a closed mint has issued notes");
     // One that recovers may be fetching a checkpoint just now. It must be shut again afterwards.
-    assert!(numbers.clone().all(|it| phase(it).unwrap() != Phase::Live), "a guardian has opened");
+    for phase in numbers.clone().map(phase) {
+        let is_closed =
+            matches!(phase, Ok(Phase::Waiting(_) | Phase::Recovering | Phase::CatchingUp { .. }));
+        assert!(is_closed, "a guardian has opened: {phase:?}");
+    }
     wait_until(|| numbers.clone().all(is_shut));
 }
 

@@ -185,6 +185,21 @@ fn a_wallet_is_told_why_it_waits_and_finishes_once_the_true_journal_is_back() {
 }
 
 #[test]
+fn questions_and_reissues_do_not_move_the_pin() {
+    with_federation(4, async |local, member| {
+        let mut notes = member.deposit(&[0]).await;
+        let (deposit, _) = member.transfer(Amount(1)).await;
+        member.attest(deposit).await;
+        let pin = until_all(local, |it| it.pin.head.length == 4).pin;
+        for _ in 0..20 {
+            member.attest(deposit).await;
+            notes = member.reissue(&notes).await;
+        }
+        assert_eq!(local.settled_status().unwrap().pin, pin);
+    });
+}
+
+#[test]
 fn a_reserve_that_loses_only_a_members_money_pauses_the_mint() {
     with_federation(4, async |local, member| {
         back_up(local, "old");
