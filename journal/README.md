@@ -268,6 +268,11 @@ All are mended unless they say otherwise.
 - [246](bug-246-silent-shop.md): a silent shop lost its proof, and stopped `check`.
 - [247](bug-247-paste-at-a-terminal.md): a paste was cut short, or ran on into the shell.
 - [248](bug-248-pay-from-a-file.md): `pay < request` asked nobody.
+- [465](bug-465-ctrl-c-spares-the-script.md): Ctrl-C at a prompt did not stop the script around it.
+- [466](bug-466-spent-paste-ends-the-request.md): a spent token ended `request --wait`.
+- [467](bug-467-restore-buries-a-lock.md): after a restore, `history` hides an unclaimed lock. **Open.**
+- [468](bug-468-script-is-asked.md): a script that runs the wallet with `exec` is asked. **Open.**
+- [469](bug-469-ctrl-c-after-a-wrong-paste.md): after a wrong paste, Ctrl-C does not stop a bash script. **Open.**
 - [249](bug-249-gateways-after-an-amendment.md): amended gateways showed the member to the guardians, or were never tried.
 - [250](bug-250-restore-killed-at-its-start.md): a restore that was killed at its start could not be run again.
 - [251](bug-251-amounts-with-three-decimals.md): amounts could not be typed as printed, or were read a million times too large.

@@ -7,10 +7,7 @@ use std::{
 
 use harbormint_protocol::{PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
 use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
-use rustix::{
-    process::{getpgid, getpgrp, getpid, getppid},
-    termios::tcgetpgrp,
-};
+use nix::unistd::{getpgid, getpgrp, getpid, getppid, getsid, tcgetpgrp};
 use zeroize::Zeroizing;
 
 use super::terminal;
@@ -43,9 +40,11 @@ pub fn read_backup() -> Result<Zeroizing<String>, Error> {
 /// Whether a person has typed this very command, and so can be asked.
 ///
 /// A script may have the terminal too. But only a shell that takes commands from a person gives each
-/// command or pipeline a process group of its own.
+/// command or pipeline a process group of its own. A parent in another session has only adopted it.
 pub fn is_typed() -> bool {
-    let has_own_group = || getppid().is_some_and(|it| getpgid(Some(it)) != Ok(getpgrp()));
+    // Init's group and session may be 0, which rustix's type for an id cannot hold.
+    let parent = Some(getppid());
+    let has_own_group = || getpgid(parent) != Ok(getpgrp()) && getsid(parent) == getsid(None);
     let is_in_foreground = || File::open(TERMINAL).is_ok_and(|it| tcgetpgrp(it) == Ok(getpgrp()));
     io::stderr().is_terminal()
         && (io::stdin().is_terminal() && getpgrp() == getpid()

@@ -31,7 +31,7 @@ use harbormint_wallet::{
 };
 use input::{read_backup, read_request, read_token};
 use output::{News, print, tell};
-use report::Report;
+use report::{Ending, Report};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
 
@@ -117,12 +117,14 @@ impl Command {
                 }
                 sleep(TURN_POLL).await;
             };
-            match self.visit(wallet, (proxy.clone(), amount), None, awaited, news).await {
-                Err(error) if stdin().is_terminal() && !matches!(error, Error::Stopped) => {
-                    tell(&report::error(&error).adding("The request still waits.").aside);
-                }
-                outcome => return outcome,
-            }
+            let outcome = self.visit(wallet, (proxy.clone(), amount), None, awaited, news).await;
+            let refusal = match outcome {
+                _ if !stdin().is_terminal() || waiting.request().is_none() => return outcome,
+                Err(error) if !matches!(error, Error::Stopped) => report::error(&error),
+                Ok(report @ Report { ending: Ending::Failure, deed: None, .. }) => report,
+                _ => return outcome,
+            };
+            tell(&refusal.adding("The request still waits.").aside);
         }
     }
 

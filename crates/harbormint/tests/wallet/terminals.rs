@@ -116,3 +116,105 @@ fn a_paste_is_read_whole_however_long_its_lines_and_whatever_comes_first() {
     shell.ends();
     assert_eq!(Member(folder.path().join("heir")).spendable(), 21);
 }
+
+const PASTE: &str = "Paste the token: ";
+
+/// A shell whose script waits for a token, and then says whether it has gone on.
+fn scripted_till(payee: &Member) -> Shell {
+    let script = format!("'{PROGRAM}' wallet request 740 --wait --offline\necho went on\n");
+    fs::write(payee.0.with_file_name("till"), script).unwrap();
+    let mut shell = Shell::open(payee);
+    // Tests that run in the background inherit ignored signals.
+    shell.types("env --default-signal bash till\n");
+    shell.shows(PASTE);
+    shell
+}
+
+#[test]
+fn ctrl_z_and_ctrl_c_at_a_prompt_reach_the_script_around_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, _, bob) = alice_and_bob(folder.path());
+    let mut shell = scripted_till(&bob);
+    shell.types("\x03");
+    assert!(!shell.ends().contains("went on"));
+    let mut shell = scripted_till(&bob);
+    shell.types("\x1a");
+    assert!(!shell.ends().contains("went on"));
+
+    let mut shell = Shell::open(&bob);
+    shell.types(&format!("env --default-signal '{PROGRAM}' wallet words --confirm\n"));
+    shell.shows("Your 12 words: ");
+    shell.types("half\x1a");
+    shell.ends();
+    shell.types("fg\n");
+    shell.shows("Your 12 words: ");
+    shell.types(&format!("{}\n", bob.succeeds("words")["words"].as_str().unwrap()));
+    shell.shows("the right words");
+}
+
+#[test]
+fn ctrl_c_stops_the_script_after_a_wrong_paste_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, _, bob) = alice_and_bob(folder.path());
+    let mut shell = scripted_till(&bob);
+    shell.types("\n");
+    shell.shows(PASTE);
+    shell.types("\x03");
+    let shown = shell.ends();
+    harbormint_known_bug::fails(469, "went on", || assert!(!shown.contains("went on"), "{shown}"));
+}
+
+#[test]
+fn ctrl_w_erases_one_word() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, _, bob) = alice_and_bob(folder.path());
+    let mut shell = Shell::open(&bob);
+    shell.types("wallet words --confirm\n");
+    shell.shows("Your 12 words: ");
+    shell.types(&format!(
+        "{} zoo été  \x17\x17\n",
+        bob.succeeds("words")["words"].as_str().unwrap()
+    ));
+    shell.shows("the right words");
+}
+
+#[test]
+fn a_spent_token_leaves_the_request_waiting_and_one_that_is_taken_ends_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let spent = alice.token("send 740");
+    alice.succeeds(&format!("receive {spent}"));
+    let mut shell = Shell::open(&bob);
+    shell.types("wallet request 740 --wait --timeout 600\n");
+    let shown = shell.shows(PASTE);
+    let request = shown.split_whitespace().find(|it| it.starts_with("hmrequest1")).unwrap();
+    shell.types(&(spent + "\n"));
+    assert!(shell.shows(PASTE).contains("error 201"));
+    shell.types(&(alice.token(&format!("pay {request}")) + "\n"));
+    shell.ends();
+    assert_eq!(bob.spendable(), 740);
+
+    shell.types("wallet request 2 --wait --timeout 600\n");
+    shell.shows(PASTE);
+    shell.types(&(alice.token("send 1") + "\n"));
+    assert!(shell.ends().contains("error 735"));
+}
+
+#[test]
+fn a_script_is_not_asked_in_the_background_or_after_exec() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let mut shell = Shell::open(&alice);
+    let mut run = |script: String| {
+        fs::write(folder.path().join("request"), bob.request(300)).unwrap();
+        fs::write(folder.path().join("script"), script).unwrap();
+        // The second line is a no if there is a question, and otherwise the shell's `read` takes it.
+        shell.types("sh script && read -t 1\nn\n");
+        let shown = shell.ends();
+        assert!(!shown.contains("Go on?"), "{shown}");
+    };
+    let pay = format!("'{PROGRAM}' wallet --timeout 600 pay < request");
+    run(format!("( {pay} & ) | cat"));
+    assert_eq!(alice.spendable(), 700);
+    harbormint_known_bug::fails(468, "Go on?", || run(format!("exec {pay}")));
+}

@@ -143,3 +143,17 @@ fn a_request_that_was_paid_offline_says_so_however_little_is_left() {
     alice.succeeds(&pay);
     assert_eq!(alice.error(&pay), 731);
 }
+
+#[test]
+fn a_restored_history_ends_with_the_lock_that_is_still_to_be_handed_over() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, bob) = alice_and_bob(folder.path());
+    let [first, _, last] =
+        [64, 99, 32].map(|price| alice.token(&format!("pay {}", bob.request(price))));
+    for token in [first, last] {
+        bob.succeeds(&format!("receive {token}"));
+    }
+    let (heir, _) = alice.restore(&local, "--direct");
+    let newest = &heir.succeeds("history --last 1")["operations"][0];
+    harbormint_known_bug::fails(467, "buried", || assert_eq!(newest["amount"], 99, "buried"));
+}

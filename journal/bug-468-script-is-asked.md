@@ -1,0 +1,21 @@
+# Bug 468: Some scripts are asked "Go on?"
+
+## How it showed
+
+A separate test of the wallets ran scripts from a terminal, with `( harbormint wallet pay < request & ) | cat` and with `exec harbormint wallet pay < request`. Both waited for an answer.
+
+## The cause
+
+Since [bug 248](bug-248-pay-from-a-file.md), any parent in another process group passed for an interactive shell, also the one that adopts an orphan.
+
+## The fix
+
+The parent must be in the same session. That mends the first script. The ids now come from `nix`, which only the lab had used: the group of init may be 0, and `rustix` cannot represent that.
+
+## Still open
+
+After `exec`, the wallet has the parent, group and terminal of a typed command. Not to ask there would bring back bug 248, in which a person pays unseen. `--json` asks nothing.
+
+## The test
+
+[`terminals.rs`](../crates/harbormint/tests/wallet/terminals.rs), where the open case is expected to fail.
