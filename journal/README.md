@@ -264,6 +264,11 @@ All are mended unless they say otherwise.
 - [242](bug-242-backup-copied-over.md): a backup that was copied over the folder passed for the original.
 - [243](bug-243-copy-restored-itself.md): a copy restored itself unasked, and voided payments.
 - [244](bug-244-disk-image-printed-spent-tokens.md): a disk image showed spent money, and printed it in a token.
+- [460](bug-460-copy-demoted-its-original.md): a `receive` in a backup made the original a copy.
+- [461](bug-461-overtaken-shop-payment.md): a shop's token that a restore took back read `spent`.
+- [462](bug-462-sends-used-up-the-change.md): online sends used up the change for paying offline.
+- [463](bug-463-sends-piled-up-notes.md): large online sends piled up notes.
+- [464](bug-464-take-back-lost-the-receipt.md): a first `take-back` gave up the shop's receipt.
 - [245](bug-245-waiting-request-lost-its-sale.md): `request --wait` lost a sale, or misreported it.
 - [246](bug-246-silent-shop.md): a silent shop lost its proof, and stopped `check`.
 - [247](bug-247-paste-at-a-terminal.md): a paste was cut short, or ran on into the shell.

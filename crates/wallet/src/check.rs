@@ -128,13 +128,16 @@ impl Wallet {
     ) -> Result<Option<Operation>, Error> {
         let notes = self.store.notes_of(number, State::Sent)?;
         let gone: Vec<_> = notes.iter().filter(|n| spent.contains(&n.serial)).copied().collect();
+        // A restore cannot have taken a token that was seen spent before it.
+        let is_overtaken =
+            tokens_end_as == Status::Overtaken && self.kept_for_shop(number)?.is_none();
         self.count_as_paid(&gone)?;
         let Some(mut payment) = self.store.operation(number)? else { return Ok(None) };
         if let Some(token) = self.store.locked_token(number)? {
             if telltale(&token).is_some_and(|serial| spent.contains(&serial)) {
                 self.end(&mut payment, Status::Done)?;
             }
-        } else if payment.lost == payment.amount && !self.awaits_shop(number)? {
+        } else if payment.lost == payment.amount && (is_overtaken || !self.awaits_shop(number)?) {
             self.forget(&notes)?;
             self.end(&mut payment, tokens_end_as)?;
         }

@@ -51,10 +51,11 @@ impl Wallet {
         if self.store.is_anchored()? { Ok(()) } else { self.become_copy() }
     }
 
-    /// Leaves the address to the original.
+    /// Leaves the address and the series to the original, which would take a used tag to mean that it is the copy.
     fn become_copy(&self) -> Result<(), Error> {
         self.store.transact(|| {
             self.store.mark_copy(true)?;
+            self.store.count(Counters::leave_series)?;
             self.draw_address()
         })
     }

@@ -42,6 +42,7 @@ impl Wallet {
         inputs: Inputs,
         wanted: Wanted,
     ) -> Result<(), Error> {
+        self.part_from_original()?;
         let is_contested = operation.kind.is_contested();
         let take = if is_contested { Counters::take_contested } else { Counters::take_own };
         // A token pays once: no other operation can make a request with this salt, and share its receipt.

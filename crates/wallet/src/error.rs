@@ -92,6 +92,8 @@ pub enum Error {
     Repeated(Box<Operation>),
     #[error("operation {0} is not a payment that waits to be claimed")]
     NoToken(u64),
+    #[error("the token of operation {0} is spent, and its shop is no longer asked for a receipt")]
+    ShopGivenUp(u64),
     #[error("the token is locked to someone else")]
     OtherPayee,
     #[error(
@@ -154,7 +156,7 @@ impl Error {
             Self::NoChange { .. } => 713,
             Self::OtherMint => 714,
             Self::SeenBefore | Self::Repeated(_) => 715,
-            Self::NoToken(_) => 716,
+            Self::NoToken(_) | Self::ShopGivenUp(_) => 716,
             Self::OtherPayee => 717,
             Self::OtherAddress => 718,
             Self::Words(_) => 719,

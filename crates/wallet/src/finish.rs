@@ -123,6 +123,8 @@ impl Wallet {
             };
             return self.end(operation, status);
         }
+        // A copy has the room of its own series.
+        self.part_from_original()?;
         if kind == Kind::Receive && self.store.count(|counters| counters.are_scarce())? {
             let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
             let spent = network.check(&serials).await?;

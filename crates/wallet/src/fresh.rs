@@ -1,14 +1,14 @@
 //! Making a token with a network: from notes that no copy of the wallet's files can have spent.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Note, PaymentRequest, Token};
+use harbormint_protocol::{Amount, Note, NoteFee, PaymentRequest, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     Error, Failure, Network, Operation, Wallet, Written,
     change::select,
-    gather::{Fit, play},
-    plan::{makes_short_token, renew},
+    gather::Fit,
+    plan::{makes_short_token, play, renew, sweep},
     store::State,
     wallet::worth,
 };
@@ -44,6 +44,16 @@ impl Wallet {
         amount: Amount,
         request: Option<&PaymentRequest>,
     ) -> Result<Vec<Note>, Error> {
+        // The stock for a large token brings more notes than its request hands in.
+        if self.fee() == NoteFee::default()
+            && self.rehearse_renewal(amount)?.is_some()
+            && let Some(plan) = sweep(self.spendable(amount)?)?
+        {
+            match self.prepare(network, plan).await {
+                Err(Error::Preparing(Failure::Closed(_))) => {}
+                swept => _ = swept?,
+            }
+        }
         while self.rehearse_renewal(amount)?.is_some()
             && let Some(plan) = renew(self.spendable(amount)?, amount, self.fee())?
         {

@@ -12,7 +12,7 @@ use crate::{
     change::{price, select},
     draft::Wanted,
     limits::DELIVERED_NOTES_MAX,
-    plan::{Plan, merge, shorten, split, tidy},
+    plan::{Plan, merge, play, shorten, split, tidy},
     store::State,
     wallet::worth,
 };
@@ -178,16 +178,6 @@ impl Wallet {
             !self.has_met_closed_keyset()? && self.rehearse(amount, Fit::ShortToken).is_ok();
         Ok(if can_shorten { Fit::ShortToken } else { Fit::Token })
     }
-}
-
-/// Does to `held` what `plan` would, as far as denominations go.
-pub(crate) fn play(held: &mut Vec<Note>, Plan { inputs, outputs }: &Plan) {
-    for input in inputs {
-        if let Some(at) = held.iter().position(|note| note == input) {
-            held.swap_remove(at);
-        }
-    }
-    held.extend(outputs.iter().map(|&denomination| Note { denomination, ..inputs[0] }));
 }
 
 /// The request that brings `held` nearer to having `amount` in notes that `fit`, unless it has.

@@ -6,11 +6,7 @@
 
 use harbormint_protocol::Position;
 
-use crate::{
-    Error, Wallet,
-    counters::{Counters, series_of},
-    store::State,
-};
+use crate::{Error, Wallet, counters::Counters, store::State};
 
 impl Wallet {
     /// Returns whether `position` is past a loss that is new to the wallet. Then it has dealt with that,
@@ -22,7 +18,7 @@ impl Wallet {
         self.store.transact(|| {
             self.outdate_backups()?;
             self.store.set_leaps(position.leaps())?;
-            self.store.count(|it| *it = Counters::draw(&[series_of(it.next)].into()))?;
+            self.store.count(Counters::leave_series)?;
             self.store.set_notices_read(0, self.store.notices_read()?.1)?;
             self.share_pending()?;
             // A copy must not take the money from its original unasked.

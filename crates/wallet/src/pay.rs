@@ -97,7 +97,7 @@ impl Wallet {
         (proxy, patience): (&Proxy, Duration),
         number: u64,
     ) -> Result<Delivery, Error> {
-        let token = self.token(number)?;
+        let token = self.kept_token(number)?;
         let request = self.request_of(number)?.ok_or(Error::NoToken(number))?;
         let origin = request.terms().origin().ok_or(Error::NoToken(number))?;
         check_gateway_via(origin, proxy)?;

@@ -104,17 +104,41 @@ pub(crate) fn renew(
     fee: NoteFee,
 ) -> Result<Option<Plan>, Overflow> {
     let selection = select(held.clone(), amount);
-    // A stock hides the amount, but where notes cost a fee it is too dear to buy for every token.
-    if fee == NoteFee::default()
-        && is_short(selection.taken.len(), amount)
-        && let Some(plan) =
-            split(Selection { taken: Vec::new(), left: held, missing: amount }, amount, fee)?
-        && plan.inputs.len() <= INPUTS_MAX
-        && makes_short_token(&plan.outputs, amount)
+    let exact = exactly(&selection, amount, fee)?;
+    let whole = Selection { taken: Vec::new(), left: held.clone(), missing: amount };
+    let stocked = split(whole, amount, fee)?.filter(|plan| {
+        is_short(selection.taken.len(), amount)
+            && plan.inputs.len() <= INPUTS_MAX
+            && makes_short_token(&plan.outputs, amount)
+    });
+    // A stock hides the amount. Where notes cost a fee, it is bought only to keep change for paying offline.
+    if fee != NoteFee::default()
+        && let (Some(cheap), Some(dear)) = (&exact, &stocked)
+        && reach_after(&held, cheap, amount)?
+            >= Amount(
+                reach_after(&held, dear, amount)?.0.min(amount.0.saturating_mul(SPLIT_FACTOR)),
+            )
     {
-        return Ok(Some(plan));
+        return Ok(exact);
     }
-    exactly(&selection, amount, fee)
+    Ok(stocked.or(exact))
+}
+
+/// The [`reach`] that is left once `plan` is carried out, and its new notes have paid `amount`.
+fn reach_after(held: &[Note], plan: &Plan, amount: Amount) -> Result<Amount, Overflow> {
+    let mut held = held.to_vec();
+    play(&mut held, plan);
+    reach(select(held, amount).left)
+}
+
+/// Does to `held` what `plan` would, as far as denominations go.
+pub(crate) fn play(held: &mut Vec<Note>, Plan { inputs, outputs }: &Plan) {
+    for input in inputs {
+        if let Some(at) = held.iter().position(|note| note == input) {
+            held.swap_remove(at);
+        }
+    }
+    held.extend(outputs.iter().map(|&denomination| Note { denomination, ..inputs[0] }));
 }
 
 /// Whether few enough of these notes are worth exactly `amount`.
@@ -151,8 +175,13 @@ pub(crate) fn tidy(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
         let inputs = cover(&mut notes, aim);
         return Ok(Some(Plan { outputs: stock(worth(&inputs)?, free), inputs }));
     }
+    sweep(notes)
+}
+
+/// Merges a pile of spare notes at a mint with no fee, if there is one.
+pub(crate) fn sweep(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
     let inputs = spare(&mut notes, 2 * SPARE_NOTES_MAX);
-    let outputs = restock(worth(&inputs)?, &notes, free);
+    let outputs = restock(worth(&inputs)?, &notes, NoteFee::default());
     Ok(Some(Plan { inputs, outputs }).filter(|plan| plan.inputs.len() >= SPARE_NOTES_MAX))
 }
 

@@ -47,6 +47,7 @@ impl Wallet {
     /// Reissues the notes of an unclaimed payment, so that its token is worth nothing.
     ///
     /// If the payee has been quicker, it ends in [`Failure::Spent`](crate::Failure::Spent).
+    /// A second call then stops waiting for a shop's receipt, with [`Error::ShopGivenUp`].
     pub async fn take_back(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -55,8 +56,11 @@ impl Wallet {
         if self.store.locked_token(number)?.is_some() {
             return Err(Error::OtherPayee);
         }
-        self.stop_asking_shop(number)?;
-        let token = self.token(number)?;
+        let token = self.kept_token(number)?;
+        if self.came_too_late(number)? {
+            self.stop_asking_shop(number)?;
+            return Err(Error::ShopGivenUp(number));
+        }
         self.receive(network, &token).await
     }
 

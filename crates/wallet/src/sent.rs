@@ -2,7 +2,11 @@
 
 use harbormint_protocol::Note;
 
-use crate::{Error, Kind, Operation, Status, Wallet, store::State, wallet::worth};
+use crate::{
+    Error, Kind, Operation, Status, Wallet,
+    store::{Exposure, State},
+    wallet::worth,
+};
 
 impl Wallet {
     /// Adds `spent` notes to what is known to be spent of the payments that had them, once each.
@@ -42,6 +46,7 @@ impl Wallet {
             if lost == amount && self.awaits_shop(payment.number)? && worth(&notes)? == amount {
                 for note in notes {
                     self.store.move_note(note.serial, State::Sent, payment.number)?;
+                    self.store.expose(note.serial, Exposure::Token)?;
                 }
                 status = Status::Unclaimed;
             }
@@ -50,10 +55,23 @@ impl Wallet {
         Ok(())
     }
 
+    /// Whether a take-back has found all the notes of this payment's token spent.
+    pub(crate) fn came_too_late(&self, number: u64) -> Result<bool, Error> {
+        let notes = self.store.notes_of(number, State::Sent)?;
+        notes.iter().try_fold(self.kept_for_shop(number)?.is_some(), |all, note| {
+            Ok(all && self.store.exposure(note.serial)? == Exposure::Token)
+        })
+    }
+
+    /// The payment with this number, if its token is spent and is kept for its shop's answer.
+    pub(crate) fn kept_for_shop(&self, number: u64) -> Result<Option<Operation>, Error> {
+        let is_spent = |op: &Operation| op.status == Status::Unclaimed && op.lost == op.amount;
+        Ok(self.store.operation(number)?.filter(is_spent))
+    }
+
     /// Ends a payment whose token is spent, and was kept for its shop's answer. Returns it if it did.
     pub(crate) fn stop_asking_shop(&self, number: u64) -> Result<Option<Operation>, Error> {
-        let is_spent = |op: &Operation| op.status == Status::Unclaimed && op.lost == op.amount;
-        let Some(mut payment) = self.store.operation(number)?.filter(is_spent) else {
+        let Some(mut payment) = self.kept_for_shop(number)? else {
             return Ok(None);
         };
         self.commit(&mut payment, |payment| {

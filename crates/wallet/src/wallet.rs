@@ -201,6 +201,12 @@ impl Wallet {
 
     /// The token of an unclaimed payment, again. Receiving it takes the payment back.
     pub fn token(&self, number: u64) -> Result<Token, Error> {
+        let token = self.kept_token(number)?;
+        self.kept_for_shop(number)?.map_or(Ok(token), |_| Err(Error::NoToken(number)))
+    }
+
+    /// [`Self::token`], also if it is spent and its shop is yet to answer.
+    pub(crate) fn kept_token(&self, number: u64) -> Result<Token, Error> {
         let notes = match i64::try_from(number) {
             Ok(_) => self.store.notes_of(number, State::Sent)?,
             Err(_) => Vec::new(),

@@ -113,3 +113,21 @@ fn a_restore_that_was_killed_as_it_made_the_folder_can_be_run_again() {
     fs::write(heir.0.join("wallet.sqlite"), "").unwrap();
     assert_eq!(heir.reads("restore", alice.says("words"))["balance"]["spendable"], 1000);
 }
+
+#[test]
+fn a_backup_that_takes_payments_does_not_make_its_original_a_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    bob.succeeds(&format!("receive {}", alice.token("send 100")));
+    let (backup, request) = (bob.copy_to("backup"), bob.request(20));
+    backup.succeeds(&format!("receive {}", alice.token("send 10")));
+    assert_eq!(bob.when_answered("balance")["is_copy"], false);
+
+    // This one's first request is for work that it finds pending.
+    bob.succeeds(&format!("receive --offline {}", alice.token("send 10")));
+    bob.copy_to("later").when_answered("balance");
+    assert_eq!(bob.when_answered("balance")["is_copy"], false);
+    bob.succeeds(&format!("receive {}", alice.token(&format!("pay {request}"))));
+    alice.succeeds(&format!("receive {}", bob.token("send 50")));
+    assert_eq!(bob.succeeds("restore")["balance"]["spendable"], 90);
+}

@@ -57,6 +57,13 @@ impl Shop {
         format!("pay {}", PaymentRequest::sign(terms, &self.keys.payee_key(salt)).unwrap())
     }
 
+    /// The number of a payment whose token `till` has taken, and for which `payer` has no receipt.
+    fn takes_silently(&self, payer: &Member, till: &Member) -> Value {
+        let paid = payer.succeeds(&(self.pay(16) + " --offline"));
+        till.succeeds(&format!("receive {}", paid["token"].as_str().unwrap()));
+        paid["operation"]["number"].clone()
+    }
+
     /// What a command says that is stopped once the shop has its token.
     fn interrupts(&self, payer: &Member, arguments: &str) -> (Option<i32>, Value) {
         let command = payer.start(&format!("{arguments} --timeout 600"));
@@ -97,11 +104,7 @@ fn a_shop_is_asked_for_its_receipt_also_once_its_token_is_seen_spent() {
     let folder = tempfile::tempdir().unwrap();
     let (local, alice, bob) = alice_and_bob(folder.path());
     let shop = Shop::open(&local);
-    let [asked, too_late, given_up] = [(); 3].map(|()| {
-        let paid = alice.succeeds(&(shop.pay(16) + " --offline"));
-        bob.succeeds(&format!("receive {}", paid["token"].as_str().unwrap()));
-        paid["operation"]["number"].clone()
-    });
+    let [asked, too_late, given_up] = [(); 3].map(|()| shop.takes_silently(&alice, &bob));
     assert_eq!(alice.succeeds(&format!("check {asked}"))["operation"]["status"], "spent");
     for (number, code) in [(&too_late, 201), (&given_up, 201), (&given_up, 716)] {
         assert_eq!(alice.error(&format!("take-back {number}")), code);
@@ -130,4 +133,34 @@ fn a_shop_gets_no_token_with_more_notes_than_it_takes() {
     assert_eq!(alice.spendable(), all);
     alice.succeeds(&shop.pay(all - 200));
     assert!(shop.tokens.recv().unwrap().parse::<Token>().unwrap().notes.len() <= 128);
+}
+
+#[test]
+fn a_shops_token_that_a_restore_took_back_is_overtaken_unless_it_was_seen_spent_before() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, bob) = alice_and_bob(folder.path());
+    let shop = Shop::open(&local);
+    let claimed = shop.takes_silently(&alice, &bob);
+    alice.succeeds(&format!("check {claimed}"));
+    let unseen = &alice.succeeds(&(shop.pay(16) + " --offline"))["operation"]["number"];
+    Member(folder.path().join("heir")).reads("restore", alice.says("words"));
+    shop.answers.store(true, SeqCst);
+    alice.succeeds("check");
+    assert_eq!(alice.succeeds(&format!("check {unseen}"))["operation"]["status"], "overtaken");
+    assert_eq!(alice.error(&format!("token {unseen}")), 716);
+    alice.succeeds(&format!("proof {claimed}"));
+}
+
+#[test]
+fn a_first_take_back_of_a_token_that_was_seen_spent_keeps_the_shops_receipt() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, bob) = alice_and_bob(folder.path());
+    let shop = Shop::open(&local);
+    let number = shop.takes_silently(&alice, &bob);
+    alice.succeeds(&format!("check {number}"));
+    assert_eq!(alice.error(&format!("take-back {number}")), 201);
+    assert_eq!(alice.error(&format!("token {number}")), 716);
+    shop.answers.store(true, SeqCst);
+    alice.succeeds("check");
+    alice.succeeds(&format!("proof {number}"));
 }

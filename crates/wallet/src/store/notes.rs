@@ -34,6 +34,8 @@ impl State {
 }
 
 /// Who else may know a note that has joined the balance because an overdrawn mint did not reissue it.
+///
+/// The notes of a shop's token have one too, once a take-back has failed to reissue them.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Exposure {
     None,

@@ -252,3 +252,27 @@ async fn a_fresh_token_costs_what_was_quoted_and_no_image_of_the_wallet_has_its_
         assert_eq!(image.send_fresh(&network, before).await.err().unwrap().code(), 201);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fresh_tokens_leave_change_for_paying_offline() {
+    let world = World::with_fee(1, 1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100_000).await);
+    for price in (1..=15).map(|turn| Amount(turn * 7919 % 1900 + 100)) {
+        let left = alice.holds().spendable.0 - price.0 - alice.quote_fresh(price, None).unwrap().0;
+        alice.send_fresh(&network, price).await.unwrap().saved().unwrap();
+        assert_eq!(alice.holds().spendable.0, left);
+        assert!((1..=price.0).step_by(37).all(|it| alice.can_send(Amount(it))), "after {price}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fresh_tokens_pile_up_no_notes_where_those_are_free() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 500_000_000).await);
+    for price in (1..=15).map(|turn| Amount(turn * 333_331)) {
+        alice.send_fresh(&network, price).await.unwrap().saved().unwrap();
+    }
+    let all = alice.holds().spendable;
+    let count = alice.send(all).unwrap().1.notes.len();
+    assert!(count <= 256, "{count} notes");
+}
