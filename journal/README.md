@@ -294,6 +294,7 @@ All are mended unless they say otherwise.
 - [280](bug-280-wrong-sums-in-lines-and-quotes.md): lines and quotes had wrong sums.
 - [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet. **Open.**
 - [282](bug-282-opening-undid-a-commit.md): opening a shared `NodeStore` undid another process's commit.
+- [470](bug-470-node-store-grew-in-a-loop.md): the fix of 282 let a loop of calls fill the memory.
 - [283](bug-283-arabic-comma.md): the Arabic comma sent a thousand times the amount.
 - [284](bug-284-surplus-called-final.md): a stall was told of a surplus that was not final.
 - [285](bug-285-recovered-rest.md): a rest that was recovered left its sale missing.
@@ -308,6 +309,8 @@ All are mended unless they say otherwise.
 - [301](bug-301-sale-in-parts.md): a stall read "Paid" with most of the price at risk.
 - [302](bug-302-no-new-payment.md): a real payment was called "no new payment".
 - [303](bug-303-restored-shop.md): a restored shop took a second payment for one request. **Partly mended.**
+- [471](bug-471-upgrade-cancels-a-restored-shops-requests.md): the upgrade cancels a restored shop's open requests. **Kept on purpose.**
+- [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends use up its change. **Open.**
 - [304](bug-304-overtaken-till.md): a till that knew of a restore elsewhere called a spent token final.
 - [305](bug-305-shop-answers.md): a shop refused a token in doubt, and never answered for one under the fee.
 - [306](bug-306-example-shop.md): the example shop missed an order that `resume` finished.
@@ -324,6 +327,7 @@ All are mended unless they say otherwise.
 - [334](bug-334-stale-denials.md): a gateway denied a deposit that the reserve had made.
 - [335](bug-335-leftovers-of-an-index.md): a kill in an index build filled the disk for good.
 - [336](bug-336-held-until-the-mint-closed.md): one hung disk closed the mint for good.
+- [337](bug-337-three-tests-under-load.md): three tests failed on an overloaded machine.
 - [350](bug-350-written-off-receipt-is-paid.md): a redemption that was written off is still paid. **Open.**
 - [351](bug-351-copy-takes-a-debit.md): a copy of the reserve made a debit that the original had refused.
 - [352](bug-352-restart-on-a-copy.md): a restart trusted the rows of a copy.
