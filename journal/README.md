@@ -362,3 +362,7 @@ All are mended unless they say otherwise.
 - [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. **Open.**
 - [443](bug-443-survivor-and-reserve-moved.md): a signed restart finds nothing once the survivor and the reserve have both moved. **Open.**
 - [450](bug-450-offer-of-nothing.md): a restore's offer outlives its money. **Open.**
+- [475](bug-475-backup-that-lacks-only-rows.md): the reserve missed a backup that lacked only rows.
+- [476](bug-476-moved-reserve-not-backed.md): the audit called a mint "NOT backed" whose reserve was moved whole.
+- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause. **Open.**
+- [478](bug-478-status-through-a-tunnel.md): `status` through a tunnel needs a password, and no document said so.

@@ -9,7 +9,7 @@
 **The fix** has two parts.
 
 - Guardians ask the reserve about the pin once a second anyway. If the journal has grown, they now order that answer, which moves the pin.
-- The reserve keeps an anchor, as the wallet does. A copy gives members' transfers no new verdict, and answers each question about a pin with "diverged". So the existing pause, alert and status line report it, and the audit fails.
+- The reserve keeps an anchor, as the wallet does. A copy gives members' transfers no new verdict, and answers each question about a pin with "diverged". So the existing pause, alert and status line report it, and the audit does not pass.
   `reserve confirm` or an adoption ends that. It takes a stored flag, since a second start finds its new anchor. `commits` could not do the job: a backup brings its own.
 
 | option | why not |
@@ -18,7 +18,7 @@
 | a copy goes on by itself once it extends the pin | The same. |
 | a copy does not start | Its rows still hold old folders back, though they [open none](bug-431-rows-of-a-copied-reserve.md), and operators need its journal and board. |
 | a new anchor only at each start | A backup of a running reserve, copied over the folder, would find its anchor. |
-| a new anchor in each commit | Rows are committed with every block, and a stale row opens no guardian's copy. It does open an image, if a backup that lacks only rows is written over the reserve's folder in place. |
+| a new anchor in each commit | Rows are committed with every block, and answers wait for them. They have [an anchor of their own](bug-475-backup-that-lacks-only-rows.md). |
 
 **The cost.** A commit with a verdict, payout or approval has three more syncs, and rows that share it wait for them. Not measured.
 Each guardian orders up to one more entry a second while the journal grows. A move to a new disk takes one command.

@@ -240,14 +240,22 @@ impl Findings {
         }
     }
 
-    /// The verdict.
+    /// Whether the mint is known to be fully backed.
     pub fn is_backed(&self) -> bool {
+        self.shows_no_loss() && !self.is_copy
+    }
+
+    /// A copy that shows no loss has no verdict: it may be whole, or lack what no guardian has seen.
+    pub fn has_verdict(&self) -> bool {
+        !(self.is_copy && self.shows_no_loss())
+    }
+
+    fn shows_no_loss(&self) -> bool {
         self.shortfall() == 0
             && !self.is_overdrawn
             && !self.is_halted
             && !self.is_unmatched
             && self.divergence.is_none()
-            && !self.is_copy
     }
 
     /// What the reserve lacks, by the checkpoint or by the current books.

@@ -2,7 +2,7 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use harbormint_audit::{Findings, Reckoning, audit};
 use harbormint_client::amendments::follow_mint;
@@ -53,6 +53,12 @@ impl Command {
             follow_mint(&federation, None, timeout).await;
             let findings =
                 audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
+            ensure!(
+                findings.has_verdict(),
+                "the reserve runs from a copy of its folder, which may lack movements that no \
+                 guardian has seen. Its keeper must start the newest folder, or run `harbormint \
+                 reserve confirm` if this is it"
+            );
             Ok((federation, findings))
         })
     }
@@ -106,9 +112,6 @@ fn describe(federation: &Federation, findings: &Findings) {
         }
         0 if findings.divergence.is_some() => {
             println!("The mint is NOT backed: it relies on movements that the reserve has lost.");
-        }
-        0 if findings.is_copy => {
-            println!("The mint is NOT backed: the reserve may have lost movements.");
         }
         0 => println!("The mint is fully backed."),
         shortfall => {

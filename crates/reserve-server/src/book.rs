@@ -27,6 +27,8 @@ pub(crate) struct Book {
     pub terms: Terms,
     /// Whether a verdict, payout or approval has been added since the folder's anchor was made.
     pub has_news: bool,
+    /// Whether a row has been stored since the rows' anchor was recorded.
+    pub has_new_rows: bool,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -52,7 +54,8 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, terms, has_news: false, mints };
+        let mut book =
+            Self { identity, tables, terms, has_news: false, has_new_rows: false, mints };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)

@@ -5,7 +5,7 @@
 //! knows whether there is a newer folder.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
     path::{Path, PathBuf},
 };
@@ -14,7 +14,7 @@ use harbormint_anchor::Anchor;
 use harbormint_protocol::{Era, FederationId, decode, encode};
 use rusqlite::Result;
 
-use crate::{book::Book, tables::Tables};
+use crate::{book::Book, rows::anchor::RowsAnchorage, tables::Tables};
 
 /// `folder` has no row in a database from before there were anchors.
 pub(crate) const SCHEMA: &str = "
@@ -26,24 +26,32 @@ pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS restarted_here (mint BLOB PRIMARY KEY, era BLOB NOT NULL) STRICT;
 ";
 
-/// The subfolder that holds the anchor.
-pub(crate) struct Anchorage(PathBuf);
+/// The subfolder that holds the anchors.
+pub(crate) struct Anchorage {
+    home: PathBuf,
+    pub rows: RowsAnchorage,
+}
 
 impl Anchorage {
-    /// Marks `book` as a copy unless its anchor is in `folder`.
+    /// Marks `book` as a copy unless its anchors are in `folder`.
     pub fn open(folder: &Path, book: &mut Book) -> io::Result<Self> {
-        let anchorage = Self(folder.join("anchor"));
-        fs::create_dir_all(&anchorage.0)?;
+        let home = folder.join("anchor");
+        let anchorage = Self { rows: RowsAnchorage::open(&home)?, home };
         File::open(folder)?.sync_all()?;
-        let recorded = book.tables.read("SELECT anchor FROM folder", (), |row| row.get(0));
-        let is_original = match recorded.map_err(io::Error::other)? {
-            Some::<Vec<u8>>(bytes) => {
-                decode::<Anchor>(&bytes).map_or(Ok(false), |it| it.is_in(&anchorage.0))?
-            }
-            None => true,
+        let finds = |query, place: &Path| {
+            let recorded = book.tables.read(query, (), |row| row.get::<_, Vec<u8>>(0));
+            let is_there =
+                |it: Vec<u8>| decode::<Anchor>(&it).map_or(Ok(false), |it| it.is_in(place));
+            recorded.map_err(io::Error::other)?.map(is_there).transpose()
         };
+        let has_its_rows =
+            finds("SELECT anchor FROM rows_anchor", &anchorage.rows.0)? != Some(false);
+        let is_original = finds("SELECT anchor FROM folder", &anchorage.home)?
+            .is_none_or(|it| it && has_its_rows);
+        let rows_anchor = anchorage.rows.create()?;
         anchorage.transact(book, |book| {
             book.has_news = true;
+            book.anchor_rows(&rows_anchor)?;
             if !is_original {
                 book.tables.set_copy(true)?;
                 book.tables.write("DELETE FROM restarted_here", ())?;
@@ -51,6 +59,7 @@ impl Anchorage {
             }
             Ok(())
         })?;
+        rows_anchor.remove_others(&anchorage.rows.0)?;
         Ok(anchorage)
     }
 
@@ -62,7 +71,7 @@ impl Anchorage {
     ) -> io::Result<T> {
         let done = book.transact(|book| {
             let answers = calls(book)?;
-            let renew = || Anchor::create(&self.0, "../lock");
+            let renew = || Anchor::create(&self.home, "../lock");
             let anchor = std::mem::take(&mut book.has_news).then(renew).transpose();
             if let Ok(Some(anchor)) = &anchor {
                 let query =
@@ -72,7 +81,7 @@ impl Anchorage {
             Ok((answers, anchor))
         });
         let (answers, anchor) = done.map_err(io::Error::other)?;
-        anchor?.map_or(Ok(()), |it| it.remove_others(&self.0))?;
+        anchor?.map_or(Ok(()), |it| it.remove_others(&self.home))?;
         Ok(answers)
     }
 }

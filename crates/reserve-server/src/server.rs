@@ -53,6 +53,7 @@ use crate::{
     folder,
     merit::Known,
     price,
+    rows::anchor::Spare,
     watermark::Watermark,
 };
 
@@ -101,9 +102,16 @@ pub async fn serve_on(
     let mints = Vec::from_iter(book.federations().cloned());
     let asked = vec![OnceCell::new(); mints.len()];
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
+    let (supplier, spares) = mpsc::channel(1);
+    let waker = calls.clone();
+    // If the line is full, the book is awake.
+    let supply = anchorage.rows.clone().supply(supplier, move || {
+        let nothing: Call = Box::new(|_| Ok(Box::new(|| ())));
+        _ = waker.try_send(nothing);
+    });
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, &anchorage, watermark, waiting)
+        keep(book, &anchorage, watermark, waiting, spares)
     });
     let run = Nonce(rand::random());
     let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
@@ -145,6 +153,7 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
+        failed = supply => failed.map(|never| match never {}),
         kept = keeper => kept?,
     }
 }
@@ -184,13 +193,20 @@ fn keep(
     anchorage: &Anchorage,
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
+    mut spares: mpsc::Receiver<Spare>,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
-        let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
-        let tells: Vec<_> = anchorage.transact(&mut book, work)?;
+        let work = |book: &mut Book| {
+            let tells: rusqlite::Result<Vec<_>> = calls.drain(..).map(|call| call(book)).collect();
+            Ok((tells?, book.take_spare(&mut spares)?))
+        };
+        let (tells, supplier) = anchorage.transact(&mut book, work)?;
         watermark.raise(book.commits().map_err(io::Error::other)?)?;
         tells.into_iter().for_each(|tell| tell());
+        if let Some(supplier) = supplier {
+            _ = supplier.send(());
+        }
     }
     Ok(())
 }

@@ -57,7 +57,7 @@ fn a_copy_gives_no_verdict_and_pauses_the_mint_until_its_keeper_confirms_it() {
                 put_back(local, "true");
             }
             until_all(local, |it| it.pause.is_some());
-            audit(&invite(local), 1, "runs from a copy").await;
+            assert!(!audit(&invite(local), 3, "runs from a copy").await.contains("backed"));
             assert!(shell.fail(&adopt(local, 0)).contains("reserve confirm"));
             assert!(shell.fail(&confirm).contains("stopped reserve"));
 
@@ -73,12 +73,29 @@ fn a_copy_gives_no_verdict_and_pauses_the_mint_until_its_keeper_confirms_it() {
 }
 
 #[test]
+fn the_audit_of_a_reserve_that_was_moved_whole_has_no_verdict_until_it_is_confirmed() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[0]).await;
+        put_back(local, r#"mv "$1" "$2"; cp -a "$2" "$1""#);
+        let said = audit(&invite(local), 3, "No verdict: the reserve runs from a copy").await;
+        assert!(said.contains("reserve confirm") && !said.contains("backed"), "{said}");
+
+        local.kill(Node::Reserve).unwrap();
+        harbormint_reserve_server::confirm(&local.layout().data(Node::Reserve)).unwrap();
+        local.start_all().unwrap();
+        audit(&invite(local), 0, "fully backed").await;
+    });
+}
+
+#[test]
 fn an_adoption_does_for_the_keepers_word() {
     with_federation(4, async |local, member| {
         back_up(local, "old");
         funded(&member, 777).await;
         until_all(local, |it| it.pin.head.length == 1);
         put_back(local, REPLACE);
+        let said = audit(&invite(local), 1, "movements that the reserve has lost").await;
+        assert!(said.contains("NOT backed") && said.contains("runs from a copy"), "{said}");
         (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
         member.deposit(&[0]).await;
     });

@@ -1,5 +1,6 @@
 //! Keeps the rows for each mint. See [`RowKeeper`](harbormint_reserve::RowKeeper).
 
+pub(crate) mod anchor;
 mod book;
 mod local;
 mod server;
