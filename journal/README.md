@@ -94,6 +94,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [floods](floods.md): the floods of the benchmark, and what they did to a mint without defences.
 - [policing-peers](policing-peers.md): what a cheat's messages can cost the other guardians.
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
+- [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
 
 **Bugs**
@@ -275,7 +276,7 @@ All are mended unless they say otherwise.
 - [248](bug-248-pay-from-a-file.md): `pay < request` asked nobody.
 - [465](bug-465-ctrl-c-spares-the-script.md): Ctrl-C at a prompt did not stop the script around it.
 - [466](bug-466-spent-paste-ends-the-request.md): a spent token ended `request --wait`.
-- [467](bug-467-restore-buries-a-lock.md): after a restore, `history` hides an unclaimed lock. **Open.**
+- [467](bug-467-restore-buries-a-lock.md): after a restore, `history` hid an unclaimed lock.
 - [468](bug-468-script-is-asked.md): a script that runs the wallet with `exec` is asked. **Open.**
 - [469](bug-469-ctrl-c-after-a-wrong-paste.md): after a wrong paste, Ctrl-C does not stop a bash script. **Open.**
 - [249](bug-249-gateways-after-an-amendment.md): amended gateways showed the member to the guardians, or were never tried.
@@ -332,7 +333,7 @@ All are mended unless they say otherwise.
 - [334](bug-334-stale-denials.md): a gateway denied a deposit that the reserve had made.
 - [335](bug-335-leftovers-of-an-index.md): a kill in an index build filled the disk for good.
 - [336](bug-336-held-until-the-mint-closed.md): one hung disk closed the mint for good.
-- [337](bug-337-three-tests-under-load.md): three tests failed on an overloaded machine.
+- [337](bug-337-tests-under-load.md): tests failed on an overloaded machine.
 - [350](bug-350-written-off-receipt-is-paid.md): a redemption that was written off is still paid. **Open.**
 - [351](bug-351-copy-takes-a-debit.md): a copy of the reserve made a debit that the original had refused.
 - [352](bug-352-restart-on-a-copy.md): a restart trusted the rows of a copy.

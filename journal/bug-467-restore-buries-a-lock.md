@@ -1,4 +1,4 @@
-# Bug 467: After a restore, `history` hides an unclaimed lock
+# Bug 467: After a restore, `history` hid an unclaimed lock
 
 ## How it showed
 
@@ -6,12 +6,16 @@ A separate test of the wallets restored a wallet with 20 claimed locks and an un
 
 ## The cause
 
-The restore gives unclaimed locks the lowest numbers, and `history` shows the highest.
+The restore gave unclaimed locks the lowest numbers, and `history` shows the highest.
 
-## Still open
+## The fix
 
-`history --last` shows them. Giving them the highest numbers mends it, and changes the number that two tests expect of a restored lock.
+They get the highest.
+
+## The cost
+
+None. The restore's own line still comes before all that it finds, so it may need `--last`.
 
 ## The test
 
-[`tills.rs`](../crates/harbormint/tests/wallet/tills.rs), where it is expected to fail.
+[`tills.rs`](../crates/harbormint/tests/wallet/tills.rs).

@@ -185,8 +185,8 @@ impl Wallet {
         let mut found =
             at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
                 .await?;
-        // What is still to be handed over comes first in the history.
-        found.sort_by_key(|it| matches!(it, Found::Locked { is_claimed: true, .. }));
+        // What is still to be handed over gets the highest numbers, which a short history shows.
+        found.sort_by_key(|it| matches!(it, Found::Locked { is_claimed: false, .. }));
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.

@@ -300,7 +300,7 @@ fn a_locked_payment_is_taken_offline_and_the_words_bring_back_the_rest() {
     // Both lose their devices, and with them the second token.
     let (alice, balance) = alice.restore(&local, "--direct");
     assert_eq!((&balance["spendable"], &balance["unclaimed"]), (&800.into(), &77.into()));
-    assert_eq!(alice.token("token 2"), kept);
+    assert_eq!(alice.token("token 3"), kept);
     let (bob, balance) = bob.restore(&local, "--direct");
     assert_eq!(balance["spendable"], 123);
     assert_eq!(bob.exits(1, &format!("receive --offline {handed}"))["error"]["code"], 718);
@@ -308,7 +308,7 @@ fn a_locked_payment_is_taken_offline_and_the_words_bring_back_the_rest() {
     assert_eq!(bob.succeeds("redeem 200")["balance"]["spendable"], 0);
     // Only a payment that the member names is asked about.
     assert_eq!(alice.succeeds("check")["balance"]["unclaimed"], 77);
-    assert_eq!(alice.succeeds("check 2")["balance"]["unclaimed"], 0);
+    assert_eq!(alice.succeeds("check 3")["balance"]["unclaimed"], 0);
 }
 
 #[test]

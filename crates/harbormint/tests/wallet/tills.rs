@@ -154,6 +154,5 @@ fn a_restored_history_ends_with_the_lock_that_is_still_to_be_handed_over() {
         bob.succeeds(&format!("receive {token}"));
     }
     let (heir, _) = alice.restore(&local, "--direct");
-    let newest = &heir.succeeds("history --last 1")["operations"][0];
-    harbormint_known_bug::fails(467, "buried", || assert_eq!(newest["amount"], 99, "buried"));
+    assert_eq!(heir.succeeds("history --last 1")["operations"][0]["amount"], 99);
 }

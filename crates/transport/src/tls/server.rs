@@ -84,8 +84,8 @@ impl Tls {
         let files = self.files.clone();
         let found = spawn_blocking(move || Loaded::read(&files)).await??;
         if found.chain != self.current.lock().chain {
-            tracing::info!(expires = %found.expiry, "serving a renewed TLS certificate");
             *self.current.lock() = found;
+            tracing::info!(expires = %self.expiry(), "serving a renewed TLS certificate");
         }
         Ok(())
     }

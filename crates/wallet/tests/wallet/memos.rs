@@ -27,7 +27,7 @@ async fn the_words_alone_bring_back_the_unclaimed_locked_payments() {
         heir.restore(&world.network(routes, Honest), None).await.unwrap();
         assert_eq!(heir.holds(), Balance { unclaimed: Amount(400), ..spendable(500) });
     }
-    assert_eq!(heir.locked_token(2).unwrap(), lost);
+    assert_eq!(heir.locked_token(3).unwrap(), lost);
 }
 
 #[tokio::test(start_paused = true)]
