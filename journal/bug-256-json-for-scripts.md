@@ -1,8 +1,25 @@
-# Bug 256: JavaScript rounds a large balance, and `send` cannot be repeated
+# Bug 256: JavaScript rounded a large balance
 
-**Open.** A separate review found both.
+## How it showed
 
-`--json` prints exact integers. A payment is at most 2^45, but a sum may pass 2^53, which `JSON.parse` rounds. Strings would break every program that reads today's numbers, so we changed nothing.
-The test in [`report.rs`](../crates/harbormint/src/wallet/report.rs) shows it.
+A separate review found it. A payment is at most 2^45, but a sum may pass 2^53, which `JSON.parse` rounds without a word.
 
-A `send` or `lock` that is run twice pays twice. A key for repeats would be a new feature. After a kill, `history` says whether it was made, and `pay` of a request is safe to repeat.
+## The cause
+
+`--json` printed every sum as a number.
+
+## The fix
+
+A number above 2^53 is printed as a string of digits. All others stay numbers.
+
+## The cost
+
+A program in another language that reads such sums must convert the string.
+
+## The test
+
+In [`output.rs`](../crates/harbormint/src/wallet/output.rs).
+
+## No bug
+
+The review also noted that a `send` or `lock` which is run twice pays twice. Those are two payments. After a kill, `history` says whether one was made, and `pay` of a request is safe to repeat.

@@ -14,7 +14,8 @@ The parent must be in the same session. That mends the first script. The ids now
 
 ## Still open
 
-After `exec`, the wallet has the parent, group and terminal of a typed command. Not to ask there would bring back bug 248, in which a person pays unseen. `--json` asks nothing.
+After `exec`, the wallet has the parent, group and terminal of a typed command. No fix is possible: a person who types `torsocks harbormint wallet pay < request`, or uses a launcher of their own,
+also runs a shell script that ends in `exec`. The processes, files and environment are the same, and that person must be asked, or pays unseen as in bug 248. `--json` asks nothing.
 
 ## The test
 

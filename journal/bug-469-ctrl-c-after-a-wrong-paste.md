@@ -1,17 +1,21 @@
-# Bug 469: After a wrong paste, Ctrl-C does not stop a bash script
+# Bug 469: After a wrong paste, Ctrl-C did not stop a bash script
 
 ## How it showed
 
-It was found while [bug 465](bug-465-ctrl-c-spares-the-script.md) was fixed. Once `request --wait` has refused a paste, Ctrl-C ends it with error 725, and the script goes on. A till's loop needs a second Ctrl-C.
+It was found while [bug 465](bug-465-ctrl-c-spares-the-script.md) was fixed. Once `request --wait` had refused a paste, Ctrl-C ended it with error 725, and the script went on. A till's loop needed a second Ctrl-C.
 
 ## The cause
 
 The wallet listens for Ctrl-C while it looks at a token, and Tokio never removes its handler. Bash gets the signal too, but stops only if its child has died of it.
 
-## Still open
+## The fix
 
-The wallet would have to put back the signal's default action. That takes unsafe code or a new dependency, and has not been tried.
+At a prompt, Ctrl-C puts the signal's default action back, and the wallet dies of it.
+
+## The cost
+
+One more dependency, `signal-hook`, in place of unsafe code.
 
 ## The test
 
-[`terminals.rs`](../crates/harbormint/tests/wallet/terminals.rs), where the open case is expected to fail.
+[`terminals.rs`](../crates/harbormint/tests/wallet/terminals.rs).

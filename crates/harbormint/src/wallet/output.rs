@@ -7,6 +7,7 @@ use std::{
 
 use harbormint_protocol::{NoteFee, WindDown};
 use harbormint_wallet::{Error, Operation};
+use serde_json::{Value, json};
 
 use super::{
     report::{self, Ending, Report},
@@ -75,8 +76,7 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     }
     if let Some(WindDown { notice, successor }) = &news.wind_down {
         let (notice, successor) = (&**notice, successor.as_deref());
-        report.json["winding_down"] =
-            serde_json::json!({ "notice": notice, "successor": successor });
+        report.json["winding_down"] = json!({ "notice": notice, "successor": successor });
         let next = successor.map(|invite| format!(" They recommend the mint {invite}"));
         report = report.adding(&format!(
             "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}",
@@ -89,6 +89,7 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     };
     let printed = if as_json {
         json["finished"] = news.finished.iter().map(wording::operation_json).collect();
+        quote_large_numbers(&mut json);
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {
         tell_news();
@@ -116,4 +117,28 @@ pub fn tell(text: &str) {
 
 fn write_line(mut output: impl Write, text: &str) -> io::Result<()> {
     if text.is_empty() { Ok(()) } else { writeln!(output, "{text}") }
+}
+
+/// JavaScript would round these without a word, so they become strings, as RFC 7493 advises.
+fn quote_large_numbers(json: &mut Value) {
+    match json {
+        Value::Number(number) if number.as_u64() > Some(1 << 53) => {
+            *json = number.to_string().into()
+        }
+        Value::Array(items) => items.iter_mut().for_each(quote_large_numbers),
+        Value::Object(fields) => fields.values_mut().for_each(quote_large_numbers),
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_of_doubles_gets_any_balance_exactly() {
+        let mut json = json!({ "sums": [{ "exact": 1u64 << 53, "large": (1u64 << 53) + 1 }] });
+        quote_large_numbers(&mut json);
+        assert_eq!(json, json!({ "sums": [{ "exact": 1u64 << 53, "large": "9007199254740993" }] }));
+    }
 }

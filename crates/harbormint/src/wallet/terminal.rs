@@ -9,6 +9,7 @@ use rustix::{
     process::{Signal, kill_process_group},
     termios::{LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcgetpgrp, tcsetattr},
 };
+use signal_hook::low_level::emulate_default_handler;
 
 /// A paste may come in pieces. After so long a silence it is over.
 const PASTE_PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
@@ -43,7 +44,11 @@ pub fn read(
         let _ = tcsetattr(io::stdin(), OptionalActions::Flush, &usual);
         let Some(signal) = ended? else { return Ok(()) };
         // The whole job gets it, with any script around this command. Another session's terminal names no job.
-        let _ = tcgetpgrp(io::stdin()).and_then(|job| kill_process_group(job, signal));
+        let sent = tcgetpgrp(io::stdin()).and_then(|job| kill_process_group(job, signal));
+        if sent.is_ok() && signal == Signal::INT {
+            // Bash stops only if its child dies of it, and Tokio never removes a handler.
+            let _ = emulate_default_handler(signal.as_raw());
+        }
         if signal != Signal::TSTP {
             return Err(Error::Stopped);
         }

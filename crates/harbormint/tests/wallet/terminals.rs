@@ -161,7 +161,7 @@ fn ctrl_c_stops_the_script_after_a_wrong_paste_too() {
     shell.shows(PASTE);
     shell.types("\x03");
     let shown = shell.ends();
-    harbormint_known_bug::fails(469, "went on", || assert!(!shown.contains("went on"), "{shown}"));
+    assert!(!shown.contains("went on"), "{shown}");
 }
 
 #[test]
