@@ -34,6 +34,11 @@ impl Wallet {
         Ok(self.account_keys()?.iter().map(|key| Address(account_of(key))).collect())
     }
 
+    /// Whether another device may have had payouts, to accounts that only a restore finds.
+    pub fn may_lack_accounts(&self) -> Result<bool, Error> {
+        Ok(self.store.has_met_other_device()?)
+    }
+
     /// Fills the standing account, at a reserve that has a faucet.
     pub async fn faucet(
         &mut self,
@@ -53,12 +58,12 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
     ) -> Result<Progress, Error> {
-        self.quote_deposit(amount)?;
+        let fee = self.quote_deposit(amount)?;
         let (payer, nonce) = (self.fund(network, amount).await?, Nonce(rand::random()));
         let (from, claim) = (Some(account_of(&payer)), Some(self.keys.claim(nonce).public()));
         let transfer = Transfer { from, to: self.federation.account(), amount, claim, nonce };
         let kind = Kind::Deposit(self.sign(transfer, &payer), DepositStep::Transferring);
-        let written = self.begin(kind, amount, |_| Ok(()))?;
+        let written = self.begin(kind, amount, |op| Ok(self.store.add_quote(op.number, fee)?))?;
         Ok(self.run(network, written).await)
     }
 

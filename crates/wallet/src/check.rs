@@ -92,6 +92,9 @@ impl Wallet {
                 _ => own.push(*note),
             }
         }
+        if !own.is_empty() {
+            self.store.set_met_other_device(true)?;
+        }
         self.forget(gone)?;
         self.count_as_paid(gone)?;
         let mut lines = Vec::new();

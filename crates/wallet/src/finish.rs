@@ -20,7 +20,7 @@ use crate::{
     locked,
     network::at_once,
     operation::InFlight,
-    plan::{padding, restock},
+    plan::padding,
     store::State,
 };
 
@@ -136,7 +136,10 @@ impl Wallet {
         if kind == Kind::Accept && is_first {
             network.ping().await?;
             let padding = self.padding_for(&notes)?;
-            if !padding.is_empty() {
+            let mut kept = self.store.notes(State::Held)?;
+            kept.retain(|note| !padding.contains(note));
+            let padded = Inputs::Notes([&notes[..], &padding].concat());
+            if !padding.is_empty() && self.notes_within_quote(operation, &padded, &kept)?.1 {
                 return self.commit(operation, |op| self.pad(op, notes, padding));
             }
         }
@@ -270,6 +273,7 @@ impl Wallet {
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
             operation.status = Status::Failed(Cause::Spent);
+            self.store.set_met_other_device(true)?;
         }
         // If another device has spent this padding, it has probably spent the next as well.
         let locked = self.store.notes_of(operation.number, State::Locked)?;
@@ -311,7 +315,8 @@ impl Wallet {
     /// If they are too little to buy one, they are paid out. That is free, and the fee would take them all.
     fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
         let budget = surplus(&inputs, Amount::ZERO, self.fee())?;
-        let notes = restock(budget, &self.store.notes(State::Held)?, self.fee());
+        let (notes, _) =
+            self.notes_within_quote(operation, &inputs, &self.store.notes(State::Held)?)?;
         let wanted = if notes.is_empty() { Wanted::cash(budget) } else { Wanted::notes(notes) };
         self.draft(operation, inputs, wanted)
     }

@@ -28,6 +28,7 @@ pub mod limits;
 #[cfg(test)]
 mod linking;
 mod locked;
+mod marks;
 mod network;
 mod notices;
 mod operation;
@@ -35,6 +36,7 @@ mod pasted;
 mod pay;
 mod plan;
 mod progress;
+mod quotes;
 mod receive;
 mod redeem;
 mod requests;
@@ -46,6 +48,7 @@ mod search;
 mod seed;
 mod sent;
 mod store;
+mod taken_back;
 mod wallet;
 
 pub use delivery::ShopRefusal;

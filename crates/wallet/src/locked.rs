@@ -13,7 +13,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
+    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
     change::price,
     draft::Wanted,
     finish::foreign,
@@ -34,7 +34,15 @@ impl Wallet {
     pub(crate) fn draw_address(&self) -> Result<(), Error> {
         self.store.set_salt(Salt(rand::random()))?;
         self.store.forget_own_requests()?;
+        self.store.forget_retired_salts()?;
         self.store.anchor_anew()
+    }
+
+    /// Draws an address, and keeps the present one and the requests for tokens that are reissued at
+    /// once. An exact copy of these files may have accepted such a token, and only the mint can tell.
+    pub(crate) fn retire_address(&self) -> Result<(), Error> {
+        self.store.retire_salts()?;
+        Ok(self.store.set_salt(Salt(rand::random()))?)
     }
 
     /// Makes a token for exactly `amount` that only `payee` can spend. It cannot be taken back.
@@ -96,11 +104,19 @@ impl Wallet {
     /// The payment is final once [`Self::resume`] has reissued the notes. Until then, an exact copy of
     /// these files may have taken the same token.
     pub fn accept_offline(&mut self, token: &LockedToken) -> Result<Written, Error> {
+        self.begin_accept(token, false)
+    }
+
+    fn begin_accept(&self, token: &LockedToken, is_online: bool) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
         // The device that had the address may have given goods for this token already.
         let (standing, request) = (self.payee()?, self.store.own_request(token.payee.salt)?);
-        if token.payee != standing && request.is_none() {
+        let is_ours = match self.store.is_retired_salt(token.payee.salt)? {
+            true => is_online,
+            false => token.payee == standing || request.is_some(),
+        };
+        if !is_ours {
             return Err(Error::OtherAddress);
         }
         self.take_locked(token, Kind::Accept, request.as_ref())
@@ -112,7 +128,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
     ) -> Result<Progress, Error> {
-        let written = self.accept_offline(token)?;
+        let written = self.begin_accept(token, true)?;
         Ok(self.run(network, written).await)
     }
 
@@ -176,7 +192,9 @@ impl Wallet {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
         let state = State::incoming(kind);
+        let fee = self.quote_receive(&AnyToken::Locked(token.clone()))?;
         self.begin(kind, amount, |operation| {
+            self.store.add_quote(operation.number, fee)?;
             for locked in &token.notes {
                 // By serial alone: signatures have other forms, and tokens can be regrouped.
                 let note = token.payee.note(locked);

@@ -1,15 +1,12 @@
 //! Taking in a token that is not locked, also one of the wallet's own.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Note, Token};
+use harbormint_protocol::{Note, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
-    change::portions,
-    plan::restock,
-    store::State,
-    wallet::{check_amount, worth},
+    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written, store::State,
+    wallet::worth,
 };
 
 impl Wallet {
@@ -31,7 +28,9 @@ impl Wallet {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
         self.refuse_repeat(&token.plain_notes())?;
+        let fee = self.quote_receive(&AnyToken::Open(token.clone()))?;
         self.begin(Kind::Receive, amount, |operation| {
+            self.store.add_quote(operation.number, fee)?;
             for owned in &token.notes {
                 // A payee has the key of a note that we sent, and can have its serial signed again.
                 if self.store.is_known_unless(&owned.note, State::Sent)? {
@@ -39,6 +38,10 @@ impl Wallet {
                 }
                 self.store.add_note(owned, State::Received, operation.number)?;
                 self.store.move_note(owned.note.serial, State::Received, operation.number)?;
+            }
+            // A token that comes back has paid nobody.
+            if let Some(mark) = token.mark.filter(|mark| !self.keys.may_own(*mark)) {
+                self.store.add_mark_to_file(operation.number, mark)?;
             }
             self.close_payments(Status::Returning(operation.number))
         })
@@ -64,34 +67,6 @@ impl Wallet {
         self.receive(network, &token).await
     }
 
-    /// What the mint would take for reissuing `token` now, if none of it is spent.
-    ///
-    /// For a token that fills several requests this is an estimate.
-    pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
-        let (mut notes, mut held) = (token.plain_notes(), self.store.notes(State::Held)?);
-        notes.sort_unstable_by_key(|note| note.serial);
-        if matches!(token, AnyToken::Locked(_)) {
-            let padding = self.padding_for(&notes)?;
-            held.retain(|note| !padding.contains(note));
-            notes.extend(padding);
-        }
-        portions(&notes).try_fold(Amount::ZERO, |fees, portion| {
-            Ok(fees.try_add(self.fee_to_restock(worth(portion)?, &held)?)?)
-        })
-    }
-
-    /// What the mint would take of a deposit of `amount`.
-    pub fn quote_deposit(&self, amount: Amount) -> Result<Amount, Error> {
-        check_amount(amount)?;
-        if self.wind_down().is_some() {
-            return Err(Error::WindingDown);
-        }
-        // One for the deposit, and one for its first note.
-        self.check_outlasts_fees(amount, 2)?;
-        let (fee, held) = (self.fee().0, self.store.notes(State::Held)?);
-        Ok(fee.try_add(self.fee_to_restock(amount.try_sub(fee)?, &held)?)?)
-    }
-
     /// Refuses `notes` if they are all of a token that one earlier operation took in.
     pub(crate) fn refuse_repeat(&self, notes: &[Note]) -> Result<(), Error> {
         let mut first: Option<Operation> = None;
@@ -107,12 +82,5 @@ impl Wallet {
         let first = first
             .filter(|op| matches!(op.kind, Kind::Receive | Kind::Accept) && op.amount == amount);
         first.map_or(Ok(()), |first| Err(Error::Repeated(first.into())))
-    }
-
-    /// A budget that buys no note is paid out, which is free.
-    fn fee_to_restock(&self, budget: Amount, held: &[Note]) -> Result<Amount, Error> {
-        let bought = restock(budget, held, self.fee());
-        let rest = bought.iter().try_fold(budget, |rest, note| rest.try_sub(note.amount()))?;
-        Ok(if bought.is_empty() { Amount::ZERO } else { rest })
     }
 }

@@ -102,8 +102,9 @@ impl Wallet {
     fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
         self.outdate_backups()?;
         // A known copy has drawn an address of its own, and may have been paid to it.
-        if !self.store.is_marked_copy()? {
-            self.draw_address()?;
+        match self.store.is_marked_copy()? {
+            true => self.retire_address()?,
+            false => self.draw_address()?,
         }
         self.store.mark_copy(false)?;
         for note in self.store.notes(State::Held)? {
@@ -157,6 +158,9 @@ impl Wallet {
         let more = look_up(network, &self.keys, &past, since).await?;
         spent.extend(network.spent_of(serials_of(&more)).await?);
         past.extend(more);
+        if let Some(since) = since {
+            self.find_marks(network, since).await?;
+        }
         let unspent = &serials_of(&past) - &spent;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
@@ -196,6 +200,7 @@ impl Wallet {
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
+            self.store.set_met_other_device(false)?;
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
             self.end_deposits(&others.map(|it| it.record.inputs_digest).collect())?;
             match transfers {
@@ -325,6 +330,7 @@ impl Wallet {
                 let mut payment =
                     self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
                 payment.receipts.push(receipt);
+                payment.fee = self.fee().times(token.notes.len())?;
                 self.store.add_locked_token(payment.number, &token)?;
                 self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })?;
             }

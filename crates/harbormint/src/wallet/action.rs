@@ -210,7 +210,7 @@ impl Action {
 
     /// Whether it shows or moves money that a restore elsewhere may have taken.
     pub fn reads_notices(&self) -> bool {
-        self.resumes_first() && !matches!(self, Self::Join { .. } | Self::Account)
+        self.resumes_first() && !matches!(self, Self::Join { .. })
     }
 
     /// Whether it moves money, and so needs a route to the mint.
@@ -221,6 +221,7 @@ impl Action {
                 | Self::History { .. }
                 | Self::Token { .. }
                 | Self::Faucet { .. }
+                | Self::Account
                 | Self::Check { payment: Some(_), .. }
         );
         self.reads_notices() && !only_looks

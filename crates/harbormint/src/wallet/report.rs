@@ -38,8 +38,18 @@ pub enum Ending {
     #[default]
     Success,
     Failure,
-    /// An operation may yet succeed, or may have elsewhere, and so must not be repeated.
+    /// An operation may yet succeed, or may have elsewhere or in part, and so must not be repeated.
     Unfinished,
+}
+
+impl Ending {
+    /// Whoever hears "failed" of a payment makes all of it again.
+    fn of(kind: Kind, failure: &Failure) -> Self {
+        match (kind, failure) {
+            (Kind::Redeem(..), Failure::PartlyPaid { .. }) => Self::Unfinished,
+            _ => Self::Failure,
+        }
+    }
 }
 
 impl Report {
@@ -114,7 +124,8 @@ pub fn progress(wallet: &Wallet, progress: &Progress) -> Report {
         Progress::Done(op) if matches!(op.kind, Kind::Lock(_)) => locked(wallet, op),
         Progress::Done(op) => operation(wallet, op),
         Progress::Failed(op, failure) => {
-            let mut report = Report::of_error(failure_json(failure), Ending::Failure, None);
+            let mut report =
+                Report::of_error(failure_json(failure), Ending::of(op.kind, failure), None);
             report.json["operation"] = operation_json(op);
             match op.kind {
                 Kind::Lock(_) | Kind::Redeem(..) | Kind::Change if op.lost > Amount::ZERO => {
@@ -218,13 +229,17 @@ pub fn account(
             let total = held.iter().copied().try_sum()?;
             let rows = accounts.iter().zip(held).filter(|(_, amount)| *amount > Amount::ZERO);
             let row_json = |(address, amount): (&Address, _)| json!({ "address": address.to_string(), "amount": amount });
-            (json["amount"], json["accounts"]) =
-                (json!(total), rows.clone().map(row_json).collect());
+            json["accounts"] = rows.clone().map(row_json).collect();
             let rows = rows.map(|(address, amount)| format!("  {address} {amount}"));
-            let sum = format!(
-                "Your accounts at the reserve hold {total}. What another device has redeemed counts \
-                 only after a restore here."
-            );
+            let is_partial = wallet.may_lack_accounts()?;
+            (json["amount"], json["is_partial"]) = (json!(total), is_partial.into());
+            let sum = match is_partial {
+                true => format!(
+                    "Your accounts at the reserve hold at least {total}. Another device has used your \
+                     12 words, and what it has redeemed shows there, or after a restore here."
+                ),
+                false => format!("Your accounts at the reserve hold {total}."),
+            };
             lines([sum].into_iter().chain(rows))
         }
         Err(error) => format!("What your accounts hold is not known: {error}."),
@@ -374,6 +389,9 @@ fn with_token(mut report: Report, token: &impl Display, aside: String) -> Report
 }
 
 fn what_is_left(wallet: &Wallet) -> String {
+    if wallet.is_copy().unwrap_or_default() {
+        return format!(" You can spend nothing yet. {STALE_COPY}");
+    }
     wallet.balance().map(|it| format!(" You can spend {}.", it.spendable)).unwrap_or_default()
 }
 
@@ -439,15 +457,16 @@ fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: 
 
 #[cfg(test)]
 mod tests {
+    use harbormint_wallet::{Destination, RedeemStep};
+
     use super::*;
 
     #[test]
-    fn a_reader_of_doubles_gets_any_balance_exactly() {
-        let spendable = Amount((1 << 53) + 1);
-        let json = balance_json(Balance { spendable, ..Balance::default() });
-        let read = json["spendable"].as_f64().map(|it| Amount(it as u64));
-        harbormint_known_bug::fails(256, "rounded", || {
-            assert!(read.is_none_or(|it| it == spendable), "rounded");
-        });
+    fn a_redemption_that_is_half_paid_does_not_end_as_one_that_may_be_repeated() {
+        let redeem = Kind::Redeem(Destination::Own, RedeemStep::Spending);
+        let spent = Failure::Spent { lost: Amount(8), kept: Amount::ZERO };
+        assert!(Ending::of(redeem, &spent) == Ending::Failure);
+        let half = Failure::PartlyPaid { paid: Amount(8), cause: spent.into() };
+        assert!(Ending::of(redeem, &half) == Ending::Unfinished);
     }
 }

@@ -12,7 +12,7 @@ impl Member {
     }
 
     /// Copies the files into the folder `name`, over any that are there.
-    fn copy_to(&self, name: &str) -> Self {
+    pub fn copy_to(&self, name: &str) -> Self {
         let copy = Self(self.0.with_file_name(name));
         let status = Command::new("cp").arg("-a").args([&self.0.join("."), &copy.0]).status();
         assert!(status.unwrap().success());
@@ -30,6 +30,31 @@ pub fn alice_and_bob(folder: &Path) -> (Local, Member, Member) {
     let local = federation(folder);
     let (alice, bob) = (Member::funded(&local, folder), Member::join(&local, folder.join("bob")));
     (local, alice, bob)
+}
+
+#[test]
+fn a_restored_wallet_pays_only_that_offline_request_again_whose_token_it_took_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, old, bob) = alice_and_bob(folder.path());
+    let requests = [100, 30].map(|amount| bob.request(amount));
+    let tokens = requests.each_ref().map(|request| old.token(&format!("pay --offline {request}")));
+    bob.succeeds(&format!("receive {}", tokens[0]));
+    let (alice, _) = Member(old.0.clone()).restore(&local, "--direct");
+    assert_eq!(alice.error(&format!("pay --offline {}", requests[0])), 731);
+    assert_eq!(alice.error(&format!("pay {}", requests[0])), 731);
+    assert_eq!(alice.succeeds(&format!("pay {}", requests[1]))["balance"]["spendable"], 870);
+
+    let history = &old.when_answered("history")["operations"];
+    assert_eq!([&history[2]["status"], &history[3]["status"]], ["spent", "overtaken"]);
+    assert_eq!([old, alice].map(|it| it.succeeds("account")["is_partial"].clone()), [true, false]);
+}
+
+#[test]
+fn a_copy_that_takes_a_token_says_why_it_cannot_spend_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let said = bob.copy_to("copy").says(&format!("receive {}", alice.token("send 5")));
+    assert!(said.contains("Received 5.") && said.contains("These files are a copy"), "{said}");
 }
 
 #[test]

@@ -37,6 +37,13 @@ const FROM_6_TO_7: &str = "
     ALTER TABLE wallet ADD COLUMN others_notice BLOB;
     ALTER TABLE wallet ADD COLUMN checksum BLOB NOT NULL DEFAULT x'';
 ";
+const FROM_7_TO_8: &str = "
+    ALTER TABLE wallet ADD COLUMN met_other_device INTEGER NOT NULL DEFAULT 0;
+    CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;
+    CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
+    CREATE TABLE marks_to_file (operation INTEGER PRIMARY KEY, mark BLOB NOT NULL) STRICT;
+    CREATE TABLE listed_marks (mark BLOB PRIMARY KEY) STRICT;
+";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
     "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
@@ -88,9 +95,14 @@ enum Status5 {
 impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
         match version {
-            6 => self.connection.execute_batch(FROM_6_TO_7)?,
+            6 => self.connection.execute_batch(&[FROM_6_TO_7, FROM_7_TO_8].concat())?,
+            7 => self.connection.execute_batch(FROM_7_TO_8)?,
             _ => self.rebuild(version)?,
         }
+        let history = self.history(u32::MAX)?;
+        let mut since_restore =
+            history.iter().take_while(|op| !matches!(op.kind, Kind::Restore(_)));
+        self.set_met_other_device(since_restore.any(|op| op.kind == Kind::Overtaken))?;
         self.write_checksum()?;
         Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
     }

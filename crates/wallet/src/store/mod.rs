@@ -55,7 +55,7 @@ pub(crate) enum Suspicion {
 
 const FILE: &str = "wallet.sqlite";
 const LOCK: &str = "lock";
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 const SCHEMA: &str = include_str!("schema.sql");
 const DAMAGED: &str = "they are damaged. Keep them, and restore your 12 words into a new folder";
 
@@ -198,6 +198,14 @@ impl Store {
         self.write("UPDATE wallet SET others_notice = ?", [id.0])
     }
 
+    pub fn has_met_other_device(&self) -> Result<bool> {
+        self.connection.query_row("SELECT met_other_device FROM wallet", (), |row| row.get(0))
+    }
+
+    pub fn set_met_other_device(&self, has_met: bool) -> Result<()> {
+        self.write("UPDATE wallet SET met_other_device = ?", [has_met])
+    }
+
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
         self.connection.prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?.exists([id.0])
     }
@@ -334,6 +342,15 @@ impl Store {
     pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
         let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
         self.read(query, [count], |row| decoded(row, 0))
+    }
+
+    pub fn add_quote(&self, operation: u64, fee: Amount) -> Result<()> {
+        self.write("INSERT INTO quotes VALUES (?, ?)", (operation, fee.0))
+    }
+
+    pub fn quote(&self, operation: u64) -> Result<Option<Amount>> {
+        let query = "SELECT fee FROM quotes WHERE operation = ?";
+        Ok(self.read(query, [operation], |row| row.get(0).map(Amount))?.pop())
     }
 
     /// The locked payments that have a token, claimed or not.

@@ -1,6 +1,6 @@
 //! The tables of payment requests: those that this device has made, and those that operations answer.
 
-use harbormint_protocol::{Digest, PaymentEvidence, PaymentRequest, Salt, encode};
+use harbormint_protocol::{Digest, NoticeMac, PaymentEvidence, PaymentRequest, Salt, encode};
 use rusqlite::Result;
 
 use super::{Store, decoded};
@@ -19,6 +19,42 @@ impl Store {
 
     pub fn forget_own_requests(&self) -> Result<()> {
         self.write("DELETE FROM own_requests", ())
+    }
+
+    /// Retires the salts of this device's address and requests.
+    pub fn retire_salts(&self) -> Result<()> {
+        let query = "INSERT OR IGNORE INTO retired_salts
+            SELECT salt FROM wallet UNION SELECT salt FROM own_requests";
+        self.write(query, ())
+    }
+
+    pub fn is_retired_salt(&self, salt: Salt) -> Result<bool> {
+        self.connection
+            .prepare_cached("SELECT 1 FROM retired_salts WHERE salt = ?")?
+            .exists([salt.0])
+    }
+
+    pub fn forget_retired_salts(&self) -> Result<()> {
+        self.write("DELETE FROM retired_salts", ())
+    }
+
+    pub fn add_mark_to_file(&self, operation: u64, mark: NoticeMac) -> Result<()> {
+        self.write("INSERT INTO marks_to_file VALUES (?, ?)", (operation, mark.0))
+    }
+
+    pub fn mark_to_file(&self, operation: u64) -> Result<Option<NoticeMac>> {
+        let query = "SELECT mark FROM marks_to_file WHERE operation = ?";
+        Ok(self.read(query, [operation], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn add_listed_mark(&self, mark: NoticeMac) -> Result<()> {
+        self.write("INSERT OR IGNORE INTO listed_marks VALUES (?)", [mark.0])
+    }
+
+    pub fn is_listed_mark(&self, mark: NoticeMac) -> Result<bool> {
+        self.connection
+            .prepare_cached("SELECT 1 FROM listed_marks WHERE mark = ?")?
+            .exists([mark.0])
     }
 
     /// Notes that `operation` answers `request`, if there is one.

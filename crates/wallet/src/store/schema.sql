@@ -22,7 +22,9 @@ CREATE TABLE wallet (
     -- The id of the last restore notice that another device with these words has filed.
     others_notice BLOB,
     -- Of the words and the counters.
-    checksum BLOB NOT NULL DEFAULT x''
+    checksum BLOB NOT NULL DEFAULT x'',
+    -- Another device with these words has been at work since this one's last restore.
+    met_other_device INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
 CREATE TABLE operations (
@@ -68,5 +70,17 @@ CREATE TABLE answers (
     acknowledgement BLOB NOT NULL DEFAULT x'00'
 ) STRICT;
 CREATE INDEX answers_by_digest ON answers (digest);
+
+-- Of the address and the requests that a copy had until it was restored.
+CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;
+
+-- The fee that the member was shown for an operation that brings money in.
+CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
+
+-- The payment mark of the token that an operation takes in.
+CREATE TABLE marks_to_file (operation INTEGER PRIMARY KEY, mark BLOB NOT NULL) STRICT;
+
+-- The payment marks in the ledger that these words may have made.
+CREATE TABLE listed_marks (mark BLOB PRIMARY KEY) STRICT;
 
 CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;

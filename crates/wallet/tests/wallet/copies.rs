@@ -3,7 +3,7 @@
 use std::{fs, path::Path, sync::Arc};
 
 use harbormint_protocol::Amount;
-use harbormint_wallet::{Kind, Status, Wallet};
+use harbormint_wallet::{Kind, Order, Status, Wallet};
 
 use crate::{
     Member,
@@ -240,6 +240,25 @@ async fn nor_one_that_was_recovered_at_the_present_address() {
     assert_eq!(till.payee().unwrap(), paid.payee);
     copy_files(backup.path(), till.folder.path());
     assert_eq!(till.restart().accept_offline(&paid).unwrap_err().code(), 718);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_image_of_a_known_copy_does_not_take_a_locked_token_again() {
+    let world = World::new(1);
+    let (network, mut payer) = (world.honest(), Member::funded(&world, 100).await);
+    let mut till = Member::new(&world).plain_copy();
+    let request = till.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+    let (payees, mut image) = ([till.payee().unwrap(), request.terms().payee], till.copy());
+    for device in [&mut till, &mut image] {
+        device.restore(&network, None).await.unwrap();
+    }
+    for payee in payees {
+        let (_, paid) = payer.lock(&network, Amount(8), payee).await.unwrap();
+        till.accept(&network, &paid).await.unwrap();
+        assert_eq!(image.accept_offline(&paid).unwrap_err().code(), 718);
+        assert_eq!(image.accept(&network, &paid).await.unwrap_err().code(), 726);
+    }
+    assert_ne!(till.payee().unwrap(), image.payee().unwrap());
 }
 
 #[tokio::test(start_paused = true)]

@@ -276,3 +276,41 @@ async fn fresh_tokens_pile_up_no_notes_where_those_are_free() {
     let count = alice.send(all).unwrap().1.notes.len();
     assert!(count <= 256, "{count} notes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_was_taken_offline_costs_no_more_than_its_quote_whatever_is_paid_meanwhile() {
+    for (amount, is_locked, spends) in
+        [(5000, false, true), (5000, true, true), (323, true, true), (4098, true, false)]
+    {
+        let world = World::with_fee(1, 2);
+        let (network, mut payer) = (world.honest(), Member::funded(&world, 100_000).await);
+        let mut payee = Member::funded(&world, 100_000).await;
+        let token = match is_locked {
+            true => AnyToken::Locked(
+                payer.lock(&network, Amount(amount), payee.payee().unwrap()).await.unwrap().1,
+            ),
+            false => AnyToken::Open(payer.send(Amount(amount)).unwrap().1),
+        };
+        let quote = payee.quote_receive(&token).unwrap();
+        match &token {
+            AnyToken::Locked(token) => payee.accept_offline(token).unwrap(),
+            AnyToken::Open(token) => payee.receive_offline(token).unwrap(),
+        };
+        if spends {
+            let all = payee.holds().spendable;
+            payee.send(all).unwrap();
+        }
+        let fee = payee.resume(&network).await.unwrap()[0].fee;
+        assert!(fee <= quote, "{amount} cost {fee}, and not {quote}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_that_a_restore_brings_back_shows_its_fee() {
+    let world = World::with_fee(1, 2);
+    let (mut alice, payee) =
+        (Member::funded(&world, 1000).await, Member::new(&world).payee().unwrap());
+    let (lock, _) = alice.lock(&world.honest(), Amount(7), payee).await.unwrap();
+    let heir = crate::restores::restored(&world, alice.seed(), None).await;
+    assert_eq!([lock.fee, heir.history(1).unwrap()[0].fee], [Amount(6); 2]);
+}

@@ -35,7 +35,7 @@ impl Member {
             DROP TABLE named_payees; DROP TABLE payout_accounts; DROP TABLE own_notices;
             DROP TABLE own_requests; DROP TABLE answers;
             PRAGMA user_version = 5;";
-        file.execute_batch(columns).unwrap();
+        file.execute_batch(&[TO_7, columns].concat()).unwrap();
     }
 }
 
@@ -86,11 +86,16 @@ async fn a_migrated_wallet_asks_about_one_note_once_and_finds_a_restore_that_fil
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wallet_of_version_6_opens_whole_and_is_no_copy() {
-    let world = World::new(1);
-    let alice = Member::funded(&world, 100).await;
-    let columns = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
+async fn a_wallet_of_version_6_or_7_opens_whole_and_is_no_copy() {
+    let to_6 = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
         ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
-    alice.file().execute_batch(columns).unwrap();
-    alice.restart().restart().prove(&world, 100).await;
+    for steps in [[TO_7, ""], [TO_7, to_6]] {
+        let world = World::new(1);
+        let alice = Member::funded(&world, 100).await;
+        alice.file().execute_batch(&steps.concat()).unwrap();
+        alice.restart().restart().prove(&world, 100).await;
+    }
 }
+
+const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
+    DROP TABLE quotes; DROP TABLE marks_to_file; DROP TABLE listed_marks; PRAGMA user_version = 7;";
