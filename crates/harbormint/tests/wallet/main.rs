@@ -4,6 +4,7 @@
 
 mod amendments;
 mod backups;
+mod days;
 mod mishaps;
 mod people;
 mod preload;
