@@ -94,12 +94,19 @@ impl Wallet {
             Kind::Redeem(to, RedeemStep::Spending) => {
                 self.commit(operation, |op| self.draft_first_part(op, to))
             }
-            Kind::Redeem(_, RedeemStep::Delivering) => {
+            Kind::Redeem(to, RedeemStep::Delivering) => {
+                if self.ask_again_if_lost(network, operation, to).await? {
+                    return Ok(());
+                }
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
                 for receipt in &operation.receipts {
                     network.deliver(receipt).await?;
                 }
-                self.end(operation, Status::Done)
+                self.commit(operation, |op| {
+                    op.status = Status::Done;
+                    let mut ids = op.receipts.iter().map(|receipt| receipt.fact.id);
+                    Ok(ids.try_for_each(|id| self.store.forget_unpaid_request(id))?)
+                })
             }
             Kind::Change | Kind::Overtaken | Kind::Gone => self.end(operation, Status::Done),
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
@@ -177,6 +184,10 @@ impl Wallet {
     /// Stores the notes of an accepted request.
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
         operation.is_shared |= self.meet_leap(issued.receipt.fact.position)?;
+        // A receipt that comes from before a known loss has outlasted it.
+        if matches!(operation.kind, Kind::Redeem(..)) && !self.is_before_loss(&issued.receipt)? {
+            self.store.keep_unpaid_request(issued.receipt.fact.id, &sent)?;
+        }
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
         if let Some(notice) = sent.request.restore_notice() {
             self.store.add_own_notice(notice.id)?;

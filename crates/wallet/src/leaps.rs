@@ -4,9 +4,14 @@
 //! of those requests, nor any later one behind the gap. And the list of restore notices may have become
 //! shorter than the wallet has read. The mint's positions leap, which is how the wallet can tell.
 
-use harbormint_protocol::Position;
+use harbormint_client::Mint;
+use harbormint_protocol::{Position, Receipt};
+use harbormint_reserve::{Accounts, Reserve};
 
-use crate::{Error, Wallet, counters::Counters, store::State};
+use crate::{
+    Destination, Error, Kind, Network, Operation, RedeemStep, Wallet, counters::Counters,
+    store::State,
+};
 
 impl Wallet {
     /// Returns whether `position` is past a loss that is new to the wallet. Then it has dealt with that,
@@ -27,5 +32,39 @@ impl Wallet {
             }
             Ok(true)
         })
+    }
+
+    pub(crate) fn is_before_loss(&self, receipt: &Receipt) -> Result<bool, Error> {
+        Ok(receipt.fact.position.leaps() < self.store.leaps()?)
+    }
+
+    /// Puts a request of this `redemption` in flight again, if the ledger may have lost it unpaid.
+    ///
+    /// The reserve pays no receipt that the ledger lacks, and its notes are unspent again.
+    pub(crate) async fn ask_again_if_lost(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        redemption: &mut Operation,
+        to: Destination,
+    ) -> Result<bool, Error> {
+        for (at, receipt) in redemption.receipts.clone().iter().enumerate() {
+            let kept = self.store.unpaid_request(receipt.fact.id)?;
+            let Some(sent) = kept else { continue };
+            if !self.is_before_loss(receipt)? || network.is_paid(receipt).await? {
+                continue;
+            }
+            self.commit(redemption, |op| {
+                self.store.forget_unpaid_request(op.receipts.remove(at).fact.id)?;
+                for note in sent.request.inputs.notes() {
+                    self.store.move_note(note.serial, State::Pending, op.number)?;
+                }
+                op.fee = op.fee.try_sub(sent.request.fee()?)?;
+                op.kind = Kind::Redeem(to, RedeemStep::Spending);
+                op.in_flight.push(sent);
+                Ok(())
+            })?;
+            return Ok(true);
+        }
+        Ok(false)
     }
 }

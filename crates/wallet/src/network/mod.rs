@@ -117,6 +117,13 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         }
     }
 
+    /// Whether the reserve has made the payout, now that it has seen the receipt.
+    pub(crate) async fn is_paid(&self, receipt: &Receipt) -> Result<bool, Error> {
+        self.reserve
+            .ask(self.timeout, |at| async move { Ok(at.present(receipt.clone()).await?) })
+            .await
+    }
+
     /// Returns once the reserve has made the payout.
     pub(crate) async fn deliver(&self, receipt: &Receipt) -> Result<(), Error> {
         let paid = self.reserve.ask(self.timeout, |at| async move {

@@ -41,6 +41,7 @@ const FROM_7_TO_8: &str = "
     ALTER TABLE wallet ADD COLUMN met_other_device INTEGER NOT NULL DEFAULT 0;
     CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;
     CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
+    CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
     CREATE TABLE marks_to_file (operation INTEGER PRIMARY KEY, mark BLOB NOT NULL) STRICT;
     CREATE TABLE listed_marks (mark BLOB PRIMARY KEY) STRICT;
 ";

@@ -16,7 +16,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_anchor::Anchor;
 use harbormint_protocol::{
-    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
+    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, RequestId, Salt, Serial,
+    decode, encode,
 };
 use harbormint_reserve::Refusal;
 pub(crate) use notes::{Exposure, State};
@@ -25,7 +26,7 @@ use rusqlite::{
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Cause, Error, Kind, Operation, Seed, Status, counters::Counters};
+use crate::{Cause, Error, Kind, Operation, Seed, Status, counters::Counters, operation::InFlight};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
@@ -342,6 +343,19 @@ impl Store {
     pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
         let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
         self.read(query, [count], |row| decoded(row, 0))
+    }
+
+    pub fn keep_unpaid_request(&self, id: RequestId, sent: &InFlight) -> Result<()> {
+        self.write("REPLACE INTO unpaid_requests VALUES (?, ?)", (id.0, encode(sent)))
+    }
+
+    pub fn unpaid_request(&self, id: RequestId) -> Result<Option<InFlight>> {
+        let query = "SELECT request FROM unpaid_requests WHERE id = ?";
+        Ok(self.read(query, [id.0], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn forget_unpaid_request(&self, id: RequestId) -> Result<()> {
+        self.write("DELETE FROM unpaid_requests WHERE id = ?", [id.0])
     }
 
     pub fn add_quote(&self, operation: u64, fee: Amount) -> Result<()> {

@@ -77,6 +77,9 @@ CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;
 -- The fee that the member was shown for an operation that brings money in.
 CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
 
+-- The accepted requests of redemptions, until the reserve has paid them.
+CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
+
 -- The payment mark of the token that an operation takes in.
 CREATE TABLE marks_to_file (operation INTEGER PRIMARY KEY, mark BLOB NOT NULL) STRICT;
 

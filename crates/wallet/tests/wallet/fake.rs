@@ -60,6 +60,8 @@ pub struct State {
     pub withheld: Vec<Serial>,
     /// Decides, at each end of a call, whether it is lost.
     pub losses: Option<ChaCha20Rng>,
+    /// The reserve answers that it has not paid yet.
+    pub holds_payouts: bool,
     /// Every transfer that a wallet has sent.
     pub transfers: Vec<SignedTransfer>,
 }
@@ -476,6 +478,12 @@ impl Reserve for Route {
     }
 
     async fn present(&self, receipt: Receipt) -> Result<bool, reserve::Error> {
+        let is_lost = |state: &State| {
+            state.leapt > 0 && state.records.values().all(|it| it.acceptance != receipt.fact)
+        };
+        if self.0.state().holds_payouts || is_lost(&self.0.state()) {
+            return Ok(false);
+        }
         self.call(self.0.reserve.present(receipt)).await
     }
 

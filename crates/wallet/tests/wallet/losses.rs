@@ -130,3 +130,32 @@ async fn a_deposit_that_the_mint_cannot_find_holds_up_no_other() {
     alice.resume(&network).await.unwrap();
     assert_eq!(alice.holds().spendable, Amount(5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_that_was_lost_unpaid_is_made_again_or_fails() {
+    for is_restored in [false, true] {
+        let world = World::with_fee(1, 1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        let (address, fee) = (alice.address(), alice.quote_redeem(Amount(30)).unwrap());
+        world.state().holds_payouts = true;
+        lose(&world, alice.redeem(&network, Amount(30), address)).await.unwrap_err();
+        world.state().holds_payouts = false;
+        let (number, left) = (alice.last_number().unwrap(), alice.holds().spendable);
+        if is_restored {
+            restored(&world, alice.seed(), None).await;
+        }
+        let mut alice = alice.restart();
+        alice.read_notices(&network).await.unwrap();
+        let (ended, paid) =
+            (alice.operation(number).unwrap().unwrap(), alice.at_reserve(&world).await);
+        if is_restored {
+            assert_eq!(
+                (ended.status, ended.paid_out().0, paid),
+                (Status::Failed(Cause::Spent), 0, 0)
+            );
+        } else {
+            assert_eq!((ended.status, ended.fee, paid), (Status::Done, fee, 30));
+            alice.prove(&world, left.0).await;
+        }
+    }
+}

@@ -98,4 +98,5 @@ async fn a_wallet_of_version_6_or_7_opens_whole_and_is_no_copy() {
 }
 
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
-    DROP TABLE quotes; DROP TABLE marks_to_file; DROP TABLE listed_marks; PRAGMA user_version = 7;";
+    DROP TABLE quotes; DROP TABLE marks_to_file; DROP TABLE listed_marks;
+    DROP TABLE unpaid_requests; PRAGMA user_version = 7;";
