@@ -155,7 +155,8 @@ async fn a_redemption_that_was_lost_unpaid_is_made_again_or_fails() {
             );
         } else {
             assert_eq!((ended.status, ended.fee, paid), (Status::Done, fee, 30));
-            alice.prove(&world, left.0).await;
+            let reissue = alice.history(1).unwrap().remove(0);
+            alice.prove(&world, left.0 - reissue.fee.0).await;
         }
     }
 }
