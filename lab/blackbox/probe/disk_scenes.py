@@ -74,6 +74,7 @@ async def fill_slowly(s: Stage, disks: str, victims: Sequence[int], what: str) -
     await sleep(3)
     if len(victims) > 2:
         s.ok(34, "under the margin, new requests are turned away", await s.timed(4) == NEVER, what)
+        await s.tells_the_truth(what)
         collected = (await s.call("/collect", answered.summary))[0]
         s.ok(34, "under the margin, collects are answered", collected == 200, what, collected)
     for g in victims:
