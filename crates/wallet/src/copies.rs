@@ -28,16 +28,39 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
+        self.look_up_next_tag(&network.for_questions()).await
+    }
+
+    /// [`Self::look_for_copy`], by any route that a payment may take.
+    pub(crate) async fn look_up_next_tag(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
         let next = self.store.count(|counters| Counters::take_own(&mut { *counters }))?;
-        let pending = self.pending()?;
-        let is_ours = pending.iter().flat_map(|op| &op.in_flight).any(|it| it.counter == next);
+        let is_ours = self.in_flight_under(next)? > 0;
         if is_ours || self.is_copy()? || self.store.notes(State::Held)?.is_empty() {
             return Ok(());
         }
-        match network.for_questions().has_record(Tag::of(&self.keys.tag(next))).await? {
+        match network.has_record(Tag::of(&self.keys.tag(next))).await? {
             true => self.become_copy(),
             false => Ok(()),
         }
+    }
+
+    /// Notes that a request in flight has found the tag of its `counter` taken.
+    pub(crate) fn meet_used_tag(&self, counter: u64) -> Result<(), Error> {
+        // A wallet's own requests may share a counter too.
+        if self.store.count(|counters| counters.is_unrecorded(counter))?
+            && self.in_flight_under(counter)? == 1
+        {
+            self.store.set_met_other_device(true)?;
+        }
+        Ok(self.store.count(|counters| counters.mark_recorded(counter))?)
+    }
+
+    fn in_flight_under(&self, counter: u64) -> Result<usize, Error> {
+        let pending = self.pending()?;
+        Ok(pending.iter().flat_map(|op| &op.in_flight).filter(|it| it.counter == counter).count())
     }
 
     /// Sees to it that no backup from before this transaction passes for these files.

@@ -69,6 +69,11 @@ impl Counters {
         self.room() < FRESH_COUNTERS_MIN
     }
 
+    /// Whether `counter` is in this series, and past all that are known to be in the ledger.
+    pub fn is_unrecorded(&self, counter: u64) -> bool {
+        series_of(counter) == series_of(self.next) && counter >= self.recorded
+    }
+
     /// A request with this counter is in the ledger. It may be from a series that we have left.
     pub fn mark_recorded(&mut self, counter: u64) {
         if series_of(counter) == series_of(self.next) {

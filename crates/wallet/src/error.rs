@@ -51,6 +51,11 @@ pub enum Error {
     Expired,
     #[error("this request is not paid again: operation {} has paid it, or may yet", .0.number)]
     PaidBefore(Box<Operation>),
+    #[error(
+        "another device has used your 12 words, and may have paid this request. Pay it there, or \
+         restore this wallet first, which moves all your money here"
+    )]
+    MayBePaidElsewhere,
     #[error("nothing was paid: {0}")]
     ShopRefused(ShopRefusal),
     #[error("the token is taken, but it does not pay the request: {0} is missing")]
@@ -168,7 +173,7 @@ impl Error {
                 harbormint_reserve::Error::Refused(harbormint_reserve::Refusal::WindingDown).code()
             }
             Self::Stopped => 725,
-            Self::StaleCopy | Self::CopyOf(_) => 727,
+            Self::StaleCopy | Self::CopyOf(_) | Self::MayBePaidElsewhere => 727,
             Self::Gateway(_) | Self::Proxy(_) | Self::NoRoute(_) => 728,
         }
     }

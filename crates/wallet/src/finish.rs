@@ -232,7 +232,7 @@ impl Wallet {
     /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
-        self.store.count(|counters| counters.mark_recorded(counter))?;
+        self.meet_used_tag(counter)?;
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
@@ -284,7 +284,9 @@ impl Wallet {
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
             operation.status = Status::Failed(Cause::Spent);
-            self.store.set_met_other_device(true)?;
+            if !operation.is_shared {
+                self.store.set_met_other_device(true)?;
+            }
         }
         // If another device has spent this padding, it has probably spent the next as well.
         let locked = self.store.notes_of(operation.number, State::Locked)?;

@@ -69,6 +69,10 @@ impl Wallet {
         }
         self.quote_lock(amount)?;
         let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
+        if request.is_some() {
+            self.look_up_next_tag(network).await?;
+            self.refuse_partial_past()?;
+        }
         let wanted = Wanted::notes(amount.denominations().collect());
         let written = self.begin(Kind::Lock(payee), amount, |operation| {
             self.store.answer(operation.number, request)?;

@@ -155,6 +155,15 @@ impl Wallet {
         if terms.expires.is_some_and(|at_s| at_s <= now_s()) {
             return Err(Error::Expired);
         }
-        Ok(terms.origin().map_or(Ok(()), |origin| check_gateway_via(origin, proxy))?)
+        match terms.origin() {
+            Some(origin) => Ok(check_gateway_via(origin, proxy)?),
+            None => self.refuse_partial_past(),
+        }
+    }
+
+    /// Fails if another device may have paid requests. Only a restore's search finds its locks.
+    pub(crate) fn refuse_partial_past(&self) -> Result<(), Error> {
+        self.refuse_copy()?;
+        if self.store.has_met_other_device()? { Err(Error::MayBePaidElsewhere) } else { Ok(()) }
     }
 }

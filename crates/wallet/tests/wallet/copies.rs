@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, sync::Arc};
 
-use harbormint_protocol::Amount;
+use harbormint_protocol::{Amount, PaymentRequest};
 use harbormint_wallet::{Kind, Order, Status, Wallet};
 
 use crate::{
@@ -259,6 +259,37 @@ async fn a_restored_image_of_a_known_copy_does_not_take_a_locked_token_again() {
         assert_eq!(image.accept(&network, &paid).await.unwrap_err().code(), 726);
     }
     assert_ne!(till.payee().unwrap(), image.payee().unwrap());
+}
+
+/// Has `payer` pay a request online, with a note that no earlier copy has.
+pub async fn pays_with_new_money(world: &Arc<World>, payer: &mut Member) -> PaymentRequest {
+    let request =
+        Member::new(world).request(Order { amount: Amount(64), ..Order::default() }).unwrap();
+    payer.receive(&world.honest(), &token(world, &[6])).await.unwrap();
+    assert_eq!(payer.pay_in_person(&world.honest(), &request).await.unwrap().code(), None);
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_does_not_pay_again_however_it_hears_of_its_original() {
+    for way in ["by this payment", "by a used tag", "by a restore"] {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        let mut image = alice.copy();
+        if way == "by a restore" {
+            alice.restore(&network, None).await.unwrap();
+            image.read_notices(&network).await.unwrap();
+        }
+        let request = pays_with_new_money(&world, &mut alice).await;
+        if way != "by this payment" {
+            image.receive(&network, &token(&world, &[6])).await.unwrap();
+        }
+        let again = image.pay_in_person(&network, &request).await;
+        assert_eq!(again.err().map(|it| it.code()), Some(727), "{way}");
+        image.restore(&network, None).await.unwrap();
+        assert_eq!(image.pay_in_person(&network, &request).await.unwrap_err().code(), 731);
+        pays_with_new_money(&world, &mut image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,9 +3,12 @@
 use harbormint_known_bug::fails;
 use harbormint_protocol::{Amount, Token};
 use harbormint_transport::proxy::Proxy;
-use harbormint_wallet::Status;
+use harbormint_wallet::{Progress, Status};
 
-use crate::{Member, fake::World, marks::paid_offline, restores::restored};
+use crate::{
+    Member, copies::pays_with_new_money, fake::World, marks::paid_offline, restores::restored,
+    token,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_request_whose_payee_files_no_mark_is_not_paid_again_after_a_restore() {
@@ -50,4 +53,16 @@ async fn an_overtaken_device_knows_the_accounts_that_the_other_has_redeemed_to()
     alice.read_notices(&network).await.unwrap();
     let known = alice.accounts().unwrap();
     fails(255, "left out", || assert_eq!(known, heir.accounts().unwrap(), "left out"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_whose_next_tag_was_left_free_does_not_pay_again() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (mut image, void) = (alice.copy(), token(&world, &[3]));
+    world.state().spent.insert(void.notes[0].note.serial.ledger_key());
+    alice.receive(&network, &void).await.unwrap_err();
+    let request = pays_with_new_money(&world, &mut alice).await;
+    let again = image.pay_in_person(&network, &request).await;
+    fails(547, "paid again", || assert!(!matches!(again, Ok(Progress::Done(_))), "paid again"));
 }

@@ -1,0 +1,31 @@
+# Bug 547: A backup or image paid a request again, online
+
+## How it showed
+
+In the probe's market days, a payer went back to an earlier folder between two tries, and both had status 0.
+
+## The cause
+
+Only a restore finds another device's locks. Three kinds of old folder paid without one:
+
+- One that a later restore had emptied. It counts as no copy, and had got new money.
+- An image that had passed its original's tags, by one error 202 after another.
+- An image whose look at its next tag had got no answer.
+
+## The fix
+
+A wallet that has met another device, also by a used tag, pays no request in person until it is restored. And the look at the next tag is now a step of the payment.
+To search for the other's locks unasked would spare the restore, but show the guardians both devices' past and next requests.
+
+## The cost
+
+One more question for each such payment. If the mint is silent, that is error 721, where it could be 722. An overtaken device that stays in use gets error 727 for such a request. It can still `send`, `lock` and pay shops.
+
+## Still open
+
+If the original's first request after the image was refused, that tag stays free. An image that nobody has restored can pay again under it, as its own first request.
+To look at later tags too would link every wallet's next requests.
+
+## The tests
+
+[`copies.rs`](../crates/wallet/tests/wallet/copies.rs), and [`known_bugs.rs`](../crates/wallet/tests/wallet/known_bugs.rs) for what is open.
