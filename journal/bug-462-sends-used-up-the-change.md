@@ -14,7 +14,7 @@ It buys a stock if the wallet could otherwise not pay every price up to 8 times 
 
 ## The cost
 
-The fees of those stocks, which are in the quote. The web wallet's `nextPlan` still has [the old rule](bug-472-web-sends-use-up-the-change.md), so the two wallets' requests differ here.
+The fees of those stocks, which are in the quote.
 
 ## The test
 

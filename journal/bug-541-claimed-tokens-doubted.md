@@ -17,7 +17,7 @@ The sum misleads if the restore found another device's notes too. So a new flag 
 
 ## The cost
 
-One look-up, and up to 1,124 keys to derive, once.
+Two look-ups, and up to 1,124 keys to derive, once.
 An image that nobody has restored does not know what its original paid offline. If that is just as much as a token that the restore took back, the image calls that token `spent`.
 
 ## The test

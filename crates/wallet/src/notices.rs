@@ -105,6 +105,11 @@ impl Wallet {
         })
     }
 
+    /// The payments whose tokens a restore elsewhere may have taken back, oldest first.
+    pub fn overtaken_tokens(&self) -> Result<Vec<Operation>, Error> {
+        Ok(self.store.operations(Status::Overtaken)?)
+    }
+
     /// The notes that a restore takes unnoticed: the balance, and unclaimed tokens that are not locked.
     pub(crate) fn notes_at_risk(&self) -> Result<Vec<Serial>, Error> {
         let notes = [self.store.notes(State::Held)?, self.store.unclaimed_notes()?].concat();

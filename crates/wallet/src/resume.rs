@@ -5,8 +5,8 @@ use harbormint_client::Mint;
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    DepositStep, Error, Kind, Network, Operation, Party, RedeemStep, RestoreStep, Status, Wallet,
-    finish::outcomes,
+    DepositStep, Error, Kind, Network, Operation, Party, Progress, RedeemStep, RestoreStep, Status,
+    Wallet, Written, finish::outcomes,
 };
 
 /// What an operation needs next. Each can be out of order while the others work.
@@ -43,6 +43,16 @@ impl Wallet {
             }
         }
         Ok(ended)
+    }
+
+    /// Carries the operation with this number as far as it goes, and says how it then stands.
+    pub async fn carry_through(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        number: u64,
+    ) -> Result<Progress, Error> {
+        let operation = self.operation(number)?.ok_or(Error::NoToken(number))?;
+        Ok(self.run(network, Written::Saved(operation)).await)
     }
 
     pub(crate) async fn carry_on(

@@ -44,7 +44,10 @@ impl Wallet {
             tokens.push(gone(self.store.notes_of(payment.number, State::Sent)?));
         }
         tokens.retain(|notes| !notes.is_empty());
-        if tokens.is_empty() {
+        // The restore has shown this tag. If it is used, these files are an image.
+        if tokens.is_empty()
+            || network.has_record(Tag::of(&self.keys.tag(self.next_counter()?))).await?
+        {
             return Ok(BTreeSet::new());
         }
         let Some(taken) = self.taken_by(network, notices).await? else {

@@ -410,7 +410,11 @@ pub fn history(wallet: &Wallet, newest_first: &[Operation]) -> Result<Report, Er
         let (number, amount) = (op.number.to_string(), wording::amount(op).to_string());
         let (mut standing, mut json) = (wording::standing(op), operation_json(op));
         if let Some(request) = wallet.request_of(op.number)? {
-            standing += &format!(".{}", requests::describe(request.terms()));
+            standing = format!(
+                "{}.{}",
+                standing.trim_end_matches('.'),
+                requests::describe(request.terms())
+            );
             json["request"] = requests::request_json(&request);
         }
         if let Kind::Lock(payee) = op.kind {

@@ -7,7 +7,9 @@ use harbormint_wallet::Error;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     process::{Signal, kill_process_group},
-    termios::{LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcgetpgrp, tcsetattr},
+    termios::{
+        LocalModes, OptionalActions, SpecialCodeIndex, tcdrain, tcgetattr, tcgetpgrp, tcsetattr,
+    },
 };
 use signal_hook::low_level::emulate_default_handler;
 
@@ -29,6 +31,8 @@ pub fn read(
     bytes: &mut Vec<u8>,
     are_whole: impl Fn(&[u8]) -> bool,
 ) -> Result<(), Error> {
+    // This stops a job until it is in the foreground. Before that, the modes are the shell's own.
+    tcdrain(io::stdin()).map_err(io::Error::from)?;
     let usual = tcgetattr(io::stdin()).map_err(io::Error::from)?;
     // A terminal that edits lines cuts one off after 4,095 bytes, and hides one that has no end yet.
     // Ctrl-C must not leave it changed, so a key's signal is sent only once it is as usual.

@@ -43,6 +43,7 @@ pub struct Visit<'a> {
 impl Visit<'_> {
     pub async fn perform(mut self, action: &Action) -> Result<Report, Error> {
         let (before, was_pending) = (self.wallet.last_number()?, self.wallet.pending()?);
+        let was_overtaken = self.wallet.overtaken_tokens()?;
         self.news.is_check = matches!(action, Action::Check { payment: None, .. });
         let mut begun_after = None;
         let outcome = tokio::select! {
@@ -52,7 +53,7 @@ impl Visit<'_> {
         };
         let outcome = outcome.unwrap_or_else(|| self.stopped(action, begun_after));
         // The outcome stands, whatever else cannot be read.
-        let _ = self.add_news(before, &was_pending);
+        let _ = self.add_news(before, &was_pending, &was_overtaken);
         self.news.note_fee = self.wallet.fee();
         self.news.went_direct = self.network.went_direct();
         if self.news.went_direct {
@@ -83,6 +84,7 @@ impl Visit<'_> {
                 asked => asked?,
             }
         }
+        let earlier = self.earlier_take_back(action)?;
         if action.resumes_first() {
             self.news.finished.extend(self.wallet.resume(&self.network).await?);
         }
@@ -108,11 +110,20 @@ impl Visit<'_> {
         }
         *begun_after = Some(self.wallet.last_number()?);
         match silence {
-            None => self.act(action).await,
+            None => self.act(action, earlier).await,
             Some(error) if is_check && self.wallet.pending()?.is_empty() => Err(error),
             Some(error) if is_check => Ok(report::checked(&self.wallet)?.unchecked(&error)),
-            Some(error) => Ok(self.act(action).await?.unchecked(&error)),
+            Some(error) => Ok(self.act(action, earlier).await?.unchecked(&error)),
         }
+    }
+
+    /// The unfinished operation that this command repeats. A second one would give up a shop's receipt.
+    fn earlier_take_back(&self, action: &Action) -> Result<Option<u64>, Error> {
+        let &Action::TakeBack { number } = action else { return Ok(None) };
+        Ok(match self.wallet.operation(number)?.map(|payment| payment.status) {
+            Some(Status::Returning(earlier)) => Some(earlier),
+            _ => None,
+        })
     }
 
     /// What it leaves unfinished shows in the balance, and pays nobody.
@@ -156,7 +167,12 @@ impl Visit<'_> {
     }
 
     /// Any step may come upon notes that another device has spent, and a restore finishes earlier work.
-    fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
+    fn add_news(
+        &mut self,
+        last_before: u64,
+        was_pending: &[Operation],
+        was_overtaken: &[Operation],
+    ) -> Result<(), Error> {
         let first = was_pending.first().map_or(last_before + 1, |operation| operation.number);
         let mut news = self.wallet.since(first - 1)?;
         let is_in =
@@ -166,11 +182,13 @@ impl Visit<'_> {
             Kind::Overtaken | Kind::Gone => op.number > last_before,
             _ => op.status != Status::Pending && is_in(was_pending, op),
         });
-        self.news.finished.splice(..0, news.into_iter().rev());
+        let mut tokens = self.wallet.overtaken_tokens()?;
+        tokens.retain(|op| !is_in(was_overtaken, op) && !is_in(&self.news.finished, op));
+        self.news.finished.splice(..0, news.into_iter().rev().chain(tokens));
         Ok(())
     }
 
-    async fn act(&mut self, action: &Action) -> Result<Report, Error> {
+    async fn act(&mut self, action: &Action, earlier: Option<u64>) -> Result<Report, Error> {
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let mut proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline)?;
         let (wallet, network) = (&mut self.wallet, &self.network);
@@ -207,7 +225,10 @@ impl Visit<'_> {
             Action::Faucet { .. } => wallet.faucet(network, amount).await?,
             Action::Deposit { .. } => wallet.deposit(network, amount).await?,
             Action::Recover { ref token } => wallet.recover(network, &token.parse()?).await?,
-            Action::TakeBack { number } => wallet.take_back(network, number).await?,
+            Action::TakeBack { number } => match earlier {
+                Some(earlier) => wallet.carry_through(network, earlier).await?,
+                None => wallet.take_back(network, number).await?,
+            },
             Action::Lock { ref to, .. } => wallet.lock(network, amount, to.parse()?).await?,
             Action::Redeem { ref to, .. } => {
                 let to = to.as_deref().map(str::parse).transpose()?;

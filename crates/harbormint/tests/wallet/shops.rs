@@ -164,3 +164,27 @@ fn a_first_take_back_of_a_token_that_was_seen_spent_keeps_the_shops_receipt() {
     alice.succeeds("check");
     alice.succeeds(&format!("proof {number}"));
 }
+
+#[test]
+fn a_take_back_that_is_repeated_because_it_did_not_finish_keeps_the_shops_receipt() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, bob) = alice_and_bob(folder.path());
+    let shop = Shop::open(&local);
+    let number = shop.takes_silently(&alice, &bob);
+    // This leaves what a take-back does that is killed.
+    alice.succeeds(&format!("receive --offline {}", alice.token(&format!("token {number}"))));
+    assert_eq!(alice.error(&format!("take-back {number}")), 201);
+    shop.answers.store(true, SeqCst);
+    alice.succeeds("check");
+    alice.succeeds(&format!("proof {number}"));
+}
+
+#[test]
+fn a_restore_tells_of_the_token_that_another_restore_has_taken_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, alice, _) = alice_and_bob(folder.path());
+    alice.succeeds(&(Shop::open(&local).pay(16) + " --offline"));
+    Member(folder.path().join("heir")).reads("restore", alice.says("words"));
+    assert!(alice.says("restore").contains("Ask the payee"));
+    assert!(alice.says("history").contains("has arrived. The token goes to"));
+}

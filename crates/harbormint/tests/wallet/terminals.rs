@@ -165,6 +165,20 @@ fn ctrl_c_stops_the_script_after_a_wrong_paste_too() {
 }
 
 #[test]
+fn a_prompt_that_began_in_the_background_hears_enter() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, _, bob) = alice_and_bob(folder.path());
+    let mut shell = Shell::open(&bob);
+    // A shell that edits lines sets this mode while it has the terminal. `wait` ends once the job is stopped.
+    shell.types(&format!(
+        "stty -icrnl; env --default-signal '{PROGRAM}' wallet words --confirm & wait $!; stty icrnl; fg\n"
+    ));
+    shell.shows("Your 12 words: ");
+    shell.types(&format!("{}\r", bob.succeeds("words")["words"].as_str().unwrap()));
+    shell.shows("the right words");
+}
+
+#[test]
 fn ctrl_w_erases_one_word() {
     let folder = tempfile::tempdir().unwrap();
     let (_local, _, bob) = alice_and_bob(folder.path());

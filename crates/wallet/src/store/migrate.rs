@@ -12,7 +12,7 @@ use harbormint_reserve::{Refusal, SignedTransfer};
 use super::{SCHEMA, Store, Suspicion, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
-    operation::InFlight,
+    counters::Counters, operation::InFlight,
 };
 
 const FROM_2_TO_5: &str = "
@@ -100,11 +100,18 @@ impl Store {
             7 => self.connection.execute_batch(FROM_7_TO_8)?,
             _ => self.rebuild(version)?,
         }
+        // Release `c2d3a44` left a copy in its original's series.
+        if version == 6 && self.is_marked_copy()? {
+            self.count(Counters::leave_series)?;
+        }
         let history = self.history(u32::MAX)?;
         let mut since_restore =
             history.iter().take_while(|op| !matches!(op.kind, Kind::Restore(_)));
         self.set_met_other_device(since_restore.any(|op| op.kind == Kind::Overtaken))?;
-        self.write_checksum()?;
+        // One that is there already must go on showing any damage.
+        if version < 7 {
+            self.write_checksum()?;
+        }
         Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
     }
 

@@ -87,9 +87,7 @@ async fn a_migrated_wallet_asks_about_one_note_once_and_finds_a_restore_that_fil
 
 #[tokio::test(start_paused = true)]
 async fn a_wallet_of_version_6_or_7_opens_whole_and_is_no_copy() {
-    let to_6 = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
-        ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
-    for steps in [[TO_7, ""], [TO_7, to_6]] {
+    for steps in [[TO_7, ""], [TO_7, TO_6]] {
         let world = World::new(1);
         let alice = Member::funded(&world, 100).await;
         alice.file().execute_batch(&steps.concat()).unwrap();
@@ -97,6 +95,19 @@ async fn a_wallet_of_version_6_or_7_opens_whole_and_is_no_copy() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
+    let world = World::new(1);
+    let mut alice = Member::funded(&world, 100).await;
+    let copy = alice.copy();
+    copy.file().execute_batch(&["UPDATE wallet SET is_copy = 1;", TO_7, TO_6].concat()).unwrap();
+    copy.restart().receive(&world.honest(), &crate::token(&world, &[3])).await.unwrap();
+    alice.look_for_copy(&world.honest()).await.unwrap();
+    alice.prove(&world, 100).await;
+}
+
+const TO_6: &str = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
+    ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
     DROP TABLE quotes; DROP TABLE marks_to_file; DROP TABLE listed_marks;
     DROP TABLE unpaid_requests; PRAGMA user_version = 7;";

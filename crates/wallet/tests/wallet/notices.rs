@@ -94,6 +94,18 @@ async fn an_overtaken_device_doubts_no_token_that_was_claimed_before() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_image_reads_nothing_from_a_restores_sum() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let ((unclaimed, _), address) = (alice.send(Amount(8)).unwrap(), alice.address());
+    let mut image = alice.copy();
+    alice.redeem(&network, Amount(8), address).await.unwrap();
+    restored(&world, alice.seed(), None).await;
+    image.read_notices(&network).await.unwrap();
+    assert_eq!(image.operation(unclaimed.number).unwrap().unwrap().status, Status::Overtaken);
+}
+
 /// The second restore's 8 is the first one's money, and 8 + 16 looks like the token of 24.
 #[tokio::test(start_paused = true)]
 async fn a_device_that_was_overtaken_before_reads_nothing_from_a_restores_sum() {
