@@ -1,25 +1,16 @@
-# Bug 541: An overtaken device doubted every token
+# Bug 541: An attempt to tell claimed tokens by the restore's sum
 
-## How it showed
+**It lost, and [bug 255](bug-255-what-the-ledger-cannot-tell.md) stays open.** [The patch](bug-541-claimed-tokens-doubted.patch) has the code and its tests, and goes on top of [that of 540](bug-540-paid-offline-and-again.md).
 
-In a separate test of the wallets, a restore elsewhere made the old device say "ask the payee" of tokens that had long been claimed.
+## The idea
 
-## The cause
+An overtaken device finds the restore's tags at home, by the ids of its notices. Their records say how much it took, and what exceeds the old balance came from tokens. Only the tokens that can make up that sum were doubted.
 
-The mint says that a note is spent, and not by whom.
+## Why it lost
 
-## The fix
+The sum misleads if the restore found notes that the device does not know. We guarded against images and earlier restores, and a separate review found another way.
+A device has an unclaimed token of 16 and a claimed one of 24, and a copy of it receives 8. The excess of 24 then has it call the 16 `spent`, which its payee never got. A true doubt is better than that.
 
-The old device finds the restore's tags at home, by the ids of its notices. Their records say how much it took, and what exceeds the old balance came from tokens.
-Only the tokens that can make up that sum are doubted: see [`taken_back.rs`](../crates/wallet/src/taken_back.rs).
+## What might still work
 
-The sum misleads if the restore found another device's notes too. So a new flag says whether the wallet has met one since its last restore. `others_notice` could not: a restored wallet has it from the devices before it.
-
-## The cost
-
-Two look-ups, and up to 1,124 keys to derive, once.
-An image that nobody has restored does not know what its original paid offline. If that is just as much as a token that the restore took back, the image calls that token `spent`.
-
-## The test
-
-[`notices.rs`](../crates/wallet/tests/wallet/notices.rs).
+A ledger that keeps who spent each note, or a restore that files which serials it took.

@@ -15,6 +15,7 @@ Only a restore finds another device's locks. Three kinds of old folder paid with
 ## The fix
 
 A wallet that has met another device, also by a used tag, pays no request in person until it is restored. And the look at the next tag is now a step of the payment.
+A new flag remembers that. `others_notice` could not, since a restored wallet has it from the devices before it.
 To search for the other's locks unasked would spare the restore, but show the guardians both devices' past and next requests.
 
 ## The cost

@@ -162,10 +162,7 @@ impl Story {
         check(won.len() == 1, "Exactly one wins, and she has gained nothing.")?;
         finished(
             self.alice
-                .receive(
-                    &self.network,
-                    &Token { federation: federation.id(), notes: won, mark: None },
-                )
+                .receive(&self.network, &Token { federation: federation.id(), notes: won })
                 .await?,
         )?;
         Ok(())

@@ -36,7 +36,7 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
-        let next = self.next_counter()?;
+        let next = self.store.count(|counters| Counters::take_own(&mut { *counters }))?;
         let is_ours = self.in_flight_under(next)? > 0;
         if is_ours || self.is_copy()? || self.store.notes(State::Held)?.is_empty() {
             return Ok(());
@@ -56,10 +56,6 @@ impl Wallet {
             self.store.set_met_other_device(true)?;
         }
         Ok(self.store.count(|counters| counters.mark_recorded(counter))?)
-    }
-
-    pub(crate) fn next_counter(&self) -> Result<u64, Error> {
-        Ok(self.store.count(|counters| Counters::take_own(&mut { *counters }))?)
     }
 
     fn in_flight_under(&self, counter: u64) -> Result<usize, Error> {

@@ -70,7 +70,7 @@ impl Wallet {
         if !is_repeat && !matches!(inputs, Inputs::Deposit(_)) {
             let mut notes = inputs.notes().to_vec();
             notes.sort_unstable_by_key(|note| note.serial);
-            inputs = self.hand_in(operation, notes, (tag, salt), &wanted)?;
+            inputs = self.hand_in(operation.kind, notes, (tag, salt), &wanted)?;
         }
         let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
         let outputs = if let Kind::Lock(payee) = operation.kind {
@@ -103,17 +103,14 @@ impl Wallet {
         Ok(())
     }
 
-    /// Adds to `notes` what the ledger must keep for the other devices on these words, or on the payer's.
+    /// Adds to `notes` what the ledger must keep for the other devices on these words.
     fn hand_in(
         &self,
-        &Operation { kind, number, .. }: &Operation,
+        kind: Kind,
         notes: Vec<Note>,
         (tag, salt): (Tag, Salt),
         wanted: &Wanted,
     ) -> Result<Inputs, Error> {
-        if let Some(mark) = self.store.mark_to_file(number)? {
-            return Ok(Inputs::Restoring(notes, salt, mark));
-        }
         let mut is_restoring = matches!(kind, Kind::Restore(_));
         for note in &notes {
             is_restoring |= self.store.exposure(note.serial)? == Exposure::OtherDevice;

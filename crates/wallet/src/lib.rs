@@ -28,7 +28,6 @@ pub mod limits;
 #[cfg(test)]
 mod linking;
 mod locked;
-mod marks;
 mod network;
 mod notices;
 mod operation;
@@ -48,7 +47,6 @@ mod search;
 mod seed;
 mod sent;
 mod store;
-mod taken_back;
 mod wallet;
 
 pub use delivery::ShopRefusal;

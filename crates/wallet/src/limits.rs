@@ -81,6 +81,3 @@ pub const FAREWELL_MS: u64 = 1_000;
 
 /// A federation file. One with 31 guardians has about 260 KiB for each keyset.
 pub const FEDERATION_BYTES_MAX: usize = 4 << 20;
-
-/// How many sums of its tokens an overtaken wallet tries, to tell which of them a restore took back.
-pub const TOKEN_SUMS_MAX: usize = 4096;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Note, NoticeId, Position, RestoreNotice, Serial};
+use harbormint_protocol::{Note, NoticeId, Serial};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -43,18 +43,14 @@ impl Wallet {
             .collect();
         // A restore that is over cannot take notes that this wallet is yet to get.
         let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
-        let is_ours = |id, mac| self.keys.notice(id) == mac || self.keys.may_own(mac);
-        let (mut ours, mut end, reached) =
-            network.notices((read, Position(0)), may_skip, is_ours).await?;
+        let is_ours = |id, mac| self.keys.notice(id) == mac;
+        let (mut ours, mut end, reached) = network.notices(read, may_skip, is_ours).await?;
         let is_past_loss = reached.leaps() > self.store.leaps()?;
         if is_past_loss {
-            (ours, end, _) = network.notices((0, Position(0)), may_skip, is_ours).await?;
+            (ours, end, _) = network.notices(0, may_skip, is_ours).await?;
         }
-        let (restores, marks): (Vec<_>, Vec<_>) =
-            ours.into_iter().partition(|(_, it)| self.keys.notice(it.id) == it.mac);
-        self.keep_marks(marks.iter().map(|(_, it)| it.mac))?;
         let mut unexplained = Vec::new();
-        for (place, RestoreNotice { id, .. }) in restores {
+        for (place, id) in ours {
             if !self.store.is_own_notice(id)? {
                 unexplained.push((place, id));
             } else if is_past_loss {
@@ -86,11 +82,8 @@ impl Wallet {
         if spent.is_empty() && now == (read, suspicion) && !is_past_loss {
             return Ok(Vec::new());
         }
-        let ids: Vec<_> = unexplained.iter().map(|(_, id)| *id).collect();
-        let claimed = self.claimed_before_restore(network, &ids, &spent).await?;
         self.store.transact(|| {
-            let mut changed = self.drop_all(&claimed, Status::Spent)?;
-            changed.splice(..0, self.drop_all(&spent, Status::Overtaken)?);
+            let changed = self.drop_all(&spent, Status::Overtaken)?;
             if is_overtaken {
                 self.store.set_met_other_device(true)?;
             }

@@ -149,9 +149,6 @@ impl Wallet {
         if let Some(first) = known.into_iter().flatten().find(stands) {
             return Err(Error::PaidBefore(first.into()));
         }
-        if let Some(first) = self.recall_payment(request)? {
-            return Err(Error::PaidBefore(first.into()));
-        }
         if terms.expires.is_some_and(|at_s| at_s <= now_s()) {
             return Err(Error::Expired);
         }

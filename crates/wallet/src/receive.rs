@@ -39,10 +39,6 @@ impl Wallet {
                 self.store.add_note(owned, State::Received, operation.number)?;
                 self.store.move_note(owned.note.serial, State::Received, operation.number)?;
             }
-            // A token that comes back has paid nobody.
-            if let Some(mark) = token.mark.filter(|mark| !self.keys.may_own(*mark)) {
-                self.store.add_mark_to_file(operation.number, mark)?;
-            }
             self.close_payments(Status::Returning(operation.number))
         })
     }

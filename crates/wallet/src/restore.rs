@@ -158,9 +158,6 @@ impl Wallet {
         let more = look_up(network, &self.keys, &past, since).await?;
         spent.extend(network.spent_of(serials_of(&more)).await?);
         past.extend(more);
-        if let Some(since) = since {
-            self.find_marks(network, since).await?;
-        }
         let unspent = &serials_of(&past) - &spent;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.

@@ -69,17 +69,6 @@ impl Keys {
         NoticeMac(array::from_fn(|at| mac[at]))
     }
 
-    /// The mark of a payment of the request with this digest. Without the words it is random bytes.
-    pub fn mark(&self, request: Digest) -> NoticeMac {
-        let name = self.derive("payment-mark", request);
-        self.mark_named(array::from_fn(|at| name[at]))
-    }
-
-    /// Whether these words may have made `mark`. One in 65,536 of all others passes too.
-    pub(crate) fn may_own(&self, mark: NoticeMac) -> bool {
-        mark == self.mark_named(array::from_fn(|at| mark.0[at]))
-    }
-
     /// The memo of the request with this salt. Without the words it is random bytes.
     pub fn memo(&self, Salt(salt): Salt, payee: Option<&Payee>) -> Memo {
         let address = payee.map_or(vec![0; 48], |payee| encode(&(payee.salt, payee.key.encode())));
@@ -142,11 +131,6 @@ impl Keys {
     /// Unlocks the notes that are locked to that address.
     pub fn payee_key(&self, salt: Salt) -> SigningKey {
         SigningKey::from_seed(*self.derive("payee", salt))
-    }
-
-    fn mark_named(&self, name: [u8; 6]) -> NoticeMac {
-        let mark = [&name[..], &*self.derive("payment-mark-check", name)].concat();
-        NoticeMac(array::from_fn(|at| mark[at]))
     }
 
     /// Encrypts or decrypts all but the first 8 bytes, which are the nonce. The request's id

@@ -187,15 +187,14 @@ impl Wallet {
         request: Option<&PaymentRequest>,
     ) -> Result<Written<(Operation, Token)>, Error> {
         let amount = worth(taken)?;
-        let mut token = Token { federation: self.federation.id(), notes: Vec::new(), mark: None };
+        let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
             for note in taken {
                 self.store.move_note(note.serial, State::Sent, operation.number)?;
                 self.store.set_payment(note.serial, Some(operation.number))?;
             }
-            self.store.answer(operation.number, request)?;
             token = self.token(operation.number)?;
-            Ok(())
+            Ok(self.store.answer(operation.number, request)?)
         })?;
         Ok(written.map(|operation| (operation, token)))
     }
@@ -217,7 +216,7 @@ impl Wallet {
         }
         let own = |note: Note| Ok(OwnedNote { note, key: self.store.key(note.serial)? });
         let notes = notes.into_iter().map(own).collect::<Result<_, Error>>()?;
-        Ok(Token { federation: self.federation.id(), notes, mark: self.mark_of(number)? })
+        Ok(Token { federation: self.federation.id(), notes })
     }
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.

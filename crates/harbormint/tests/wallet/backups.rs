@@ -33,20 +33,14 @@ pub fn alice_and_bob(folder: &Path) -> (Local, Member, Member) {
 }
 
 #[test]
-fn a_restored_wallet_pays_only_that_offline_request_again_whose_token_it_took_back() {
+fn an_overtaken_device_does_not_give_its_accounts_as_all() {
     let folder = tempfile::tempdir().unwrap();
-    let (local, old, bob) = alice_and_bob(folder.path());
-    let requests = [100, 30].map(|amount| bob.request(amount));
-    let tokens = requests.each_ref().map(|request| old.token(&format!("pay --offline {request}")));
-    bob.succeeds(&format!("receive {}", tokens[0]));
-    let (alice, _) = Member(old.0.clone()).restore(&local, "--direct");
-    assert_eq!(alice.error(&format!("pay --offline {}", requests[0])), 731);
-    assert_eq!(alice.error(&format!("pay {}", requests[0])), 731);
-    assert_eq!(alice.succeeds(&format!("pay {}", requests[1]))["balance"]["spendable"], 870);
-
-    let history = &old.when_answered("history")["operations"];
-    assert_eq!([&history[2]["status"], &history[3]["status"]], ["spent", "overtaken"]);
-    assert_eq!([old, alice].map(|it| it.succeeds("account")["is_partial"].clone()), [true, false]);
+    let (local, old, _) = alice_and_bob(folder.path());
+    let (new, _) = Member(old.0.clone()).restore(&local, "--direct");
+    assert_eq!(
+        [old, new].map(|it| it.when_answered("account")["is_partial"].clone()),
+        [true, false]
+    );
 }
 
 #[test]

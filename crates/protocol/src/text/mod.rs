@@ -13,7 +13,7 @@ use harbormint_crypto::{
 
 use crate::{
     Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Lock, LockedToken,
-    Note, NoticeMac, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TrySum,
+    Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TrySum,
     limits::TOKEN_NOTES_MAX,
 };
 pub use codec::{TextError, TextKind};
@@ -37,8 +37,6 @@ pub struct Token {
     pub federation: FederationId,
     /// The notes, not yet verified.
     pub notes: Vec<OwnedNote>,
-    /// What the payee files as it claims them, so that the payer's restore knows which request is paid.
-    pub mark: Option<NoticeMac>,
 }
 
 /// An [`Account`] as people write it. A payout cannot be taken back, so a typo must not parse.
@@ -110,9 +108,7 @@ impl fmt::Display for Token {
             (note.keyset, note.denomination, *key.seed(), note.signature.compress())
         };
         let notes: Vec<_> = self.notes.iter().map(pack).collect();
-        TextKind::Token.write(f, &(self.federation, notes))?;
-        // Outside the code, so that a reader which knows no marks takes the token all the same.
-        self.mark.map_or(Ok(()), |mark| write!(f, "-{mark}"))
+        TextKind::Token.write(f, &(self.federation, notes))
     }
 }
 
@@ -130,8 +126,7 @@ impl FromStr for Token {
             Some(OwnedNote { note, key })
         };
         let notes = notes.into_iter().map(unpack).collect::<Option<_>>();
-        let notes = notes.ok_or(TextError::Malformed(TextKind::Token))?;
-        Ok(Self { federation, notes, mark: Pasted::new(text)?.mark() })
+        Ok(Self { federation, notes: notes.ok_or(TextError::Malformed(TextKind::Token))? })
     }
 }
 
@@ -189,11 +184,7 @@ mod tests {
                 key,
             }
         };
-        Token {
-            federation: FederationId([1; 32]),
-            notes: (0..notes).map(note).collect(),
-            mark: None,
-        }
+        Token { federation: FederationId([1; 32]), notes: (0..notes).map(note).collect() }
     }
 
     fn invite() -> Invite {

@@ -8,7 +8,7 @@ use bech32::{Bech32m, Checksum, Fe32, Hrp, primitives::checksum::Engine};
 use zeroize::Zeroizing;
 
 use super::{TextError, TextKind};
-use crate::{NoticeMac, limits::PASTED_BYTES_MAX};
+use crate::limits::PASTED_BYTES_MAX;
 
 /// Pasted text in lower case, without the characters that cannot be seen.
 pub struct Pasted(Zeroizing<String>);
@@ -73,19 +73,6 @@ impl Pasted {
     /// A code without the line breaks in it.
     pub fn bare(&self, code: &Sighting) -> Zeroizing<String> {
         Zeroizing::new(self.0[code.range.clone()].replace(is_wrapping, ""))
-    }
-
-    /// The first payment mark that follows a whole token.
-    pub(super) fn mark(&self) -> Option<NoticeMac> {
-        let after = |code: Sighting| {
-            let mut rest = self.0[code.range.end..].chars().filter(|c| !is_wrapping(*c));
-            rest.next().filter(|c| *c == '-')?;
-            rest.take(2 * size_of::<NoticeMac>()).collect::<String>().parse().ok()
-        };
-        self.codes()
-            .into_iter()
-            .filter(|it| it.kind == TextKind::Token && it.is_whole)
-            .find_map(after)
     }
 
     /// Words that follow a code may look like more of it, so only its checksum shows where it ends.

@@ -7,7 +7,7 @@ use std::{
 
 use harbormint_client::{Mint, Notices, Readings};
 use harbormint_protocol::{
-    Nonce, NoticeId, NoticeMac, NoticePage, Position, RestoreNotice, Serial, Statement,
+    Nonce, NoticeId, NoticeMac, NoticePage, Position, Serial, Statement,
     limits::{PAGE_NOTICES, READ_ITEMS_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve};
@@ -17,29 +17,29 @@ use crate::{Error, Miss, limits::QUESTIONS_AT_ONCE_MAX};
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// The notices from the place `from` on that pass `is_wanted`, with their places, the list's
-    /// length, and a position that an honest guardian has reached, which is `since` or later. If it
-    /// `may_skip`, it leaves out the pages between the first and the last.
+    /// length, and a position that an honest guardian has reached. If it `may_skip`, it leaves out the
+    /// pages between the first and the last.
     pub(crate) async fn notices(
         &self,
-        (from, since): (u64, Position),
+        from: u64,
         may_skip: bool,
         is_wanted: impl Fn(NoticeId, NoticeMac) -> bool,
-    ) -> Result<(Vec<(u64, RestoreNotice)>, u64, Position), Error> {
+    ) -> Result<(Vec<(u64, NoticeId)>, u64, Position), Error> {
         let (mut wanted, mut next, mut last) = (Vec::new(), page_of(from), page_of(from));
         loop {
             let first = if may_skip { last } else { next };
             let pages = (first.0..=last.0).take(QUESTIONS_AT_ONCE_MAX).map(NoticePage);
-            let ask =
-                |page| self.mint.ask(self.timeout, move |mint| self.list_since(mint, page, since));
+            let ask = |page| self.mint.ask(self.timeout, move |mint| self.list(mint, page));
             let answers = at_once(pages.clone().map(ask).collect::<Vec<_>>()).await?;
-            for (page, (Notices { on_page, count_min }, reached)) in pages.zip(answers) {
+            for (page, (Notices { on_page, count_min }, readings)) in pages.zip(answers) {
                 let new = page.range().zip(&on_page).filter(|(place, _)| *place >= from);
                 wanted.extend(
-                    new.filter(|(_, it)| is_wanted(it.id, it.mac)).map(|(at, it)| (at, *it)),
+                    new.filter(|(_, it)| is_wanted(it.id, it.mac)).map(|(at, it)| (at, it.id)),
                 );
                 let end = page.range().start + on_page.len() as u64;
                 if on_page.len() < PAGE_NOTICES {
-                    return Ok((wanted, end.max(from), reached));
+                    let reached = listed_at(&readings, 0).into_iter().nth_back(self.federation.f());
+                    return Ok((wanted, end.max(from), reached.unwrap_or(Position(0))));
                 }
                 (next, last) = (page_of(end), page_of(end.max(count_min)));
             }
@@ -93,20 +93,6 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             }
         }
         Ok(spent)
-    }
-
-    /// A page, and a position that an honest guardian had reached. At the list's end that is `since` or later.
-    async fn list_since(
-        &self,
-        mint: &M,
-        page: NoticePage,
-        since: Position,
-    ) -> Result<(Notices, Position), Miss> {
-        let (notices, readings) = self.list(mint, page).await?;
-        let reached = listed_at(&readings, 0).into_iter().nth_back(self.federation.f());
-        let reached = reached.unwrap_or(Position(0));
-        let is_current = notices.on_page.len() == PAGE_NOTICES || reached >= since;
-        is_current.then_some((notices, reached)).ok_or_else(behind)
     }
 
     async fn list(&self, mint: &M, page: NoticePage) -> Result<(Notices, Readings), Miss> {

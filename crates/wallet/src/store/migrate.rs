@@ -42,8 +42,6 @@ const FROM_7_TO_8: &str = "
     CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;
     CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
     CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
-    CREATE TABLE marks_to_file (operation INTEGER PRIMARY KEY, mark BLOB NOT NULL) STRICT;
-    CREATE TABLE listed_marks (mark BLOB PRIMARY KEY) STRICT;
 ";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =

@@ -1,6 +1,6 @@
 //! The tables of payment requests: those that this device has made, and those that operations answer.
 
-use harbormint_protocol::{Digest, NoticeMac, PaymentEvidence, PaymentRequest, Salt, encode};
+use harbormint_protocol::{Digest, PaymentEvidence, PaymentRequest, Salt, encode};
 use rusqlite::Result;
 
 use super::{Store, decoded};
@@ -36,25 +36,6 @@ impl Store {
 
     pub fn forget_retired_salts(&self) -> Result<()> {
         self.write("DELETE FROM retired_salts", ())
-    }
-
-    pub fn add_mark_to_file(&self, operation: u64, mark: NoticeMac) -> Result<()> {
-        self.write("INSERT INTO marks_to_file VALUES (?, ?)", (operation, mark.0))
-    }
-
-    pub fn mark_to_file(&self, operation: u64) -> Result<Option<NoticeMac>> {
-        let query = "SELECT mark FROM marks_to_file WHERE operation = ?";
-        Ok(self.read(query, [operation], |row| decoded(row, 0))?.pop())
-    }
-
-    pub fn add_listed_mark(&self, mark: NoticeMac) -> Result<()> {
-        self.write("INSERT OR IGNORE INTO listed_marks VALUES (?)", [mark.0])
-    }
-
-    pub fn is_listed_mark(&self, mark: NoticeMac) -> Result<bool> {
-        self.connection
-            .prepare_cached("SELECT 1 FROM listed_marks WHERE mark = ?")?
-            .exists([mark.0])
     }
 
     /// Notes that `operation` answers `request`, if there is one.

@@ -80,10 +80,4 @@ CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT
 -- The accepted requests of redemptions, until the reserve has paid them.
 CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 
--- The payment mark of the token that an operation takes in.
-CREATE TABLE marks_to_file (operation INTEGER PRIMARY KEY, mark BLOB NOT NULL) STRICT;
-
--- The payment marks in the ledger that these words may have made.
-CREATE TABLE listed_marks (mark BLOB PRIMARY KEY) STRICT;
-
 CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;

@@ -101,7 +101,7 @@ pub enum Conduct {
     Overstates,
     /// Passes that claim on with only one true reading of "spent".
     BacksOverstater,
-    /// Leads to a busy mint, and to guardians that look a tag up, or list notices, one check behind the others.
+    /// Leads to a busy mint, and to guardians that look a tag up one check behind the others.
     Trails,
     /// Is honest, but has memos recalled by guardians that have executed nothing.
     Forgets,
@@ -235,12 +235,6 @@ impl World {
 }
 
 impl Route {
-    /// The position of the guardians that look tags up and list notices.
-    fn trailing(&self) -> Position {
-        let checks = if self.1 == Conduct::Trails { self.0.state().asked.len() } else { 0 };
-        Position(self.0.position().0 + checks.saturating_sub(1) as u64)
-    }
-
     async fn call<T>(&self, answer: impl Future<Output = T>) -> T {
         self.call_as(Call::Other, answer).await
     }
@@ -398,7 +392,10 @@ impl Mint for Route {
         }
         let record = |tag| world.state().records.get(&tag).filter(|_| !hides).cloned();
         let items = tags.into_iter().map(|tag| (tag, record(tag))).collect();
-        let reading = Reading { nonce, position: self.trailing(), items };
+        let mut reading = Reading { nonce, position: world.position(), items };
+        if *conduct == Conduct::Trails {
+            reading.position.0 += world.state().asked.len().saturating_sub(1) as u64;
+        }
         let found = async { Ok(Readings(world.attest(Statement::Found(reading), signers))) };
         self.call_as(Call::Find, found).await
     }
@@ -422,7 +419,7 @@ impl Mint for Route {
             _ => (nonce, 3, world.state().notices.clone()),
         };
         let items = page.range().filter_map(|place| all.get(place as usize).copied()).collect();
-        let reading = Reading { nonce, position: self.trailing(), items };
+        let reading = Reading { nonce, position: world.position(), items };
         let said = Statement::Listed(Listing { page, count: all.len() as u64, reading });
         self.call(async { Ok(Readings(world.attest(said, signers))) }).await
     }

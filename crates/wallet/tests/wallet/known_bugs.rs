@@ -1,32 +1,30 @@
 //! What the ledger cannot tell a wallet. Each test ends with what should hold, and does not.
 
 use harbormint_known_bug::fails;
-use harbormint_protocol::{Amount, Token};
+use harbormint_protocol::Amount;
 use harbormint_transport::proxy::Proxy;
-use harbormint_wallet::{Progress, Status};
+use harbormint_wallet::{Order, Progress, Status};
 
-use crate::{
-    Member, copies::pays_with_new_money, fake::World, marks::paid_offline, restores::restored,
-    token,
-};
+use crate::{Member, copies::pays_with_new_money, fake::World, restores::restored, token};
 
 #[tokio::test(start_paused = true)]
-async fn a_request_whose_payee_files_no_mark_is_not_paid_again_after_a_restore() {
+async fn a_request_that_was_paid_offline_is_not_paid_again_after_a_restore() {
     let world = World::new(1);
-    let (alice, mut bob, request, token) = paid_offline(&world).await;
-    bob.receive(&world.honest(), &Token { mark: None, ..token }).await.unwrap();
+    let (mut alice, mut bob) = (Member::funded(&world, 100).await, Member::new(&world));
+    let request = bob.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+    let (_, token) = alice.pay_by_token(&request, &Proxy::default()).unwrap().saved().unwrap();
+    bob.receive(&world.honest(), &token).await.unwrap();
     let heir = restored(&world, alice.seed(), None).await;
     let again = heir.check_payable(&request, &Proxy::default());
     fails(255, "payable again", || assert!(again.is_err(), "payable again"));
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overtaken_device_knows_which_of_two_equal_tokens_was_claimed() {
+async fn an_overtaken_device_doubts_no_token_that_was_claimed_before() {
     let world = World::new(1);
     let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
     let (payment, token) = alice.send(Amount(8)).unwrap();
     Member::new(&world).receive(&network, &token).await.unwrap();
-    alice.send(Amount(8)).unwrap();
     restored(&world, alice.seed(), None).await;
     alice.read_notices(&network).await.unwrap();
     let status = alice.operation(payment.number).unwrap().unwrap().status;

@@ -109,5 +109,4 @@ async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
 const TO_6: &str = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
     ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
-    DROP TABLE quotes; DROP TABLE marks_to_file; DROP TABLE listed_marks;
-    DROP TABLE unpaid_requests; PRAGMA user_version = 7;";
+    DROP TABLE quotes; DROP TABLE unpaid_requests; PRAGMA user_version = 7;";

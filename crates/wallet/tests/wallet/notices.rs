@@ -10,7 +10,7 @@ use crate::{
     spendable, token,
 };
 
-pub fn others_restore(world: &World, count: usize) {
+fn others_restore(world: &World, count: usize) {
     let notice = |_| RestoreNotice { id: NoticeId(rand::random()), mac: NoticeMac(rand::random()) };
     world.state().notices.extend((0..count).map(notice));
 }
@@ -63,62 +63,6 @@ async fn a_token_that_a_restore_may_have_taken_back_is_not_called_spent() {
     old.send(Amount(100)).unwrap();
     assert_eq!(old.read_notices(&world.honest()).await.unwrap()[0].status, Status::Overtaken);
     assert_eq!(old.holds(), spendable(0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_overtaken_device_doubts_no_token_that_was_claimed_before() {
-    use Status::{Overtaken, Spent};
-    let days: [&[_]; 3] = [
-        &[(80, true, Spent), (300, true, Spent)],
-        &[(80, true, Spent), (300, false, Overtaken), (500, true, Spent)],
-        // The sum cannot tell these apart.
-        &[(80, true, Overtaken), (80, false, Overtaken)],
-    ];
-    for (fee, day) in [0, 3].into_iter().flat_map(|fee| days.map(|day| (fee, day))) {
-        let world = World::with_fee(1, fee);
-        let (network, mut alice) = (world.honest(), Member::funded(&world, 10_000).await);
-        let mut expected = Vec::new();
-        for &(amount, is_claimed, status) in day {
-            let (payment, token) =
-                alice.send_fresh(&network, Amount(amount)).await.unwrap().saved().unwrap();
-            if is_claimed {
-                Member::new(&world).receive(&network, &token).await.unwrap();
-            }
-            expected.push((payment.number, status));
-        }
-        restored(&world, alice.seed(), None).await;
-        alice.read_notices(&network).await.unwrap();
-        for (number, status) in expected {
-            assert_eq!(alice.operation(number).unwrap().unwrap().status, status, "{fee} {day:?}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_image_reads_nothing_from_a_restores_sum() {
-    let world = World::new(1);
-    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
-    let ((unclaimed, _), address) = (alice.send(Amount(8)).unwrap(), alice.address());
-    let mut image = alice.copy();
-    alice.redeem(&network, Amount(8), address).await.unwrap();
-    restored(&world, alice.seed(), None).await;
-    image.read_notices(&network).await.unwrap();
-    assert_eq!(image.operation(unclaimed.number).unwrap().unwrap().status, Status::Overtaken);
-}
-
-/// The second restore's 8 is the first one's money, and 8 + 16 looks like the token of 24.
-#[tokio::test(start_paused = true)]
-async fn a_device_that_was_overtaken_before_reads_nothing_from_a_restores_sum() {
-    let world = World::new(1);
-    let (network, mut old) = (world.honest(), Member::funded(&world, 8).await);
-    restored(&world, old.seed(), None).await;
-    old.read_notices(&network).await.unwrap();
-    old.receive(&network, &token(&world, &[10])).await.unwrap();
-    let (unclaimed, _) = old.send(Amount(16)).unwrap();
-    Member::new(&world).receive(&network, &old.send(Amount(24)).unwrap().1).await.unwrap();
-    restored(&world, old.seed(), None).await;
-    old.read_notices(&network).await.unwrap();
-    assert_eq!(old.operation(unclaimed.number).unwrap().unwrap().status, Status::Overtaken);
 }
 
 #[tokio::test(start_paused = true)]

@@ -161,7 +161,7 @@ fn history_files() {
 }
 
 fn token() -> Token {
-    Token { federation: federation().id(), notes: notes(), mark: None }
+    Token { federation: federation().id(), notes: notes() }
 }
 
 fn payee() -> Payee {
