@@ -10,7 +10,7 @@ The wallet listens for Ctrl-C while it looks at a token, and Tokio never removes
 
 ## The fix
 
-At a prompt, Ctrl-C puts the signal's default action back, and the wallet dies of it.
+After Ctrl-C at a prompt, the wallet prints error 725, puts the signal's default action back, and dies of it. At the first prompt it used to die before it had printed anything, also with `--json`.
 
 ## The cost
 

@@ -10,7 +10,7 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     Destination, Error, Kind, Network, Operation, RedeemStep, Wallet, counters::Counters,
-    store::State,
+    finish::foreign, store::State,
 };
 
 impl Wallet {
@@ -54,11 +54,17 @@ impl Wallet {
                 continue;
             }
             self.commit(redemption, |op| {
-                self.store.forget_unpaid_request(op.receipts.remove(at).fact.id)?;
-                for note in sent.request.inputs.notes() {
-                    self.store.move_note(note.serial, State::Pending, op.number)?;
+                // The later parts follow from this one again, or are never made.
+                let is_void =
+                    |it: &mut Receipt| it.fact.position.leaps() == receipt.fact.position.leaps();
+                for Receipt { fact, .. } in op.receipts.extract_if(at.., is_void) {
+                    let part = self.store.unpaid_request(fact.id)?.ok_or_else(foreign)?.request;
+                    for note in part.inputs.notes() {
+                        self.store.move_note(note.serial, State::Pending, op.number)?;
+                    }
+                    op.fee = op.fee.try_sub(part.fee()?)?;
+                    self.store.forget_unpaid_request(fact.id)?;
                 }
-                op.fee = op.fee.try_sub(sent.request.fee()?)?;
                 op.kind = Kind::Redeem(to, RedeemStep::Spending);
                 op.in_flight.push(sent);
                 Ok(())

@@ -49,9 +49,12 @@ impl Wallet {
         if is_past_loss {
             (ours, end, _) = network.notices(0, may_skip, is_ours).await?;
         }
-        let mut unexplained = Vec::new();
+        let (mut unexplained, mut has_met_other) = (Vec::new(), false);
         for (place, id) in ours {
-            if !self.store.is_own_notice(id)? {
+            let is_own = self.store.is_own_notice(id)?;
+            // Only the last counts: this device's own restore has found what the others had paid.
+            has_met_other = !is_own && !in_flight.contains(&id);
+            if !is_own {
                 unexplained.push((place, id));
             } else if is_past_loss {
                 // Those were the devices before this one.
@@ -84,7 +87,7 @@ impl Wallet {
         }
         self.store.transact(|| {
             let changed = self.drop_all(&spent, Status::Overtaken)?;
-            if is_overtaken {
+            if has_met_other {
                 self.store.set_met_other_device(true)?;
             }
             // A copy that has lost all it had is up to date. To restore it would empty the other device.

@@ -79,7 +79,9 @@ impl Command {
             runtime.shutdown_background();
             outcome
         });
-        print(outcome, &news, self.json)
+        let status = print(outcome, &news, self.json);
+        terminal::pass_on_interrupt();
+        status
     }
 
     async fn perform(&mut self, news: &mut News) -> Result<Report, Error> {

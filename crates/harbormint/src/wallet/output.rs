@@ -130,15 +130,3 @@ fn quote_large_numbers(json: &mut Value) {
         _ => {}
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_reader_of_doubles_gets_any_balance_exactly() {
-        let mut json = json!({ "sums": [{ "exact": 1u64 << 53, "large": (1u64 << 53) + 1 }] });
-        quote_large_numbers(&mut json);
-        assert_eq!(json, json!({ "sums": [{ "exact": 1u64 << 53, "large": "9007199254740993" }] }));
-    }
-}

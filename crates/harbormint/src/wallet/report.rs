@@ -123,20 +123,21 @@ pub fn progress(wallet: &Wallet, progress: &Progress) -> Report {
     match progress {
         Progress::Done(op) if matches!(op.kind, Kind::Lock(_)) => locked(wallet, op),
         Progress::Done(op) => operation(wallet, op),
-        Progress::Failed(op, failure) => {
-            let mut report =
-                Report::of_error(failure_json(failure), Ending::of(op.kind, failure), None);
-            report.json["operation"] = operation_json(op);
-            match op.kind {
-                Kind::Lock(_) | Kind::Redeem(..) | Kind::Change if op.lost > Amount::ZERO => {
-                    report.adding(COPY_IN_USE)
-                }
-                Kind::Restore(_) => report.adding(&wording::doubt(op).unwrap_or_default()),
-                _ => report,
-            }
-        }
+        Progress::Failed(op, failure) => failed(op, failure),
         Progress::Pending { number, why } => unfinished(number, Some(why)),
         Progress::InDoubt { number, .. } => unfinished(number, None),
+    }
+}
+
+fn failed(op: &Operation, failure: &Failure) -> Report {
+    let mut report = Report::of_error(failure_json(failure), Ending::of(op.kind, failure), None);
+    report.json["operation"] = operation_json(op);
+    match op.kind {
+        Kind::Lock(_) | Kind::Redeem(..) | Kind::Change if op.lost > Amount::ZERO => {
+            report.adding(COPY_IN_USE)
+        }
+        Kind::Restore(_) => report.adding(&wording::doubt(op).unwrap_or_default()),
+        _ => report,
     }
 }
 
@@ -461,16 +462,24 @@ fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: 
 
 #[cfg(test)]
 mod tests {
-    use harbormint_wallet::{Destination, RedeemStep};
+    use harbormint_protocol::{decode, encode};
+    use harbormint_wallet::{Cause, Destination, RedeemStep};
 
-    use super::*;
+    use super::{
+        super::output::{News, print},
+        *,
+    };
 
     #[test]
-    fn a_redemption_that_is_half_paid_does_not_end_as_one_that_may_be_repeated() {
-        let redeem = Kind::Redeem(Destination::Own, RedeemStep::Spending);
+    fn a_redemption_that_is_half_paid_does_not_exit_as_one_that_may_be_repeated() {
+        let kind = Kind::Redeem(Destination::Own, RedeemStep::Spending);
+        let head = (1u64, 0u64, kind, Amount(16), Status::Failed(Cause::Spent), Amount(8));
+        // It has no fee, receipt or request in flight.
+        let redeem: Operation = decode(&encode(&(head, Amount::ZERO, 0u32, 0u32, false))).unwrap();
+        let status =
+            |failure: &Failure| print(Ok(failed(&redeem, failure)), &News::default(), false);
         let spent = Failure::Spent { lost: Amount(8), kept: Amount::ZERO };
-        assert!(Ending::of(redeem, &spent) == Ending::Failure);
-        let half = Failure::PartlyPaid { paid: Amount(8), cause: spent.into() };
-        assert!(Ending::of(redeem, &half) == Ending::Unfinished);
+        assert_eq!(status(&spent), 1.into());
+        assert_eq!(status(&Failure::PartlyPaid { paid: Amount(8), cause: spent.into() }), 3.into());
     }
 }

@@ -1,6 +1,9 @@
 //! Reading what a person types or pastes. What is left unread would go to the shell, and into its history.
 
-use std::io::{self, BufRead, Write};
+use std::{
+    io::{self, BufRead, Write},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use harbormint_protocol::limits::PASTED_BYTES_MAX;
 use harbormint_wallet::Error;
@@ -25,6 +28,9 @@ const CTRL_Z: u8 = 26;
 const CTRL_BACKSLASH: u8 = 28;
 const BACKSPACE: u8 = 127;
 
+/// Ctrl-C was typed at a prompt, and its signal waits until the command has said so.
+static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
 /// Reads standard input into `bytes`, until they end with a line and `are_whole`, or Enter comes alone.
 pub fn read(
     prompt: &str,
@@ -47,17 +53,29 @@ pub fn read(
         // The text is in hand, even if the terminal has gone.
         let _ = tcsetattr(io::stdin(), OptionalActions::Flush, &usual);
         let Some(signal) = ended? else { return Ok(()) };
-        // The whole job gets it, with any script around this command. Another session's terminal names no job.
-        let sent = tcgetpgrp(io::stdin()).and_then(|job| kill_process_group(job, signal));
-        if sent.is_ok() && signal == Signal::INT {
-            // Bash stops only if its child dies of it, and Tokio never removes a handler.
-            let _ = emulate_default_handler(signal.as_raw());
+        if signal == Signal::INT {
+            IS_INTERRUPTED.store(true, Relaxed);
+        } else {
+            signal_job(signal);
         }
         if signal != Signal::TSTP {
             return Err(Error::Stopped);
         }
         bytes.clear();
     }
+}
+
+/// Dies of a Ctrl-C that was typed at a prompt. Only then does a bash script stop too.
+pub fn pass_on_interrupt() {
+    if IS_INTERRUPTED.load(Relaxed) && signal_job(Signal::INT) {
+        // Tokio never removes a handler.
+        let _ = emulate_default_handler(Signal::INT.as_raw());
+    }
+}
+
+/// Signals the whole job, with any script around this command. Another session's terminal names no job.
+fn signal_job(signal: Signal) -> bool {
+    tcgetpgrp(io::stdin()).and_then(|job| kill_process_group(job, signal)).is_ok()
 }
 
 fn signal_of(key: u8) -> Option<Signal> {

@@ -320,3 +320,20 @@ fn joining_goes_by_the_gateway_that_is_given_and_keeps_it() {
         721
     );
 }
+
+#[test]
+fn a_sum_that_javascript_would_round_is_a_string() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let alice = Member::join(&local, folder.path().join("alice"));
+    for verb in ["faucet", "deposit"] {
+        alice.succeeds(&format!("{verb} {}", 1u64 << 45));
+    }
+    // So many deposits would take long.
+    let query = "WITH RECURSIVE n(i) AS (VALUES (1) UNION SELECT i + 1 FROM n WHERE i < 256)
+        INSERT INTO notes (serial, note, key, state, operation)
+        SELECT randomblob(32), note, key, state, operation FROM notes, n";
+    rusqlite::Connection::open(alice.0.join("wallet.sqlite")).unwrap().execute(query, ()).unwrap();
+    let spendable = &alice.succeeds("balance --offline")["balance"]["spendable"];
+    assert_eq!(*spendable, (257u64 << 45).to_string());
+}

@@ -179,6 +179,16 @@ fn a_prompt_that_began_in_the_background_hears_enter() {
 }
 
 #[test]
+fn ctrl_c_at_a_prompt_prints_its_error_as_json() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut shell = Shell::open(&Member(folder.path().join("bob")));
+    shell.types(&format!("env --default-signal '{PROGRAM}' wallet --json receive\n"));
+    shell.shows(PASTE);
+    shell.types("\x03");
+    shell.shows(r#""code":725"#);
+}
+
+#[test]
 fn ctrl_w_erases_one_word() {
     let folder = tempfile::tempdir().unwrap();
     let (_local, _, bob) = alice_and_bob(folder.path());

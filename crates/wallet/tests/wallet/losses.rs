@@ -7,7 +7,9 @@ use harbormint_wallet::{Cause, Status};
 
 use crate::{
     Member,
+    copies::pays_with_new_money,
     fake::{Call, World},
+    fees::{NOTES, holding},
     restores::restored,
     token,
 };
@@ -159,4 +161,36 @@ async fn a_redemption_that_was_lost_unpaid_is_made_again_or_fails() {
             alice.prove(&world, left.0 - reissue.fee.0).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_whose_parts_were_all_lost_is_paid_whole_or_said_not_to_be() {
+    for is_spent in [false, true] {
+        let world = World::with_fee(1, 1);
+        Member::funded(&world, 1 << 16).await;
+        let mut shop = holding(&world, &[7; NOTES as usize]);
+        let (network, address, amount) = (world.honest(), shop.address(), Amount(128 * NOTES));
+        let (_, all) = shop.copy().send(amount).unwrap();
+        world.state().holds_payouts = true;
+        lose(&world, shop.redeem(&network, amount, address)).await.unwrap_err();
+        world.state().holds_payouts = false;
+        let spent = all.notes.iter().filter(|_| is_spent).map(|it| it.note.serial.ledger_key());
+        world.state().spent.extend(spent);
+        shop.read_notices(&network).await.unwrap();
+        let said = shop.operation(1).unwrap().unwrap().paid_out().0;
+        assert_eq!([said, shop.at_reserve(&world).await], [if is_spent { 0 } else { amount.0 }; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_hears_of_a_loss_by_a_receipt_goes_on_paying_requests() {
+    let world = World::new(1);
+    let first = Member::funded(&world, 100).await;
+    restored(&world, first.seed(), None).await;
+    let mut alice = restored(&world, first.seed(), None).await;
+    lose(&world, async {}).await;
+    alice.receive(&world.honest(), &token(&world, &[3])).await.unwrap();
+    alice.resume(&world.honest()).await.unwrap();
+    alice.read_notices(&world.honest()).await.unwrap();
+    pays_with_new_money(&world, &mut alice).await;
 }
