@@ -1,6 +1,6 @@
 # Bug 540: An attempt to know offline payments after a restore
 
-**It lost, and [bug 255](bug-255-what-the-ledger-cannot-tell.md) stays open.** [The patch](bug-540-paid-offline-and-again.patch) has the code and its tests.
+**It lost, and [bug 255](bug-255-what-the-ledger-cannot-tell.md) stays open.** [The patch](bug-540-paid-offline-and-again.patch) has the code and its tests, as they were taken out.
 
 ## The idea
 
