@@ -21,6 +21,7 @@ To search for the other's locks unasked would spare the restore, but show the gu
 ## The cost
 
 One more question for each such payment. If the mint is silent, that is error 721, where it could be 722. An overtaken device that stays in use gets error 727 for such a request. It can still `send`, `lock` and pay shops.
+After an accepted loss a wallet draws a series with no search. One time in 1,023 for each earlier device it is that device's, and the wallet may then need a restore too.
 
 ## Still open
 

@@ -69,9 +69,11 @@ impl Counters {
         self.room() < FRESH_COUNTERS_MIN
     }
 
-    /// Whether `counter` is in this series, and past all that are known to be in the ledger.
+    /// Whether `counter` is in this series, and past its first and all that are known to be in the ledger.
+    ///
+    /// The first may be that of a device before this one, since a series can be drawn with no search.
     pub fn is_unrecorded(&self, counter: u64) -> bool {
-        series_of(counter) == series_of(self.next) && counter >= self.recorded
+        series_of(counter) == series_of(self.next) && counter >= self.recorded && !is_first(counter)
     }
 
     /// A request with this counter is in the ledger. It may be from a series that we have left.

@@ -194,3 +194,11 @@ async fn a_wallet_that_hears_of_a_loss_by_a_receipt_goes_on_paying_requests() {
     alice.read_notices(&world.honest()).await.unwrap();
     pays_with_new_money(&world, &mut alice).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_finds_only_the_first_tag_of_its_series_used_goes_on_paying_requests() {
+    let world = World::new(1);
+    let mut alice = restored(&world, Member::new(&world).seed(), None).await;
+    alice.copy().receive(&world.honest(), &token(&world, &[3])).await.unwrap();
+    pays_with_new_money(&world, &mut alice).await;
+}
