@@ -13,7 +13,7 @@ Those five were run once more to tell load from a fault, with the same seed and 
 
 ## Property tests on 100,000 cases
 
-The wallet's passed, and so did both of the ledger's. Those of the protocol and the store have not been run to their end.
+The wallet's and the protocol's passed, and so did both of the ledger's. The store's passed at `33179d7`, as two runs of 50,000 with the seeds 901 and 902.
 
 ## A kill in an index build
 

@@ -1,0 +1,14 @@
+# Runs before and after bugs 500 to 699
+
+## The probe, seed 61873, at `33179d7`
+
+It ran four parts at a time, on 32 cores at loads of 30 to 70. Of 106 parts, 103 were kept.
+
+- Both market days broke P52: three requests were paid twice. That is [bug 547](bug-547-image-pays-a-request-again.md).
+- `power_cut_of_reserve` did not run to its end, in four runs of four. In its last three rounds the mount stayed busy for up to 30 ms after the reserve had ended.
+  None of the scene's processes had a file open there, and we did not find what held it. Three runs of `c2d3a44` did not show it.
+  The probe now tries the unmount again, and a separate review found that as strict. The scene was then kept, and still breaks with `NO_SYNC=/`.
+
+## New scenes
+
+`c2d3a44` breaks each scene of `operator_scenes.py`, and the rule on `/ready` that `full_disks` has gained. `33179d7` keeps them all. Each ran once, with seed 5.
