@@ -1,17 +1,15 @@
-// Opening LMDB's files. It maps them, so a page that the disk lacks would end the process with SIGBUS.
+// Making and opening LMDB's files, one process at a time.
 
-import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
-import { createRequire } from "node:module";
 import { dirname, join } from "node:path";
 import { setImmediate } from "node:timers/promises";
 import { waitForLockSync } from "fs-native-extensions";
 import { open, type RootDatabase } from "lmdb";
 import { Code, Problem } from "./errors.ts";
-import { damaged, unwritable } from "./wallet/store.ts";
+import { Pages } from "./node-pages.ts";
+import { unwritable } from "./wallet/store.ts";
 
 export type Database = RootDatabase<Buffer, string>;
-type Pages = { lastPageNumber: number; pageSize: number };
 
 /** Makes the folder if it must, and throws unless its database can be opened. */
 export function prepareFolder(folder: string): void {
@@ -23,12 +21,7 @@ export function prepareFolder(folder: string): void {
   if (isNew && bavail * bsize < NEW_FILES_BYTES) throw unwritable();
   inTurn(folder, () => {
     if (!fs.existsSync(file)) create(folder);
-    // LMDB would take an empty file for a new one.
-    const { size } = fs.statSync(file);
-    if (size < FIRST_PAGES_BYTES) throw damaged();
-    const { lastPageNumber, pageSize } = whileOpen(folder, (it) => it.getStats() as Pages);
-    const isShort = size < (lastPageNumber + 1) * pageSize;
-    if (isShort && (size % pageSize > 0 || !survivesReading(folder, size))) throw damaged();
+    reading(folder, (pages) => pages.expectWhole());
   });
   // LMDB syncs its files, and not their names.
   if (process.platform !== "win32") [folder, dirname(folder)].forEach(sync);
@@ -38,9 +31,9 @@ export function prepareFolder(folder: string): void {
  * No two processes have the database open at once, since LMDB's own locks do not suffice: opening it can undo
  * another's commit, closing it can destroy a mutex that another is about to use, and containers share process ids.
  */
-export async function withDatabase<T>(folder: string, work: (database: Database) => T): Promise<T> {
+export async function withPages<T>(folder: string, work: (pages: Pages) => T): Promise<T> {
   try {
-    return inTurn(folder, () => whileOpen(folder, work));
+    return inTurn(folder, () => reading(folder, work));
   } finally {
     // Node frees a closed database only in its event loop, which a run of awaited calls would never reach.
     await setImmediate();
@@ -67,7 +60,17 @@ function inTurn<T>(folder: string, work: () => T): T {
   }
 }
 
-function whileOpen<T>(folder: string, work: (database: Database) => T): T {
+function reading<T>(folder: string, work: (pages: Pages) => T): T {
+  const file = orStorageError("opened", () => fs.openSync(join(folder, DATA), "r"));
+  try {
+    return work(orStorageError("read", () => new Pages(file, fs.fstatSync(file).size)));
+  } finally {
+    fs.closeSync(file);
+  }
+}
+
+/** For a write inside `withPages`, which must first have read all that it touches. */
+export function whileOpen<T>(folder: string, work: (database: Database) => T): T {
   const database: Database = orStorageError("opened", () => open(optionsFor(folder)));
   try {
     return work(database);
@@ -78,7 +81,6 @@ function whileOpen<T>(folder: string, work: (database: Database) => T): T {
 }
 
 const [DATA, LOCK] = ["data.mdb", "lock.mdb"];
-const FIRST_PAGES_BYTES = 2 * 4096;
 const NEW_FILES_BYTES = 2 ** 18;
 
 function optionsFor(path: string) {
@@ -98,26 +100,6 @@ function create(folder: string): void {
   } finally {
     fs.rmSync(draft, { recursive: true });
   }
-}
-
-/**
- * A sound file is short too, if its last pages were freed before they were written. Only reading all
- * that is in use tells, so another process risks that. Its write makes LMDB read the list of free pages.
- */
-function survivesReading(folder: string, bytes: number): boolean {
-  const script = `
-    const [lmdb, options, bytes] = JSON.parse(process.argv[1]);
-    const { open, ABORT } = require(lmdb);
-    const database = open(options);
-    database.transactionSync(() => {
-      for (const key of database.getKeys()) database.get(key);
-      database.putSync("trial", Buffer.alloc(bytes));
-      return ABORT;
-    });`;
-  const given = [createRequire(import.meta.url).resolve("lmdb"), optionsFor(folder), bytes];
-  const { status, error } = spawnSync(process.execPath, ["-e", script, JSON.stringify(given)]);
-  if (error) throw error;
-  return status === 0;
 }
 
 function sync(path: string): void {

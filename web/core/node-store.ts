@@ -3,7 +3,8 @@
 import { resolve } from "node:path";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
-import { orStorageError, prepareFolder, withDatabase, type Database } from "./node-folder.ts";
+import { orStorageError, prepareFolder, whileOpen, withPages } from "./node-folder.ts";
+import type { Pages } from "./node-pages.ts";
 import { HEAD } from "./wallet/past.ts";
 import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
 
@@ -18,46 +19,50 @@ export class NodeStore implements RecordStore {
   }
 
   async look<T>(work: (get: Get) => T): Promise<T> {
-    return withDatabase(this.#folder, (database) => work(getIn(database)));
+    return withPages(this.#folder, (pages) => work(getIn(pages)));
   }
 
   async transact(work: (get: Get) => Changes): Promise<void> {
-    await withDatabase(this.#folder, (database) => commit(database, work));
+    await withPages(this.#folder, (pages) => commit(this.#folder, pages, work(getIn(pages))));
   }
 
   /** It need not be called, since no file is open between two calls. */
   async close(): Promise<void> {}
 }
 
-function commit(database: Database, work: (get: Get) => Changes): void {
+function commit(folder: string, pages: Pages, { replacesAll, records }: Changes): void {
+  const values = [...records].map(([key, value]) => [key, serialize(value)] as const);
+  const rewritten = orStorageError("read", () => {
+    for (const key of records.keys()) read(pages, key);
+    const isUnsealed = pages.around(HEAD).some(([key, it]) => key === HEAD && it[0] === UNSEALED);
+    const all = replacesAll || isUnsealed ? [...pages.all()] : [];
+    return all.map(([key, bytes]) => [key, unsealed(key, bytes)] as const);
+  });
   let isCommitting = false;
   try {
-    database.transactionSync(() => {
-      const { replacesAll, records } = work(getIn(database));
-      if (replacesAll) for (const key of Array.from(database.getKeys())) database.removeSync(key);
-      if (database.get(HEAD)?.[0] === UNSEALED) sealAll(database);
-      for (const [key, value] of records) database.putSync(key, sealed(key, serialize(value)));
-      isCommitting = true;
-    });
+    whileOpen(folder, (database) =>
+      database.transactionSync(() => {
+        for (const [key, value] of rewritten)
+          if (replacesAll) database.removeSync(key);
+          else database.putSync(key, sealed(key, value));
+        for (const [key, value] of values) database.putSync(key, sealed(key, value));
+        isCommitting = true;
+      }),
+    );
   } catch (error) {
     throw isCommitting ? maybeWritten() : error;
   }
 }
 
-function getIn(database: Database): Get {
-  return (keys) => orStorageError("read", () => keys.map((key) => read(database, key)));
+function getIn(pages: Pages): Get {
+  return (keys) =>
+    orStorageError("read", () =>
+      keys.map((key) => read(pages, key)).map((bytes) => bytes && deserialize(bytes)),
+    );
 }
 
-function read(database: Database, key: string): unknown {
-  const bytes = database.get(key);
-  if (bytes) return deserialize(unsealed(key, bytes));
-  // A search that a damaged key leads astray ends beside that key, or in the wrong page.
-  for (const reverse of [false, true])
-    for (const it of database.getRange({ start: key, limit: 1, reverse })) {
-      unsealed(String(it.key), it.value);
-      if (reverse ? it.key >= key : it.key <= key) throw damaged();
-    }
-  return undefined;
+function read(pages: Pages, key: string): Buffer | undefined {
+  return new Map(pages.around(key).map(([it, bytes]) => [it, unsealed(it, bytes)])).get(key);
 }
 
 const [SEALED, UNSEALED] = [0x01, 0xff];
@@ -67,11 +72,6 @@ function sealed(key: string, value: Buffer): Buffer {
   const seal = Buffer.alloc(SEAL_BYTES, SEALED);
   seal.writeUInt32LE(crc32(value, crc32(key)), 1);
   return Buffer.concat([seal, value]);
-}
-
-function sealAll(database: Database): void {
-  for (const key of Array.from(database.getKeys()))
-    database.putSync(key, sealed(key, unsealed(key, database.get(key)!)));
 }
 
 /** Release c2d3a44 stored values as they are. */

@@ -13,6 +13,7 @@ import { split } from "../core/wallet/past.ts";
 import { Simulation } from "./simulation.ts";
 
 const DAMAGED = { code: 704, message: /damaged/ };
+const PAGE_BYTES = 4096;
 
 test("words that have changed in a store are refused", async (t) => {
   const phone = await new Simulation(t).member();
@@ -61,13 +62,75 @@ test("a flipped bit in a key that only guides the search hides no record", async
       }
 });
 
-test("known bug: a flipped bit in a page's count of records hides one", async (t) => {
+test("a flipped bit in a page's count of records hides none", async (t) => {
   const [keys, bytes] = await storedFile(t);
-  const [last, pageBytes, countAt] = [keys.at(-1)!, 4096, 20];
-  const at = Math.floor(bytes.indexOf(last) / pageBytes) * pageBytes + countAt;
+  const [last, countAt] = [keys.at(-1)!, 20];
+  const at = Math.floor(bytes.indexOf(last) / PAGE_BYTES) * PAGE_BYTES + countAt;
   bytes[at]! &= bytes[at]! - 1;
-  const values = await new NodeStore(folderWith(t, bytes)).look((get) => get([last]));
-  assert.deepEqual(values, [undefined], "it is mended: make this an ordinary test");
+  const store = new NodeStore(folderWith(t, bytes));
+  await assert.rejects(
+    store.look((get) => get([last])),
+    DAMAGED,
+  );
+});
+
+// `FLIP_STEP=1 npm test` flips every bit of the file.
+test("no flipped bit gives a running program an old record or none, or ends it", async (t) => {
+  const [keys, first] = await storedFile(t);
+  const folder = folderWith(t, first);
+  const [store, file] = [new NodeStore(folder), join(folder, "data.mdb")];
+  const changes = (round: number) =>
+    new Map([keys[0]!, keys.at(-1)!, "large"].map((key, i) => [key, `${round}`.repeat(70 ** i)]));
+  const write = (round: number) =>
+    store.transact(() => ({ replacesAll: false, records: changes(round) }));
+  const holds = async (round: number) => {
+    const all = new Map([...keys.map((key) => [key, valueOf(key)] as const), ...changes(round)]);
+    for (const some of [[keys[0]!], [keys.at(-1)!], [...all.keys()]]) {
+      const values = await store.look((get) => get(some));
+      assert.deepEqual(
+        values,
+        some.map((key) => all.get(key)),
+      );
+    }
+  };
+  for (const round of [1, 2, 3, 4]) await write(round);
+  const bytes = readFileSync(file);
+  for (let bit = 0; bit < 8 * bytes.length; bit++) {
+    const isHeader = (bit >> 3) % PAGE_BYTES < (bit >> 3 < 2 * PAGE_BYTES ? 160 : 28);
+    if (bit % Number(process.env["FLIP_STEP"] ?? (isHeader ? 1 : 251)) > 0) continue;
+    const rotten = Buffer.from(bytes);
+    rotten[bit >> 3]! ^= 1 << (bit % 8);
+    writeFileSync(file, rotten);
+    try {
+      await holds(4);
+      await write(5);
+      await holds(5);
+    } catch (error) {
+      assert.match((error as Error).message, DAMAGED.message, `bit ${bit}: ${error}`);
+    }
+  }
+});
+
+test("a sound store is never called damaged, even if a kill has cut a commit short", async (t) => {
+  const [world, folder, held] = [new Simulation(t), folderWith(t), new Map<string, string>()];
+  const [store, file] = [new NodeStore(folder), join(folder, "data.mdb")];
+  const anyKey = () => `seen/${world.below(3000)}`.padEnd(70, "k");
+  for (let round = 0; round < Number(process.env["COMMITS"] ?? 150); round++) {
+    const some = Array.from({ length: 1 + world.below(round % 10 ? 8 : 400) }, anyKey);
+    const sized = () => "v".repeat(world.below([10, 2500, 40_000][world.below(3)]!));
+    const records = new Map(some.map((key) => [key, sized()]));
+    const [replacesAll, isKilled] = [world.below(60) === 0, world.below(6) === 0];
+    const metas = isKilled && readFileSync(file).subarray(0, 2 * PAGE_BYTES);
+    await store.transact(() => ({ replacesAll, records }));
+    if (metas) writeFileSync(file, metas, { flag: "r+" });
+    if (replacesAll && !isKilled) held.clear();
+    if (!isKilled) for (const [key, value] of records) held.set(key, value);
+    const asked = [...some, anyKey(), anyKey(), "a", "z"];
+    assert.deepEqual(
+      await new NodeStore(folder).look((get) => get(asked)),
+      asked.map((key) => held.get(key)),
+    );
+  }
 });
 
 test("a file that is cut short anywhere is refused", async (t) => {
