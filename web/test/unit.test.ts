@@ -51,6 +51,33 @@ test("decimals follow either mark, and thousands only the locale's", () => {
   }
 });
 
+test("a price is taken as it is written on a tag, but in no other currency", () => {
+  const [USD, DKK] = ["USD", "DKK"].map((code) => ({ code, decimals: 2 }));
+  for (const [locale, unit, texts, amount] of [
+    ["de", EUR, ["12,50 €", "12,50€", "€ 12,50", "€12.50", "12,50 Euro", "12.50 euros"], 1250n],
+    ["de", EUR, ["12,-", "12.-", "12,--", "12,\u2013", "12,- €", "€ 12,-", "12 €"], 1200n],
+    ["de", EUR, ["1.250,-", "1 250,- €", "1'250.-"], 125_000n],
+    ["en", USD, ["$12.50", "12.50 $"], 1250n],
+    ["en", USD, ["$.50"], 50n],
+    ["da", DKK, ["12,50 kr.", "kr. 12,50", "12,50 kr"], 1250n],
+    ["de", undefined, ["12,-"], 12n],
+    [
+      "de",
+      EUR,
+      ["12,50 $", "1.250 €", "€", ",-", "12-", "12,5-", "-12 €", "€12€", "12€50"],
+      undefined,
+    ],
+    ["da", DKK, ["kr.50"], undefined],
+    ["en", DKK, ["kr.50"], undefined],
+    ["de", undefined, ["12 €"], undefined],
+  ] as const)
+    for (const typed of texts) {
+      const parse = () => parseAmount(typed, unit, locale);
+      if (amount) assert.equal(parse(), amount, typed);
+      else assert.throws(parse, { code: 711 }, typed);
+    }
+});
+
 test("what is shown is exact, and can be typed back", () => {
   assert.equal(formatAmount(125_005n, EUR, "de"), "1.250,05\u00a0EUR");
   assert.equal(formatAmount(2n ** 63n + 1n, EUR, "en"), "92,233,720,368,547,758.09\u00a0EUR");
@@ -85,4 +112,12 @@ test("every locale reads its own digits, and takes back all that it shows", () =
         assert.equal(parseAmount(shown, unit, locale), amount, `${shown} in ${locale}`);
       }
   }
+});
+
+test("every locale takes a price as the platform writes it", () => {
+  for (const locale of LOCALES)
+    for (const currency of ["EUR", "USD", "CHF", "SEK", "INR"]) {
+      const price = (1250.5).toLocaleString(locale, { style: "currency", currency });
+      assert.equal(parseAmount(price, { code: currency, decimals: 2 }, locale), 125_050n, price);
+    }
 });

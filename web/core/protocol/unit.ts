@@ -45,22 +45,52 @@ export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint
   );
 }
 
+/** As in `12,-`. */
+const NO_DECIMALS = "[-\u2010-\u2015\u2212]{1,2}";
+
 function read(text: string, decimals: number, point: string, group: string): bigint | undefined {
   // With decimals behind them, no mark between thousands can be mistaken.
   const other = text.includes(point) ? (point === "." ? "," : ".") : group;
   // India groups by two above the first thousand.
   const lakhs = other === "," ? "|[1-9]\\d?(,\\d\\d)+,\\d{3}" : "";
   const wholes = [other, " ", "'"].map((mark) => `[1-9]\\d{0,2}([${mark}]\\d{3})+`);
-  const pattern = `^(?<whole>\\d*|${wholes.join("|")}${lakhs})([${point}](?<part>\\d+))?$`;
+  const pattern = `^(?<whole>\\d*|${wholes.join("|")}${lakhs})([${point}]((?<part>\\d+)|${NO_DECIMALS}))?$`;
   const { whole = "", part = "" } = new RegExp(pattern).exec(text)?.groups ?? {};
   if (whole + part === "" || whole.includes(point) || part.length > decimals) return undefined;
   return BigInt(whole.replace(/\D/g, "") + part.padEnd(decimals, "0"));
 }
 
-/** In ASCII, and without the unit's code. */
+/** In ASCII, and without one name of the unit, at either end. */
 function plain(typed: string, unit: Unit | undefined, locale: string | undefined): string {
-  const code = unit ? new RegExp(`^${unit.code}|${unit.code}$`, "i") : "";
-  return inAscii(typed, locale).trim().replace(code, "").trim();
+  const simplified = (it: string) => inAscii(it, locale).trim().toLowerCase();
+  const text = simplified(typed);
+  const names = (unit ? namesOf(unit, locale) : []).map(simplified);
+  for (const name of names.sort((a, b) => b.length - a.length)) {
+    // In `kr.50` the point may be the name's or the amount's.
+    if (text.startsWith(name))
+      return /\p{L}\.\d+$/u.test(text) ? "" : text.slice(name.length).trim();
+    if (text.endsWith(name)) return text.slice(0, -name.length).trim();
+  }
+  return text;
+}
+
+/** Its code, and a currency's symbols and names, such as `€` and `euros`. */
+function namesOf({ code }: Unit, locale: string | undefined): string[] {
+  if (code.length !== 3) return [code];
+  const formats = [locale, "en"].flatMap((language) =>
+    (["code", "symbol", "narrowSymbol", "name"] as const).map(
+      (currencyDisplay) =>
+        new Intl.NumberFormat(language, {
+          style: "currency",
+          currency: code,
+          currencyDisplay,
+          maximumFractionDigits: 0,
+        }),
+    ),
+  );
+  return formats
+    .flatMap((format) => [1, 2, 5].flatMap((count) => format.formatToParts(count)))
+    .flatMap(({ type, value }) => (type === "currency" ? value : []));
 }
 
 function inAscii(text: string, locale: string | undefined): string {
