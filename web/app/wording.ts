@@ -40,10 +40,10 @@ export function costs({ fee, spendable }: Quote): Question["facts"] {
 }
 
 /** What it costs to bring money in, and what arrives. */
-export function gains({ amount, fee, reserveFee }: Quote): Question["facts"] {
+export function gains({ amount, fee, saving, reserveFee }: Quote): Question["facts"] {
   return [
     ...(reserveFee ? [{ name: "The reserve's fee, on top", value: figure(reserveFee) }] : []),
-    { name: "Fee", value: fee > 0n ? figure(fee) : "None" },
-    { name: "You get", value: figure(amount - fee) },
+    { name: saving ? "Fee, at most" : "Fee", value: fee > 0n ? figure(fee) : "None" },
+    { name: saving ? "You get at least" : "You get", value: figure(amount - fee) },
   ];
 }

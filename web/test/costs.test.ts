@@ -16,9 +16,12 @@ for (const noteFee of [1n, 7n]) {
     const holds = async (device: Device, quoting: Promise<Quote>, act: () => Promise<Started>) => {
       const fees = async () =>
         (await device.purse()).operations.reduce((sum, it) => sum + it.fee, 0n);
-      const [{ fee, spendable }, before] = [await world.run(quoting), await fees()];
+      const [{ fee, spendable, saving = 0n }, before] = [await world.run(quoting), await fees()];
       const operation = await world.run(act());
-      assert.deepEqual([(await fees()) - before, await device.spendable()], [fee, spendable]);
+      assert.deepEqual(
+        [(await fees()) - before, await device.spendable()],
+        [fee - saving, spendable + saving],
+      );
       return operation;
     };
     for (let round = 0; round < 6; round++) {

@@ -61,3 +61,33 @@ test("a payment takes the fee of its quote, and nothing if it is allowed less", 
     assert.equal(await ada.spendable(), spendable);
   }
 });
+
+for (const isSpent of [true, false])
+  test(`a locked token keeps to its quote if its padding is ${isSpent ? "spent" : "kept"}`, async (t) => {
+    const world = new Simulation(t, { noteFee: 2n });
+    const [ada, bo] = [await world.member(1000n), await world.member(5000n)];
+    const { token } = await world.run(bo.wallet.lock(323n, (await ada.wallet.overview()).address));
+    const quote = await world.run(ada.wallet.quoteToken(token!));
+    ada.network = without(/./);
+    const sale = await world.run(ada.wallet.accept(token!));
+    if (isSpent) await world.run(ada.wallet.send(await ada.spendable()));
+    ada.network = SOUND;
+    const { status, fee } = await world.run(ada.wallet.finish(sale));
+    assert.deepEqual([status, fee], ["done", isSpent ? quote.fee : quote.fee - quote.saving!]);
+  });
+
+test("online sends at a fee leave change for paying offline", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const ada = await world.member(100_000n);
+  for (const amount of [1829n, 888n, 1652n, 1923n, 961n, 182n, 630n, 1147n]) {
+    await world.run(ada.wallet.send(amount));
+    assert((await ada.wallet.overview()).offlineReach >= amount);
+  }
+});
+
+test("large online sends at no fee pile up no notes", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(2n ** 36n);
+  for (let count = 0; count < 8; count++) await world.run(ada.wallet.send(2n ** 31n));
+  assert((await ada.purse()).notes.length < 300);
+});

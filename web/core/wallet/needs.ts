@@ -5,15 +5,16 @@ import {
   CHANGE_ROUNDS_MAX,
   DELIVERED_NOTES_MAX,
   INPUT_NOTES_MAX,
+  SPLIT_FACTOR,
   TOKEN_EXTRA_NOTES_MAX,
   TOKEN_NOTES_MAX,
 } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
-import { atLeast, fewest, price, upTo, type Coin } from "./change.ts";
+import { atLeast, fewest, price, reach, upTo, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import { nextNumber } from "./past.ts";
-import { split, without, type Plan } from "./plan.ts";
+import { coins, split, without, type Plan } from "./plan.ts";
 import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
 
 export interface Need {
@@ -113,10 +114,14 @@ export function afterChange(held: Coin[], need: Need, fee: bigint): Coin[] | und
   for (let round = 1; !choose(held, need); round++) {
     const plan = nextPlan(held, need, fee);
     if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) return undefined;
-    const made = plan.outputs.map((denomination) => ({ denomination, issuedTo: Infinity }));
-    held = [...without(held, plan.inputs), ...made];
+    held = afterPlan(held, plan);
   }
   return held;
+}
+
+function afterPlan(held: Coin[], { inputs, outputs }: Plan<Coin>): Coin[] {
+  const made = outputs.map((denomination) => ({ denomination, issuedTo: Infinity }));
+  return [...without(held, inputs), ...made];
 }
 
 export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Operation {
@@ -163,23 +168,12 @@ function isLong(token: Coin[], amount: bigint): boolean {
 
 function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> | undefined {
   const { amount, countMax } = need;
-  const merge = (largestFirst: T[]) => {
-    const inputs = largestFirst.slice(-INPUT_NOTES_MAX);
-    return { inputs, outputs: fewest(worth(inputs), fee) };
-  };
   if (worth(held) < amount) return undefined;
   const below = upTo(held, amount);
-  if (below.length >= countMax) return merge(below);
+  if (below.length >= countMax) return merge(below, fee);
   const isForFresh = need.freshFrom !== undefined;
-  // A stock hides the amount, but where notes cost a fee it is too dear to buy for every token.
-  if ((need.isShort && isLong(below, amount)) || (isForFresh && fee > 0n)) {
-    const cost = price(amount, fee);
-    const more = atLeast(without(held, below), cost - worth(below));
-    if (!more) return undefined;
-    const inputs = [...more, ...below];
-    if (inputs.length > INPUT_NOTES_MAX) return merge(inputs);
-    return { inputs, outputs: [...fewest(amount), ...fewest(worth(inputs) - cost, fee)] };
-  }
+  if (need.isShort && isLong(below, amount)) return exactly(held, amount, fee);
+  if (isForFresh && fee > 0n) return renewal(held, amount, fee);
 
   // It is cheapest to buy only what is missing. But the other notes may not cover its fees.
   for (const [missing, from] of [
@@ -187,7 +181,36 @@ function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> |
     [amount, held],
   ] as const) {
     const plan = missing > 0n ? split(from, missing, amount, fee) : undefined;
-    if (plan) return plan.inputs.length > INPUT_NOTES_MAX ? merge(plan.inputs) : plan;
+    if (plan) return plan.inputs.length > INPUT_NOTES_MAX ? merge(plan.inputs, fee) : plan;
   }
   return undefined;
+}
+
+/** A stock hides the amount. Where notes cost a fee, it is bought only to keep change for paying offline. */
+function renewal<T extends Coin>(held: T[], amount: bigint, fee: bigint): Plan<T> | undefined {
+  const [exact, stocked] = [exactly(held, amount, fee), split(held, amount, amount, fee)];
+  if (!stocked || stocked.inputs.length > INPUT_NOTES_MAX) return exact;
+  if (isLong(upTo(coins(stocked.outputs), amount), amount)) return exact;
+  if (!exact) return stocked;
+  const reachAfter = (plan: Plan<T>) => {
+    const notes = afterPlan(held, plan);
+    return reach(without(notes, upTo(notes, amount)));
+  };
+  const left = reachAfter(exact);
+  return left < amount * SPLIT_FACTOR && left < reachAfter(stocked) ? stocked : exact;
+}
+
+/** Makes the fewest notes for the amount, or merges some on the way there. */
+function exactly<T extends Coin>(held: T[], amount: bigint, fee: bigint): Plan<T> | undefined {
+  const [below, cost] = [upTo(held, amount), price(amount, fee)];
+  const more = atLeast(without(held, below), cost - worth(below));
+  if (!more) return undefined;
+  const inputs = [...more, ...below];
+  if (inputs.length > INPUT_NOTES_MAX) return merge(inputs, fee);
+  return { inputs, outputs: [...fewest(amount), ...fewest(worth(inputs) - cost, fee)] };
+}
+
+function merge<T extends Coin>(largestFirst: T[], fee: bigint): Plan<T> {
+  const inputs = largestFirst.slice(-INPUT_NOTES_MAX);
+  return { inputs, outputs: fewest(worth(inputs), fee) };
 }

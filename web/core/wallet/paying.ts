@@ -9,7 +9,7 @@ import { noExactNotes, notEnough, type Need, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { settleDoubt } from "./overtaken.ts";
 import { gather } from "./pile.ts";
-import { toTidy } from "./plan.ts";
+import { toSweep, toTidy } from "./plan.ts";
 import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
 import { quoteNeed } from "./quotes.ts";
 import type { Runner } from "./runner.ts";
@@ -37,7 +37,10 @@ export class FeeGrown extends Problem {
 /** Begins the payment, after making change or merging notes if it must. If it throws, it has not begun. */
 export async function pay(context: Context, runner: Runner, payment: Payment): Promise<Operation> {
   const { kind, amount, isOnline } = payment;
-  const { best, least } = needsOf(kind, amount, await runner.read(), context);
+  const needs = async () => needsOf(kind, amount, await runner.read(), context);
+  if (isOnline && context.mint.noteFee === 0n && (await needs()).best.freshFrom !== undefined)
+    await sweep(context, runner);
+  const { best, least } = await needs();
   const need = isOnline ? best : least;
   return withNotes(context, runner, payment, need).catch((error: unknown) => {
     if (need === least || !(error instanceof Problem && NO_CHANGE.includes(error.code)))
@@ -52,12 +55,22 @@ export async function tidy({ mint, gateways, store }: Context, runner: Runner): 
   if (mint.noteFee > 0n || (await runner.read()).isKeysetClosed) return;
   while (toTidy((await store.readAll()).notes)) {
     await gateways.ping();
-    const change = await runner.update((purse) => {
-      const plan = toTidy(gather(purse).notes);
-      return plan && beginChange(purse, plan);
-    });
-    if (!change || (await runner.finish(change)).status !== "done") return;
+    if (!(await reissue(runner, toTidy))) return;
   }
+}
+
+/** The stock for a large token brings more notes than its request hands in. */
+async function sweep({ store }: Context, runner: Runner): Promise<void> {
+  if (!toSweep((await store.readAll()).notes)) return;
+  await reissue(runner, toSweep);
+}
+
+async function reissue(runner: Runner, planOf: typeof toTidy<Held>): Promise<boolean> {
+  const change = await runner.update((purse) => {
+    const plan = planOf(gather(purse).notes);
+    return plan && beginChange(purse, plan);
+  });
+  return !!change && (await runner.finish(change)).status === "done";
 }
 
 const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNotes];

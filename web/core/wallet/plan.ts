@@ -75,6 +75,11 @@ export function toTidy<T extends Coin>(notes: T[]): Plan<T> | undefined {
     const inputs = atLeast(notes, ample(notes, value(tooLarge.denomination)))!;
     return { inputs, outputs: stock(worth(inputs), 0n) };
   }
+  return toSweep(notes);
+}
+
+/** Merges a pile of spare notes at a mint with no fee, if there is one. */
+export function toSweep<T extends Coin>(notes: T[]): Plan<T> | undefined {
   const inputs = spare(notes, 2 * SPARE_NOTES_MAX);
   if (inputs.length < SPARE_NOTES_MAX) return undefined;
   return { inputs, outputs: outputsFor(worth(inputs), 0n, without(notes, inputs)) };

@@ -17,6 +17,8 @@ export interface Quote {
   amount: bigint;
   /** All that the mint would take, also for making change. */
   fee: bigint;
+  /** A locked token costs this much less than `fee` if the notes that pad it are not spent first. */
+  saving?: bigint;
   /** What the reserve would take from the member's accounts, on top of the amount. */
   reserveFee?: bigint;
   /** What could be spent afterwards. */
@@ -95,10 +97,13 @@ export function quoteReissue(
 ): Quote {
   const held = others.notes;
   const padding = isLocked ? paddingFor(notes, held, noteFee) : [];
-  const fee = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
+  const padded = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
+  const alone = worth(notes) - worth(coins(fewest(worth(notes), noteFee)));
+  const fee = padding.length > 0 && alone > padded ? alone : padded;
   return {
     amount: worth(notes),
     fee,
+    ...(fee > padded && { saving: fee - padded }),
     spendable: worth(held) + worthOfPile(others) + worth(notes) - fee,
   };
 }
