@@ -39,6 +39,7 @@ export function wordingAmong(history: Operation[], operation: Operation): Wordin
 /** Whether it has a line in the history. */
 export function isWorthShowing(operation: Operation): boolean {
   const { kind, status, fee, lost, sequelOf } = operation;
+  if (operation.hasLapsed) return !!operation.known || !!operation.untraced;
   if (kind === "change") return status === "failed" || fee > 0n;
   if (operation.followsLoss && status === "pending") return false;
   if (sequelOf !== undefined || operation.followsLoss)
@@ -234,6 +235,11 @@ function restoreStory(operation: OperationOf<"restore">): Story {
     const explanation = "Your money is found. It moves here once you agree to the fee.";
     return { badge: "Found", tone: "wait", explanation };
   }
+  if (operation.hasLapsed)
+    return {
+      tone: "plain",
+      explanation: "The money was spent first, so there was nothing to move.",
+    };
   if (operation.amount > 0n) return arrived(operation, "Your money has moved to this device.");
   const explanation =
     "These 12 words have no cash at this mint. That leaves out any money in their accounts at the reserve.";

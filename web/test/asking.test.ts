@@ -29,14 +29,27 @@ test("a shop that is restored takes no second payment, and takes new orders", as
   }
 });
 
-test("known bug: a shop that has lost its store cannot say `paid` again", async (t) => {
+for (const noteFee of [0n, 2n])
+  test(`a shop that has lost its store signs again, at a fee of ${noteFee}`, async (t) => {
+    const { world, shop, order, token, say } = await shopping(t, noteFee);
+    const [body, other] = [{ request: order(shop), token: await token() }, order(shop)];
+    const { answer, terms } = await world.run(shop.wallet.takeDelivery(body));
+    await world.run(shop.wallet.redeem(await shop.spendable()));
+    const heir = await world.device(await shop.wallet.words());
+    heir.network = without(/./);
+    assert.equal(await say(heir, body.request, body.token), "pending");
+    heir.network = SOUND;
+    assert.equal(answer.status, "paid");
+    assert.deepEqual(await world.run(heir.wallet.takeDelivery(body)), { answer, terms });
+    assert.equal(await say(heir, other, body.token), "late");
+    assert.equal(await say(heir, order(heir), body.token), "spent");
+  });
+
+test("one delivery pays only one of two exact copies of a shop", async (t) => {
   const { world, shop, order, token, say } = await shopping(t);
-  const [request, paid] = [order(shop), await token()];
-  assert.equal(await say(shop, request, paid), "paid");
-  const heir = await world.device(await shop.wallet.words());
-  await world.run(heir.wallet.resume());
-  const answer = await say(heir, request, paid);
-  assert.throws(() => assert.equal(answer, "paid"), { actual: "late" }, "it is mended, or worse");
+  const [request, paid, twin] = [order(shop), await token(), await world.copyOf(shop)];
+  await Promise.all([shop, twin].map((it) => say(it, request, paid)));
+  assert.equal((await shop.spendable()) + (await twin.spendable()), 100n);
 });
 
 test("what a shop has signed for stays paid through a restore of its own store", async (t) => {
@@ -74,7 +87,7 @@ test("a shop refuses no token that its copy may have signed for", async (t) => {
   };
   assert.equal(await say(shop, request, paid), "paid");
   await world.run(backup.wallet.restore());
-  assert.equal(await say(backup, request, paid), "pending");
+  assert.equal(await say(backup, request, paid), "paid");
 });
 
 test("a request that the fee would eat gets an answer", async (t) => {
@@ -119,6 +132,18 @@ test("a shop takes its next order after another process has restored its store",
   await world.run((await shop.newTab()).restore());
   await world.run(shop.wallet.resume());
   assert.equal(await say(shop, order(shop), await token()), "paid");
+});
+
+test("so it does with no read between, until the next restore", async (t) => {
+  const { world, shop, order, token, say } = await shopping(t);
+  const before = order(shop);
+  await world.run((await shop.newTab()).restore());
+  const [first, second, third] = [order(shop), order(shop), order(shop)];
+  assert.equal(await say(shop, first, await token()), "paid");
+  assert.equal(await say(await shop.start(), second, await token()), "paid");
+  assert.equal(await say(shop, before, await token()), "late");
+  await world.run(shop.wallet.restore());
+  assert.equal(await say(shop, third, await token()), "late");
 });
 
 test("each of two payers of one request has paid, once", async (t) => {

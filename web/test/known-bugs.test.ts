@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Simulation, SOUND, without } from "./simulation.ts";
+import { Simulation, without } from "./simulation.ts";
 
 test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
   const world = new Simulation(t);
@@ -36,54 +36,6 @@ test("known bug: data that is put back shows what its original has paid offline"
   await world.run(backup.wallet.checkOvertaken());
   const shown = await backup.spendable();
   stillFails(() => assert.equal(shown, 984n));
-});
-
-test("known bug: a locked token costs more than its quote once its padding is spent", async (t) => {
-  const world = new Simulation(t, { noteFee: 2n });
-  const [ada, bo] = [await world.member(1000n), await world.member(5000n)];
-  const { token } = await world.run(bo.wallet.lock(323n, (await ada.wallet.overview()).address));
-  const quote = await world.run(ada.wallet.quoteToken(token!));
-  ada.network = without(/./);
-  const sale = await world.run(ada.wallet.accept(token!));
-  await world.run(ada.wallet.send(await ada.spendable()));
-  ada.network = SOUND;
-  const { status, fee } = await world.run(ada.wallet.finish(sale));
-  assert.equal(status, "done");
-  stillFails(() => assert(fee <= quote.fee));
-});
-
-test("known bug: a request that is made just after another process's restore is late", async (t) => {
-  const world = new Simulation(t);
-  const [ada, shop] = [await world.member(1000n), await world.member()];
-  await world.run((await shop.newTab()).restore());
-  const buy = async () => {
-    const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
-    const { token } = await world.run(ada.wallet.send(16n));
-    return (await world.run(shop.wallet.takeDelivery({ request, token }))).answer.status;
-  };
-  const [first, second] = [await buy(), await buy()];
-  assert.equal(second, "paid");
-  stillFails(() => assert.equal(first, "paid"));
-});
-
-test("known bug: a restore's offer outlives its money", async (t) => {
-  const world = new Simulation(t, { noteFee: 2n });
-  const ada = await world.member(1000n);
-  const offer = await world.run(ada.wallet.restore([], 0n));
-  await world.run(ada.wallet.redeem(await ada.spendable()));
-  assert.deepEqual([offer.status, await ada.spendable()], ["offered", 0n]);
-  const offers = (await ada.wallet.history()).filter(({ status }) => status === "offered");
-  stillFails(() => assert.deepEqual(offers, []));
-});
-
-test("known bug: online sends at a fee leave no change for paying offline", async (t) => {
-  const world = new Simulation(t, { noteFee: 1n });
-  const ada = await world.member(100_000n);
-  for (const amount of [1829n, 888n, 1652n, 1923n, 961n, 182n, 630n, 1147n])
-    await world.run(ada.wallet.send(amount));
-  await world.run(ada.wallet.resume());
-  const { offlineReach } = await ada.wallet.overview();
-  stillFails(() => assert(offlineReach >= 100n));
 });
 
 function stillFails(check: () => void): void {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { wordingOf } from "../app/outcomes.ts";
+import { isWorthShowing, wordingOf } from "../app/outcomes.ts";
 import { Wallet, worth, type Operation } from "../core/index.ts";
 import { Auditor } from "./auditor.ts";
 import { spentByCopy } from "./overtaking.ts";
@@ -133,3 +133,15 @@ async function addsUp(world: Simulation, device: Device): Promise<void> {
   await world.run(device.wallet.resume());
   new Auditor(world.mint).auditAtRest(await device.purse());
 }
+
+test("an offer follows its money, and ends with it", async (t) => {
+  const world = new Simulation(t, { noteFee: 2n });
+  const ada = await world.member(1000n);
+  const offer = await world.run(ada.wallet.restore([], 0n));
+  await world.run(ada.wallet.send(300n));
+  const { status, amount } = await ada.wallet.finish(offer);
+  assert.deepEqual([status, amount], ["offered", await ada.spendable()]);
+  await world.run(ada.wallet.redeem(amount));
+  const ended = await ada.wallet.finish(offer);
+  assert.deepEqual([ended.status, isWorthShowing(ended)], ["done", false]);
+});

@@ -13,7 +13,7 @@ import { sign } from "../protocol/signing.ts";
 import type { Context } from "./context.ts";
 import { knowsAllOf, markedSalt } from "./marks.ts";
 import type { Operation } from "./operation.ts";
-import { NAME, operationsNamed } from "./past.ts";
+import { isMarked, NAME, operationsNamed } from "./past.ts";
 import { newSalt, type Held, type Purse } from "./purse.ts";
 import { checkAmount } from "./quotes.ts";
 import { beginReceiving } from "./receiving.ts";
@@ -43,7 +43,7 @@ export interface Delivery {
   answer: Answer;
   /** Of the request, if it is this wallet's. */
   terms?: Terms;
-  /** The one that has paid it, if the answer is `paid`. */
+  /** The one that has paid it, if the answer is `paid`. There is none if a store that is now lost took the token. */
   operation?: Operation;
 }
 
@@ -68,7 +68,7 @@ interface Reader {
 }
 
 export class Till {
-  /** The read that began with the latest request. */
+  /** The reads that began with the requests. */
   #reading: Promise<unknown> | undefined;
 
   constructor(
@@ -94,11 +94,14 @@ export class Till {
       taken: [],
     };
     if (!terms.deliverTo) this.#await(salt, awaited);
-    // Another tab may have noticed a restore since the last read. If this one fails, the older number is the safe one.
-    this.#reading = this.purse.read().then(
-      ({ notices }) => (awaited.overtaken = notices.timesOvertaken),
-      () => {},
-    );
+    const known = this.purse.last().salt;
+    // Another tab may have made or noticed a restore since the last read. If this fails, the older state is the safe one.
+    const reading = this.purse.read().then(async (purse) => {
+      awaited.overtaken = purse.notices.timesOvertaken;
+      if (terms.deliverTo && purse.salt !== known)
+        await this.runner.update((it) => (it.lateSalts ??= []).push(salt));
+    });
+    this.#reading = Promise.allSettled([this.#reading, reading]).then(() => {});
     return request;
   }
 
@@ -147,26 +150,41 @@ export class Till {
       return { answer: { status }, terms };
     }
 
+    await this.#reading;
     const taken = await this.#take(terms, notes, isOpen(terms));
+    if (taken === "paid") return { answer: this.#paid(terms, notes), terms };
     if (typeof taken === "string") return { answer: { status: taken }, terms };
     const operation = await this.runner.finish(taken);
+    if (taken.search)
+      return operation.search
+        ? { answer: { status: "pending" }, terms }
+        : this.takeDelivery(body, isOpen);
     const isThisToken = operation.tokenId === tokenId(notes);
     if (operation.status !== "done") {
       const isOver = isThisToken && operation.status === "failed";
       return { answer: { status: isOver ? "spent" : "pending" }, terms };
     }
     if (!isThisToken) return { answer: { status: "late" }, terms };
-    const signed = acknowledgement(terms, operation.tokenId!);
-    const signature = sign(secrets.payee(terms.payee.salt), signed);
-    return { answer: { status: "paid", signature }, terms, operation };
+    return { answer: this.#paid(terms, notes), terms, operation };
   }
 
-  /** The one operation that pays the request, whether or not it is for these notes, or else a refusal. */
+  #paid(terms: Terms, notes: Held[]): Answer {
+    const secret = this.context.secrets.payee(terms.payee.salt);
+    return { status: "paid", signature: sign(secret, acknowledgement(terms, tokenId(notes))) };
+  }
+
+  /**
+   * The one operation that pays the request, whether or not it is for these notes, or the search that must
+   * end before that is known, or else the answer.
+   */
   #take(asked: Terms, notes: Held[], isOpen: boolean) {
     const { mint, secrets } = this.context;
     const take = (purse: Purse) => {
       const [first] = operationsNamed(purse, [NAME.answered(digestOf(asked))]);
       if (first) return first;
+      if (isMarked(purse, secrets.deliveryMark(digestOf(asked), tokenId(notes)))) return "paid";
+      const searching = purse.operations.find(({ search }) => search);
+      if (searching && !knowsAllOf(secrets, purse, asked)) return searching;
       // A copy of this purse may have signed for it, so it is never refused.
       const [same] = operationsNamed(purse, [NAME.received(tokenId(notes))]);
       if (same?.status === "unknown" && same.asked?.payee.salt === asked.payee.salt) return same;

@@ -5,10 +5,12 @@ import { publicKey } from "../protocol/signing.ts";
 import { rememberAccount } from "./accounts.ts";
 import type { Context } from "./context.ts";
 import { markFiled, takeOwn } from "./counters.ts";
+import { nonceIn } from "./memos.ts";
 import { settleDoubt } from "./overtaken.ts";
+import { markSeen } from "./past.ts";
 import { raiseDoubt } from "./purse.ts";
 import { listLocks } from "./restore.ts";
-import { collectAll, follow, span } from "./search.ts";
+import { collectAll, follow, memosOf, span } from "./search.ts";
 
 /** The purse's next counter, if a copy has used it. */
 export async function counterOfCopy({
@@ -33,12 +35,14 @@ export async function catchUpWithCopy(
 ): Promise<void> {
   if (counter === undefined) return;
   const filed = await follow(context, span(counter, counter + RESTORE_GAP_TAGS), 0n);
-  const found = await collectAll(context, filed, [], () => false);
+  const memos = await memosOf(context, filed);
+  const found = await collectAll(context, filed, memos, [], () => false);
   await context.store.update((purse) => {
     for (const record of filed) {
       markFiled(purse, record.counter);
       rememberAccount(context.secrets, purse, record);
     }
+    markSeen(purse, [...memos.values()].map(nonceIn));
     listLocks(context, purse, found);
     raiseDoubt(purse, "refusal");
   });

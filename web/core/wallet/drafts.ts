@@ -3,6 +3,7 @@
 import { INPUT_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
+import { digestOf } from "../protocol/payments.ts";
 import { inputsDigest, notesIn, type Inputs } from "../protocol/request.ts";
 import { publicKey } from "../protocol/signing.ts";
 import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
@@ -10,7 +11,7 @@ import { fewest } from "./change.ts";
 import type { Context } from "./context.ts";
 import { takeAfter, takeContested, takeOwn } from "./counters.ts";
 import { couldBeLocked, memoOf } from "./memos.ts";
-import { isPayment, paidOut, type Operation } from "./operation.ts";
+import { isAllOrNothing, isPayment, paidOut, type Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
 import { outputsWithin } from "./plan.ts";
 import { begin, newSalt, type Beginning, type Held, type Purse } from "./purse.ts";
@@ -53,13 +54,15 @@ export function nextDraft(
   const feeLeft =
     operation.feeQuoted && operation.feeQuoted - operation.fee - (deposit ? noteFee : 0n);
   // A request that locks notes has no other outputs, since a restore could not tell which are which.
-  const denominations = operation.payee
-    ? fewest(operation.amount)
-    : (operation.wanted ?? outputsWithin(total - owed, noteFee, kept, feeLeft));
+  const wanted = operation.payee ? fewest(operation.amount) : operation.wanted;
+  // Only a request for the fewest notes has a memo, which a delivery needs for its mark.
+  const denominations = isAllOrNothing(operation)
+    ? fewest(total, noteFee)
+    : (wanted ?? outputsWithin(total - owed, noteFee, kept, feeLeft));
   // Notes that are too few to buy a new one can still be paid out, which costs no fee.
   const paid = denominations.length === 0 && operation.step !== "spending" ? total : owed;
   const recipe = { keyset, source, denominations, paid };
-  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+  return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
 }
 
 /** The part of a redemption that follows the accepted one with this draft and id. */
@@ -91,7 +94,7 @@ export function retagged(
 ): Draft {
   const recipe = recipeOf(operation, draft);
   if (!isPayment(operation))
-    return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+    return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
   return withCounter(context, operation, draft, takeAfter(purse, draft.counter));
 }
 
@@ -105,7 +108,7 @@ export function cashingOut(
   const { keyset, source } = recipeOf(operation, draft);
   const paid = Array.isArray(source) ? worth(source) : source.fact.amount - context.mint.noteFee;
   const recipe = { keyset, source, denominations: [], paid };
-  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+  return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
 }
 
 /** The operation's notes and padding that the draft names, in the draft's order. */
@@ -185,9 +188,16 @@ function withCounter(context: Context, operation: Operation, draft: Draft, count
 }
 
 /** What sets a new draft apart from every other request. */
-function distinction(purse: Purse, { kind }: Operation): Pick<Draft, "counter" | "salt"> {
+function distinction(
+  { secrets }: Context,
+  purse: Purse,
+  { kind, asked, tokenId }: Operation,
+): Pick<Draft, "counter" | "salt"> {
   const isContested = kind === "receive" || kind === "send" || kind === "restore";
-  return { counter: isContested ? takeContested(purse) : takeOwn(purse), salt: newSalt() };
+  // The ledger keeps the first half of a salt in the memo, where a restored shop finds it.
+  const mark = asked?.deliverTo ? secrets.deliveryMark(digestOf(asked), tokenId!) : "";
+  const salt = mark + newSalt().slice(mark.length);
+  return { counter: isContested ? takeContested(purse) : takeOwn(purse), salt };
 }
 
 function nextNotes({ notes, padding = [] }: Operation): Held[] {

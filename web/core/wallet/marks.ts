@@ -27,7 +27,8 @@ export function markedSalt(
 /** Whether any payment of this request would be in the purse. */
 export function knowsAllOf(secrets: Secrets, purse: Purse, { payee: { salt } }: Terms): boolean {
   const own = markedSalt(secrets, purse, salt.slice(0, NONCE_DIGITS));
-  if (salt.startsWith(own.slice(0, -MARK_DIGITS))) return salt === own;
+  if (salt.startsWith(own.slice(0, -MARK_DIGITS)))
+    return salt === own || !!purse.lateSalts?.includes(salt);
   // It is an earlier release's, which the first device with these words may have handed out.
   return seriesOf(purse.nextCounter) === 0 && !purse.operations.some(({ search }) => search);
 }

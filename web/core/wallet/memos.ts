@@ -18,11 +18,13 @@ export function memoOf(secrets: Secrets, requestSalt: Hex, payee: Payee | undefi
 }
 
 export function payeeIn(secrets: Secrets, memo: Hex | null | undefined): Payee | undefined {
-  const address = memo && padded(secrets, memo.slice(0, NONCE_DIGITS), memo.slice(NONCE_DIGITS));
+  const address = memo && padded(secrets, nonceIn(memo), memo.slice(NONCE_DIGITS));
   if (!address || address === NOBODY) return undefined;
   const [salt, key] = [address.slice(0, SALT_DIGITS), address.slice(SALT_DIGITS)];
   return { federation: secrets.federationId, salt, key };
 }
+
+export const nonceIn = (memo: Hex): Hex => memo.slice(0, NONCE_DIGITS);
 
 const NONCE_DIGITS = 2 * 8;
 const SALT_DIGITS = 2 * 16;

@@ -5,7 +5,7 @@ import type { Coin } from "./change.ts";
 import { moveTo, type Operation, type OperationOf, type Search } from "./operation.ts";
 import { markSeen } from "./past.ts";
 import { gather } from "./pile.ts";
-import { at, begin, raiseDoubt, type Held, type Purse } from "./purse.ts";
+import { at, balanceOf, begin, raiseDoubt, type Held, type Purse } from "./purse.ts";
 import { feeToReissue } from "./quotes.ts";
 
 /** Adds an operation's notes to the balance. If a copy may know them, they are reissued first. */
@@ -66,6 +66,16 @@ export function makeOffer(
   purse.notes = [...restore.notes.splice(0), ...purse.notes];
   purse.restoreFeeLeft = 0n;
   moveTo(restore, { status: "offered", payees, found: coins });
+}
+
+/** An offer holds no notes, so its sum follows the balance. It ends once nothing is left or on its way. */
+export function reviseOffer(purse: Purse): void {
+  const offer = openRestore(purse);
+  if (offer?.status !== "offered") return;
+  offer.amount = worth(offer.found) + balanceOf(purse).spendable;
+  const mayBringNotes = (it: Operation) => it.status === "pending" && it.step !== "delivering";
+  if (offer.amount === 0n && !purse.operations.some(mayBringNotes))
+    moveTo(offer, { status: "done", hasLapsed: true });
 }
 
 /** The old device may have been in use since the offer was made, so the search is made again. */

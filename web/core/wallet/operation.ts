@@ -83,7 +83,8 @@ interface Kinds {
     state:
       | (Step<"searching"> & { search: Search })
       | (Ended<"offered"> & { payees: Payee[]; found: Pick<Held, "serial" | "denomination">[] })
-      | Ended<"done">
+      /** An offer `hasLapsed` if all of its money was spent first. */
+      | (Ended<"done"> & { hasLapsed?: boolean })
       | AtMint<"reissuing">
       | Stopped<"failed">;
   };
@@ -207,6 +208,7 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   found: true,
   refused: true,
   isAllBack: true,
+  hasLapsed: true,
   unanswered: true,
   claimed: true,
   token: true,

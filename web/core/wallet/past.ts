@@ -20,7 +20,7 @@ export const FILE = "federation";
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
 export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast"> {
   version: typeof WHOLE_VERSION;
-  /** The serial of every note that this wallet has had. */
+  /** The serial of every note that this wallet has had, and the marks of payments that it has found. */
   seen: Set<Hex>;
 }
 
@@ -85,6 +85,11 @@ export function operationsNamed(purse: Purse, names: string[]): (Operation | und
 export function unseen({ past }: Purse, serials: Hex[]): Set<Hex> {
   const marks = past.get(serials.map((serial) => SEEN + serial));
   return new Set(serials.filter((_, i) => !marks[i]));
+}
+
+/** Whether a payment's mark, which the wallet keeps beside the serials, has been seen in the ledger. */
+export function isMarked(purse: Purse, mark: Hex): boolean {
+  return unseen(purse, [mark]).size === 0;
 }
 
 export function markSeen({ past }: Purse, serials: Iterable<Hex>, isSeen = true): void {

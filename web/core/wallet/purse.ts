@@ -29,6 +29,8 @@ export interface Purse extends Counters {
   isKeysetClosed: boolean;
   /** Of this device's address for locked notes. */
   salt: Hex;
+  /** Of the shop's requests that a process made after the last restore, and before it knew of that. */
+  lateSalts?: Hex[];
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
   notices: Notices;

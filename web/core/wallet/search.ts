@@ -86,6 +86,14 @@ export async function follow(
   }
 }
 
+/** The memos that these records have, by their tags. */
+export async function memosOf({ gateways }: Context, records: Filed[]): Promise<Map<Hex, Hex>> {
+  const tags = records.filter((it) => couldBeLocked(it.denominations)).map(({ tag }) => tag);
+  const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
+  const memos = await gateways.memos(tags, since);
+  return new Map(memos.flatMap((memo, i) => (memo ? [[tags[i]!, memo]] : [])));
+}
+
 /** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
 export type Found = { record: Filed } & (
   | { kind: "own"; notes: Held[] }
@@ -98,13 +106,11 @@ export type Found = { record: Filed } & (
 export async function collectAll(
   context: Context,
   records: Filed[],
+  memos: Map<Hex, Hex>,
   payees: (Payee | undefined)[],
   isWanted: (serial: Hex) => boolean,
 ): Promise<Found[]> {
   const { gateways, mint, secrets } = context;
-  const tags = records.filter((it) => couldBeLocked(it.denominations)).map(({ tag }) => tag);
-  const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
-  const memos = new Map((await gateways.memos(tags, since)).map((memo, i) => [tags[i], memo]));
   return atOnce(COLLECTIONS_AT_ONCE_MAX, records, async (record): Promise<Found> => {
     const memo = memos.get(record.tag);
     const named = payeeIn(secrets, memo);

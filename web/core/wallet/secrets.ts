@@ -35,6 +35,11 @@ export class Secrets {
     return this.#derive("restore-notice", hexToBytes(id)).slice(0, 2 * 8);
   }
 
+  /** Of the reissue by which this token pays the shop's request with this digest. */
+  deliveryMark(digest: Hex, tokenId: Hex): Hex {
+    return this.#derive("delivery", hexToBytes(digest + tokenId)).slice(0, 2 * 8);
+  }
+
   /** The 48 bytes that hide the payee in a memo. */
   memoPad(nonce: Hex): Uint8Array {
     const block = (index: number) => this.#derive("memo", hexToBytes(nonce), Uint8Array.of(index));

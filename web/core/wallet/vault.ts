@@ -4,6 +4,7 @@ import { Code, Problem } from "../errors.ts";
 import { SCAN_OPERATIONS_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { EARLIER_HEAD, freeOffer, migrate, nameAgain } from "./migration.ts";
+import { reviseOffer } from "./offers.ts";
 import type { Operation } from "./operation.ts";
 import { getFrom, HEAD, HEAD_VERSION, load, operationsBetween } from "./past.ts";
 import { save, split, unite } from "./past.ts";
@@ -54,6 +55,7 @@ export class Vault {
     return this.#store.transact((get) => {
       const { purse, migrated } = this.#open(get);
       const changed = change(purse);
+      reviseOffer(changed);
       const replacesAll = changed.id !== purse?.id;
       return {
         replacesAll,
