@@ -4,12 +4,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Simulation, without } from "./simulation.ts";
 
-test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
+test("known bug: a request is paid again after a restore if its payee has listed no mark", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(1000n), await world.member()];
   const request = stall.wallet.request({ amount: 16n });
   ada.network = without(/./);
-  await world.run(stall.wallet.receive((await world.run(ada.wallet.pay(request))).token!));
+  const { token } = await world.run(ada.wallet.pay(request));
+  await world.run(stall.wallet.receive(token!.split("-")[0]!));
   const heir = await world.device(await ada.wallet.words());
   await world.run(heir.wallet.resume());
   const again = await world.run(heir.wallet.pay(request)).catch((error) => error);

@@ -5,7 +5,7 @@ import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { noticeLoss, showsNewLoss } from "./losses.ts";
-import { nextNumber } from "./past.ts";
+import { markSeen, nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
@@ -57,6 +57,7 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
       const known = purse.notices;
       const fresh = notices.filter((_, place) => start + place >= known.read);
       const matches = fresh.filter(({ id, mac }) => secrets.noticeMac(id) === mac);
+      markSeen(purse, marksIn(secrets, fresh));
       known.read = Math.max(known.read, start + notices.length);
       known.undecided.push(...matches.map(({ id }) => id));
       const isEmpty = holdsNothing(purse);
@@ -68,6 +69,20 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
       sortOutNotices(secrets, purse);
     });
   }
+}
+
+/** The marks of all requests that these words had paid by the position `since`, with a token that is not locked. */
+export async function listedMarks({ gateways, secrets }: Context, since: bigint): Promise<Hex[]> {
+  const marks: Hex[] = [];
+  for (let page = 0; ; page++) {
+    const { notices } = await gateways.notices(page, since);
+    marks.push(...marksIn(secrets, notices));
+    if (notices.length < PAGE_NOTICES) return marks;
+  }
+}
+
+function marksIn(secrets: Secrets, notices: { mac: Hex }[]): Hex[] {
+  return notices.map(({ mac }) => mac).filter((mac) => secrets.isOwnMark(mac));
 }
 
 /** Asks about the notes that are in doubt, and drops the spent ones. */
