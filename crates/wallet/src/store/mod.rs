@@ -16,7 +16,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_anchor::Anchor;
 use harbormint_protocol::{
-    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
+    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, RequestId, Salt, Serial,
+    decode, encode,
 };
 use harbormint_reserve::Refusal;
 pub(crate) use notes::{Exposure, State};
@@ -25,7 +26,7 @@ use rusqlite::{
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Cause, Error, Kind, Operation, Seed, Status, counters::Counters};
+use crate::{Cause, Error, Kind, Operation, Seed, Status, counters::Counters, operation::InFlight};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
@@ -55,7 +56,7 @@ pub(crate) enum Suspicion {
 
 const FILE: &str = "wallet.sqlite";
 const LOCK: &str = "lock";
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 const SCHEMA: &str = include_str!("schema.sql");
 const DAMAGED: &str = "they are damaged. Keep them, and restore your 12 words into a new folder";
 
@@ -198,6 +199,14 @@ impl Store {
         self.write("UPDATE wallet SET others_notice = ?", [id.0])
     }
 
+    pub fn has_met_other_device(&self) -> Result<bool> {
+        self.connection.query_row("SELECT met_other_device FROM wallet", (), |row| row.get(0))
+    }
+
+    pub fn set_met_other_device(&self, has_met: bool) -> Result<()> {
+        self.write("UPDATE wallet SET met_other_device = ?", [has_met])
+    }
+
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
         self.connection.prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?.exists([id.0])
     }
@@ -334,6 +343,28 @@ impl Store {
     pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
         let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
         self.read(query, [count], |row| decoded(row, 0))
+    }
+
+    pub fn keep_unpaid_request(&self, id: RequestId, sent: &InFlight) -> Result<()> {
+        self.write("REPLACE INTO unpaid_requests VALUES (?, ?)", (id.0, encode(sent)))
+    }
+
+    pub fn unpaid_request(&self, id: RequestId) -> Result<Option<InFlight>> {
+        let query = "SELECT request FROM unpaid_requests WHERE id = ?";
+        Ok(self.read(query, [id.0], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn forget_unpaid_request(&self, id: RequestId) -> Result<()> {
+        self.write("DELETE FROM unpaid_requests WHERE id = ?", [id.0])
+    }
+
+    pub fn add_quote(&self, operation: u64, fee: Amount) -> Result<()> {
+        self.write("INSERT INTO quotes VALUES (?, ?)", (operation, fee.0))
+    }
+
+    pub fn quote(&self, operation: u64) -> Result<Option<Amount>> {
+        let query = "SELECT fee FROM quotes WHERE operation = ?";
+        Ok(self.read(query, [operation], |row| row.get(0).map(Amount))?.pop())
     }
 
     /// The locked payments that have a token, claimed or not.
