@@ -106,7 +106,7 @@ test("no flipped bit gives a running program an old record or none, or ends it",
       await write(5);
       await holds(5);
     } catch (error) {
-      assert.match((error as Error).message, DAMAGED.message, `bit ${bit}: ${error}`);
+      assert.match((error as Error).message, DAMAGED.message, `bit ${bit}: ${String(error)}`);
     }
   }
 });

@@ -17,17 +17,6 @@ test("known bug: a request is paid again after a restore if its payee has listed
   stillFails(() => assert.equal(again.code, 731));
 });
 
-test("known bug: an overtaken device doubts a token that was collected before", async (t) => {
-  const world = new Simulation(t);
-  const [ada, bo] = [await world.member(1000n), await world.member()];
-  const payment = await world.run(ada.wallet.send(16n));
-  await world.run(bo.wallet.receive(payment.token!));
-  await world.run((await world.device(await ada.wallet.words())).wallet.resume());
-  await world.run(ada.wallet.checkOvertaken());
-  const { status } = await ada.wallet.finish(payment);
-  stillFails(() => assert.equal(status, "done"));
-});
-
 test("known bug: data that is put back shows what its original has paid offline", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(1000n), await world.member()];

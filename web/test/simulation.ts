@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { MemoryStore, Wallet, type Options, type Purse, type Store } from "../core/index.ts";
+import { seeded } from "./chance.ts";
 import { HASTY, MemoryMint } from "./memory-mint.ts";
 
 export interface Call {
@@ -20,7 +21,7 @@ export const SILENCE = new Promise<never>(() => {});
 
 export class Simulation {
   readonly mint: MemoryMint;
-  #state: number;
+  readonly below: (end: number) => number;
   #failure: unknown;
 
   constructor(
@@ -28,7 +29,7 @@ export class Simulation {
     { seed = 1, noteFee = 0n } = {},
   ) {
     this.mint = new MemoryMint(noteFee);
-    this.#state = seed;
+    this.below = seeded(seed);
     t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
     replace(t, performance, "now", () => Date.now());
     replace(t, Math, "random", () => this.below(2 ** 32) / 2 ** 32);
@@ -36,14 +37,6 @@ export class Simulation {
       array.forEach((_, i) => (array[i] = this.below(2 ** 32)));
       return array;
     });
-  }
-
-  /** Mulberry32. */
-  below(end: number): number {
-    let x = (this.#state = (this.#state + 0x6d2b79f5) | 0);
-    x = Math.imul(x ^ (x >>> 15), x | 1);
-    x ^= x + Math.imul(x ^ (x >>> 7), x | 61);
-    return ((x ^ (x >>> 14)) >>> 0) % end;
   }
 
   /** A wallet with new words, and notes for a deposit. */

@@ -2,7 +2,9 @@
 
 import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.ts";
 import { Gateways } from "../net/gateways.ts";
+import type { Hex } from "../protocol/borsh.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
+import { collectedBefore } from "./collected.ts";
 import type { Context } from "./context.ts";
 import { noticeLoss, showsNewLoss } from "./losses.ts";
 import { markSeen, nextNumber } from "./past.ts";
@@ -89,11 +91,16 @@ function marksIn(secrets: Secrets, notices: { mac: Hex }[]): Hex[] {
 export async function settleDoubt(context: Context): Promise<void> {
   const { store, gateways } = context;
   for (;;) {
-    const { doubt, notes, notices } = await store.look((it) => (it.doubt ? gather(it) : it));
+    const before = await store.look((it) => (it.doubt ? gather(it) : it));
+    const { doubt, notes, notices } = before;
     if (!doubt) return;
     const isOvertaken =
       doubt.cause === "migration" && (await gateways.spent(doubt.serials)).size > 0;
-    if (doubt.cause !== "migration") await dropSpent(context, notes, doubt.cause === "restore");
+    if (doubt.cause !== "migration")
+      await Promise.all([
+        dropSpent(context, notes, doubt.cause === "restore"),
+        closeCollected(context, before, doubt),
+      ]);
     if (doubt.cause === "restore") {
       // The restore has shown the mint these tokens already.
       for await (const payment of store.scan(notices.operationsOvertaken)) {
@@ -108,6 +115,19 @@ export async function settleDoubt(context: Context): Promise<void> {
   }
 }
 
+async function closeCollected(
+  context: Context,
+  purse: Purse,
+  doubt: { id: Hex; notices?: Hex[] },
+): Promise<void> {
+  const collected = doubt.notices ? await collectedBefore(context, purse, doubt.notices) : [];
+  if (collected.length === 0) return;
+  // The sum is too low if the restore has made a further request meanwhile.
+  await readNotices(context);
+  if ((await context.store.read()).doubt?.id !== doubt.id) return;
+  for (const payment of collected) await checkPayment(context, payment);
+}
+
 /** Another device may have used the tag of a request in flight, so only its answer tells whose notice that is. */
 function sortOutNotices(secrets: Secrets, purse: Purse): void {
   const { notices, operations } = purse;
@@ -118,7 +138,12 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
   notices.undecided = strange.filter((id) => inFlight.includes(id));
   const news = strange.filter((id) => !inFlight.includes(id));
   notices.own.push(...news);
-  if (news.length > 0) noticeRestore(purse);
+  if (news.length === 0) return;
+  const isAtRest =
+    !purse.doubt && operations.every(({ status }) => status !== "pending" && status !== "offered");
+  noticeRestore(purse);
+  if (isAtRest && notices.timesOvertaken === 1 && purse.doubt?.cause === "restore")
+    purse.doubt.notices = news;
 }
 
 function noticeRestore(purse: Purse): void {
