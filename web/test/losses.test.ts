@@ -88,3 +88,19 @@ test("the words find the new money of a stall that lost more requests than a sea
   await world.run(heir.wallet.resume());
   assert.equal((await heir.purse()).operations[0]!.amount, 602n);
 });
+
+for (const isTaken of [false, true])
+  test(`a redemption that was given up unpaid ${isTaken ? "fails if its notes are gone" : "is made again"}`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, acceptLoss] = [await world.member(1000n), world.mint.backUpLedger()];
+    ada.network = without(/payouts/);
+    const redemption = await world.run(ada.wallet.redeem(300n));
+    acceptLoss();
+    if (isTaken) await world.run((await world.device(await ada.wallet.words())).wallet.resume());
+    ada.network = SOUND;
+    await world.run(ada.wallet.checkOvertaken());
+    const { status, receipts, unpaid } = await world.run(ada.wallet.finish(redemption));
+    assert.deepEqual([status, receipts.length], isTaken ? ["failed", 0] : ["done", 1]);
+    if (!isTaken) assert.deepEqual([await ada.spendable(), unpaid], [700n, undefined]);
+    new Auditor(world.mint).auditAtRest(await ada.purse());
+  });

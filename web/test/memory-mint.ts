@@ -170,7 +170,10 @@ export class MemoryMint {
   }
 
   #paid(body: string): Uint8Array {
-    const requests = [decode(Receipt, hexToBytes(JSON.parse(body))).fact.id];
+    const { id } = decode(Receipt, hexToBytes(JSON.parse(body))).fact;
+    const requests = [...this.records.values()]
+      .map((it) => it.acceptance.id)
+      .filter((it) => it === id);
     const digest = hash("paid", Paid.write({ mint: this.federation.id, requests }));
     return json({ requests, signature: sign(RESERVE_SECRET, digest) });
   }

@@ -106,14 +106,17 @@ export class Reserve {
     return refusal && { code: 601 + REFUSAL_NAMES.indexOf(refusal), message: REFUSALS[refusal] };
   }
 
-  /** Returns once the reserve has signed that it has made the receipt's payout, now or earlier. */
-  payOut(mint: Hex, receipt: Receipt): Promise<void> {
+  /** Returns once the reserve has signed that it has made the receipt's payout, now or earlier, or not one that `mayBeVoid`. */
+  payOut(mint: Hex, receipt: Receipt, mayBeVoid = false): Promise<boolean> {
     const body = JSON.stringify(bytesToHex(Receipt.write(receipt)));
-    const digest = hash("paid", Paid.write({ mint, requests: [receipt.fact.id] }));
     const Answer = struct({ requests: list(bytes32), signature: Signature });
     return this.#call(`/mints/${mint}/payouts`, body, (answer) => {
       const { signature } = decodeJson(Answer, utf8(answer));
-      believe(isSigned(this.reserve.identity, digest, signature), "it is not paid");
+      const says = (requests: Hex[]) =>
+        isSigned(this.reserve.identity, hash("paid", Paid.write({ mint, requests })), signature);
+      const isPaid = says([receipt.fact.id]);
+      believe(isPaid || (mayBeVoid && says([])), "it is not paid");
+      return isPaid;
     });
   }
 

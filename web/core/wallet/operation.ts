@@ -5,6 +5,7 @@ import type { Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import type { PaymentRequest, Refusal, Terms } from "../protocol/payments.ts";
+import type { Request } from "../protocol/request.ts";
 import type { Receipt } from "../protocol/statements.ts";
 import type { Draft } from "./drafts.ts";
 import type { Held } from "./purse.ts";
@@ -58,7 +59,11 @@ interface Kinds {
   receiveLocked: Receiving;
   redeem: {
     /** With no account, each of its requests pays a fresh one of the member's own. */
-    subject: { payout: { account: Hex | null; amount: bigint } };
+    subject: {
+      payout: { account: Hex | null; amount: bigint };
+      /** Its accepted requests by their ids, until the reserve has paid them. */
+      unpaid?: Record<Hex, Request>;
+    };
     state: AtMint<"spending"> | Step<"delivering"> | Ended<"done"> | Stopped<"failed">;
   };
   change: {
