@@ -134,6 +134,20 @@ describe("at a mint with a fee", () => {
     await agreeToOffer(heir);
   });
 
+  test("an offer goes once its money is spent", async () => {
+    const ada = await member("5000");
+    await ada.go("Backup and settings");
+    await ada.page.getByText("Restore this wallet").tap();
+    await ada.press("Restore");
+    await ada.press("Look for it");
+    const offer = ada.page.getByText(/^Your 12 words have/);
+    await ada.redeem((await offer.innerText()).replace("Your 12 words have ", ""));
+    await ada.sees("Done");
+    await ada.holds("0");
+    assert.doesNotMatch(await ada.page.locator(".history").innerText(), /Found/);
+    assert.equal(await offer.count(), 0);
+  });
+
   test("a restore during a deposit takes no fee unasked", async () => {
     const [old, heir] = await Promise.all([member(), newPhone()]);
     const words = await old.words();

@@ -65,3 +65,15 @@ test("a copy that receives its original's token does not count that money twice"
   const sum = operations.reduce((sum, it) => sum + wordingOf(it).change, 0n);
   assert.equal(sum, balance.spendable);
 });
+
+for (const isClosed of [false, true])
+  test(`a copy hands out no spent note online, ${isClosed ? "at a closed keyset" : "if it cannot pay the fee"}`, async (t) => {
+    const world = new Simulation(t, { noteFee: 2n });
+    const ada = await world.member(1000n);
+    world.mint.isClosed = isClosed;
+    await world.run(ada.wallet.send(512n));
+    const copy = await world.copyOf(ada);
+    await world.run(ada.wallet.redeem(await ada.spendable()));
+    await assert.rejects(world.run(copy.wallet.send(await copy.spendable())), { code: 712 });
+    assert.equal(await copy.spendable(), 0n);
+  });

@@ -1,6 +1,6 @@
 // Making the change that a payment needs, and the small notes that paying offline needs.
 
-import { Code, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
@@ -10,7 +10,7 @@ import type { Operation } from "./operation.ts";
 import { settleDoubt } from "./overtaken.ts";
 import { gather } from "./pile.ts";
 import { toSweep, toTidy } from "./plan.ts";
-import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
+import { balanceOf, raiseDoubt, withdraw, type Held, type Purse } from "./purse.ts";
 import { quoteNeed } from "./quotes.ts";
 import type { Runner } from "./runner.ts";
 
@@ -42,9 +42,11 @@ export async function pay(context: Context, runner: Runner, payment: Payment): P
     await sweep(context, runner);
   const { best, least } = await needs();
   const need = isOnline ? best : least;
-  return withNotes(context, runner, payment, need).catch((error: unknown) => {
+  if (isOnline && need === least) await checkOldNotes(context, kind, least);
+  return withNotes(context, runner, payment, need).catch(async (error: unknown) => {
     if (need === least || !(error instanceof Problem && NO_CHANGE.includes(error.code)))
       throw error;
+    if (error.code !== Code.noExactNotes) await checkOldNotes(context, kind, least);
     return withNotes(context, runner, payment, least);
   });
 }
@@ -57,6 +59,15 @@ export async function tidy({ mint, gateways, store }: Context, runner: Runner): 
     await gateways.ping();
     if (!(await reissue(runner, toTidy))) return;
   }
+}
+
+/** Before a token is made of notes that cannot be reissued. If a copy has spent one, it may have spent any. */
+async function checkOldNotes(context: Context, kind: Purpose, need: Need): Promise<void> {
+  const { store, gateways } = context;
+  if (kind === "lock" || kind === "redeem" || store.isNeverCopied) return;
+  const chosen = choose((await store.readAll()).notes, need) ?? [];
+  const spent = await gateways.spent(chosen.map(({ serial }) => serial)).catch(ignoreSilence);
+  if (spent?.size) await store.update((purse) => raiseDoubt(purse, "refusal"));
 }
 
 /** The stock for a large token brings more notes than its request hands in. */
