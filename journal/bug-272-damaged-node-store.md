@@ -4,21 +4,31 @@
 
 A separate test of the TypeScript wallet flipped a bit of the stored words. The wallet went on under another seed, and the paper restored 1,000 of 26,000. A file that was cut short ended the process with SIGBUS, and an empty one counted as no wallet. A second container with the same process id died of a `TypeError`.
 
+Later, a flip in one of LMDB's own page headers hid a record, or ended the process. Flipping each of those bits in turn showed worse: an older commit, and so an old balance, with no error.
+
 ## The cause
 
-Neither the wallet nor LMDB kept a checksum, and LMDB maps its file without comparing its length.
+Neither the wallet nor LMDB kept a checksum. LMDB maps its file without comparing its length, and trusts every count and pointer in it.
 
 ## The fix
 
-The words are checked at each opening, in any store. Each record of a `NodeStore` has a CRC of its key and value. A key that is not found makes the store check both neighbours, since a damaged key would be one of them, and their order, which shows a search that a branch page has led astray. All of that is error 704.
+The words are checked at each opening, in any store. Each record of a `NodeStore` has a CRC of its key and value. A key that is not found makes the store check both neighbours, since a damaged key would be one of them.
 
-A short file is not always damaged: LMDB never writes pages that a transaction has freed again. Filling it up with zeros and reading it failed: in 33 of 93 cuts a cursor hit an assertion. So a child process reads it. A new file gets its name by a link, so an empty one is always damage.
+The store reads the pages itself, and LMDB only writes. A page must have its own number, the right depth, keys in order and within its parent's bounds, and no gap between its records. It must not be free, or newer than its parent. A write first reads every page that it will change. All damage is error 704.
 
-Two containers could share a store if reads took the writers' lock. We refused that: the lock is a robust mutex, which the kernel may release when a waiter with the holder's thread id is killed. [Bug 282](bug-282-opening-undid-a-commit.md) has the lock that works.
+A short file is not always damaged: LMDB never writes pages that a transaction has freed again. So a short one is read whole. A new file gets its name by a link, so an empty one is always damage.
+
+| Other ways | Why not |
+|---|---|
+| Fill a short file with zeros. | In 33 of 93 cuts a cursor hit an assertion. |
+| Have a child process read the file. | It served for short files, but sees neither an old page nor later damage. |
+| Let each record name the next. | Not built. It shows a hidden record, but no old page, and stops no crash. |
+| Let reads take LMDB's lock, for containers. | The kernel may release that when a waiter with the holder's thread id is killed. [Bug 282](bug-282-opening-undid-a-commit.md) has the lock that works. |
 
 ## The cost
 
-Five bytes a record, and two more lookups for a missing key. A flip in LMDB's own page headers can still end the process: 2 of 150 random flips did, and none gave a wrong answer. One in a page's count of records hides its last ones. That is open, and has a test that is expected to fail: LMDB's pages have no checksum, so each record would have to name the next.
+Five bytes a record. `node-pages.ts` knows LMDB's layout, so an upgrade of that package must pass these tests. Its 32-bit layout follows LMDB's source, and has not been run.
+A flip in the list of free pages can still let a write destroy an old record. Whoever asks for that gets error 704.
 
 ## The test
 

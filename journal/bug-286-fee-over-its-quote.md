@@ -8,8 +8,8 @@
 
 **Fix.** A payment takes its quote's fee as a limit, and tests it in each write. The screen then asks again. Money that comes in stores the fee that it had when it began, and does without small notes or padding that would cost more.
 
-**Cost.** A wallet may restock later, and pad a locked token less.
+Padding can also lower a fee, and may be spent before the reissue: a token of 323 cost 10 in place of 6. So a locked token's quote is the larger of the two, and the screen then says "at most". To set the padding aside at once would keep it from offline payments.
 
-**What is left.** If padding had lowered a quote and is spent meanwhile, the fewest notes are bought, and can cost a little more than was quoted: 10 in place of 6, for a token of 323. A test in `web/test/known-bugs.test.ts` shows that, and is expected to fail.
+**Cost.** A wallet may restock later, and pad a locked token less.
 
 **Test.** `web/test/fees.test.ts` and `web/browser-test/rivals.test.ts`.

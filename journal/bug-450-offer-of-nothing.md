@@ -1,11 +1,13 @@
 # Bug 450: a restore's offer outlives its money
 
-**Open.** A separate test of the web wallet saw it in Chromium. No money is lost, and the balance is right.
+**Found by** a separate test of the web wallet, in Chromium.
 
-**How it shows.** A member leaves a restore's offer alone, and redeems everything. The offer then reads "Your 12 words have 0", and its line in the history still says "Found", with the old sum.
+**How it showed.** A member left a restore's offer alone, and redeemed everything. The offer then read "Your 12 words have 0", and its line in the history still said "Found", with the old sum.
 
-**Cause.** Since [bug 274](bug-274-offer-held-the-balance.md) an offer holds no notes, so they can be spent. Its quote follows the balance, but its sum is stored at the search, and no payment ends it.
+**Cause.** Since [bug 274](bug-274-offer-held-the-balance.md) an offer holds no notes, so they can be spent. Its sum was stored at the search, and no payment ended it.
 
-**What it would take.** An offer ends once nothing is left to move, and its line shows the quote's sum. That was not tried.
+**Fix.** Each write renews the sum. The offer ends, and leaves the screens, once nothing is left or on its way.
 
-**Test.** "A restore's offer outlives its money", in `web/test/known-bugs.test.ts`, is expected to fail.
+**Cost.** What another device spends still shows only when the member agrees, since that takes a search.
+
+**Test.** `web/test/offers.test.ts` and `web/browser-test/rivals.test.ts`.

@@ -1,11 +1,13 @@
 # Bug 472: at a mint with a fee, the web wallet's sends use up its change
 
-**Open.** It was found by trying on the library what a separate test had found in the command-line wallet. `c2d3a44` does the same. No money is lost, and payments online work.
+**Found by** trying on the library what a separate test had found in the command-line wallet.
 
-**How it shows.** With a fee of 1, deposit 100,000 and make 15 sends of 100 to 2,000, online. In three runs `offlineReach` was 0 or 1 from the fifth send on.
+**How it showed.** With a fee of 1, a wallet deposited 100,000 and made 15 sends of 100 to 2,000, online. In three runs `offlineReach` was 0 or 1 from the fifth send on.
 
-**Cause.** A send uses the notes at hand, and makes change only if they cannot pay it. The wallet tidies its notes unasked only at a mint with no fee.
+**Cause.** With a fee, a send's reissue always handed in small notes, and never bought a stock.
 
-**What it would take.** An online send buys small notes when it would leave too few, and quotes their fee. That makes sends dearer, and was not tried.
+**Fix.** The web wallet follows the rules of [462](bug-462-sends-used-up-the-change.md) and [463](bug-463-sends-piled-up-notes.md).
 
-**Test.** "Online sends at a fee leave no change for paying offline", in `web/test/known-bugs.test.ts`, is expected to fail.
+**Cost.** The fees of those stocks, which are in the quote.
+
+**Test.** `web/test/fees.test.ts`.
