@@ -4,7 +4,7 @@
 
 A separate test of the TypeScript wallet flipped a bit of the stored words. The wallet went on under another seed, and the paper restored 1,000 of 26,000. A file that was cut short ended the process with SIGBUS, and an empty one counted as no wallet. A second container with the same process id died of a `TypeError`.
 
-Later, a flip in one of LMDB's own page headers hid a record, or ended the process. Flipping each of those bits in turn showed worse: an older commit, and so an old balance, with no error.
+Later, a flip in one of LMDB's own page headers hid a record, or ended the process. By LMDB's source, one in a commit's number or a pointer can also bring back an old balance.
 
 ## The cause
 
@@ -27,9 +27,10 @@ A short file is not always damaged: LMDB never writes pages that a transaction h
 
 ## The cost
 
-Five bytes a record. `node-pages.ts` knows LMDB's layout, so an upgrade of that package must pass these tests. Its 32-bit layout follows LMDB's source, and has not been run.
+Five bytes a record. With 10,000 records a call takes about 2 ms of processor time, on a loaded machine. `node-pages.ts` knows LMDB's layout, so an upgrade of that package must pass these tests. Its 32-bit layout follows LMDB's source, and has not been run.
 A flip in the list of free pages can still let a write destroy an old record. Whoever asks for that gets error 704.
 
 ## The test
 
-`web/test/damage.test.ts`.
+`web/test/damage.test.ts`. Once, it flipped every third bit of its file, and made 15,000 random commits. No answer was wrong, and no sound store was refused.
+A backup that LMDB had compacted was refused at first, since it has only one commit.

@@ -23,7 +23,9 @@ export class Pages {
     const second = this.#metaAt(first.pageBytes);
     const [meta, earlier] = second.commit > first.commit ? [second, first] : [first, second];
     this.#meta = meta;
-    expect(first.pageBytes === second.pageBytes && meta.commit - earlier.commit <= 1);
+    expect(first.pageBytes === second.pageBytes);
+    // A compacted copy has no earlier commit.
+    expect(meta.commit === earlier.commit + 1 || earlier.commit === 0);
     // Or else a damaged number has made the last commit look like the earlier one.
     expect(this.#lastWrite(earlier) <= this.#lastWrite(meta));
     const [freeRoot, root] = meta.roots;
@@ -89,7 +91,7 @@ export class Pages {
       nodes.push({
         branch,
         key: branch.isNumeric ? Buffer.from(stored).reverse() : stored,
-        value: () => (kind === BIG ? this.#overflow(data, size, commitMax) : data),
+        value: () => (kind === BIG ? this.#overflow(data, size) : data),
         child:
           flags === BRANCH
             ? { ...branch, page: size, depth: branch.depth - 1, commitMax }
@@ -111,9 +113,9 @@ export class Pages {
     return nodes;
   }
 
-  #overflow(pointer: Buffer, size: number, commitMax: number): Buffer {
+  #overflow(pointer: Buffer, size: number): Buffer {
     const count = word(pointer, 2 * WORD);
-    const pages = this.#pages(word(pointer, 0), count, commitMax);
+    const pages = this.#pages(word(pointer, 0), count, this.#meta.commit);
     expect(pages.readUInt16LE(HEADER - 6) === OVERFLOW && pages.readUInt32LE(HEADER - 4) === count);
     return part(pages, HEADER, size);
   }

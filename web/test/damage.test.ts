@@ -155,6 +155,23 @@ test("a sound file opens, though its last pages were never written", async (t) =
   await store.close();
 });
 
+test("a backup that LMDB has compacted opens", async (t) => {
+  const [[keys, bytes], copy] = [await storedFile(t), folderWith(t)];
+  const database = open({ path: folderWith(t, bytes), noSubdir: false, encoding: "binary" });
+  for (let round = 0; round < 5; round++) database.putSync("kept", serialize(round));
+  database.putSync("large", serialize("v".repeat(9000)));
+  await database.backup(copy, true);
+  await database.close();
+  const store = new NodeStore(copy);
+  assert.deepEqual(await store.look((get) => get(["large"])), ["v".repeat(9000)]);
+  await store.transact(() => ({ replacesAll: false, records: new Map([["new", 1]]) }));
+  assert.deepEqual(await store.look((get) => get([...keys, "kept", "new"])), [
+    ...keys.map(valueOf),
+    4,
+    1,
+  ]);
+});
+
 test("records of release c2d3a44 open, and the locks that it had found pay their requests", async (t) => {
   const world = new Simulation(t);
   const [old, stall] = [await world.member(1000n), await world.member()];
