@@ -36,6 +36,7 @@ export const Code = {
   unfinished: 722,
   partlyPaid: 723,
   changeUnfinished: 724,
+  mustRestore: 727,
   badRoute: 728,
   expired: 730,
   alreadyPaid: 731,

@@ -159,3 +159,20 @@ async function shopping(t: TestContext, noteFee = 0n) {
   const request = shop.wallet.request({ amount: 100n, deliverTo: `https://${PAY}` });
   return { world, ada, shop, request, viaShop };
 }
+
+for (const other of ["a restore", "a copy"])
+  test(`a wallet that has met ${other} pays no request in person until it is restored`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, stall] = [await world.member(1000n), await world.member()];
+    const twin = await (other === "a copy"
+      ? world.copyOf(ada)
+      : world.device(await ada.wallet.words()));
+    await world.run(twin.wallet.resume());
+    const [paid, due] = [100n, 50n].map((amount) => stall.wallet.request({ amount }));
+    await world.run(twin.wallet.pay(paid!));
+    await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
+    await assert.rejects(world.run(ada.wallet.pay(paid!)), { code: 727 });
+    await world.run(ada.wallet.restore());
+    await assert.rejects(world.run(ada.wallet.pay(paid!)), { code: 731 });
+    assert.equal((await world.run(ada.wallet.pay(due!))).progress, "done");
+  });

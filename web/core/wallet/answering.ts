@@ -54,6 +54,11 @@ export async function checkDue(
 export function refuseUnlessDue(purse: Purse, request: PaymentRequest): void {
   const first = paymentOf(purse, request);
   if (first) throw new AlreadyPaid(first);
+  if (purse.hasMetOther && !request.terms.deliverTo)
+    throw new Problem(
+      Code.mustRestore,
+      "Another device with your 12 words may have paid this request. Nothing was paid now. Pay it from there, or restore this wallet first.",
+    );
   if (isExpired(request.terms))
     throw new Problem(
       Code.expired,

@@ -147,6 +147,7 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
 }
 
 function noticeRestore(purse: Purse): void {
+  purse.hasMetOther = true;
   purse.notices.operationsOvertaken = nextNumber(purse);
   purse.notices.timesOvertaken = (purse.notices.timesOvertaken ?? 0) + 1;
   if (purse.doubt || !holdsNothing(purse)) raiseDoubt(purse, "restore");

@@ -34,6 +34,8 @@ export interface Purse extends Counters {
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
   notices: Notices;
+  /** Another device has made requests since the last restore here, and the history may lack its locks. */
+  hasMetOther?: boolean;
   /** How many losses the mint had accepted when the wallet last heard from it. */
   losses?: number;
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
