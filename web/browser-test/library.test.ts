@@ -173,8 +173,8 @@ describe("the library", () => {
     const heir = await Wallet.join(new MemoryStore(), mint.invite, { ...patiently, words });
     await heir.restore([address]);
     assert.equal(await heldOrPaidInFees(heir), BigInt(balance.spendable) + 70n);
-    const { token } = (await heir.overview()).operations.find(({ kind }) => kind === "lock")!;
-    assert.equal(token, locked.token);
+    const { token, fee } = (await heir.overview()).operations.find(({ kind }) => kind === "lock")!;
+    assert.deepEqual([token, fee], [locked.token, BigInt(locked.operation.fee)]);
   });
 
   test("an invite cannot bring in keys of its own", async () => {
@@ -338,7 +338,9 @@ async function copyOf(store: Store): Promise<Wallet> {
 
 async function heldOrPaidInFees(wallet: Wallet): Promise<bigint> {
   const { balance, operations } = await wallet.overview();
-  return operations.reduce((sum, { fee }) => sum + fee, balance.spendable);
+  // The fee of a lock that a restore has found was paid by the earlier device.
+  const own = operations.filter(({ kind, known }) => !(kind === "lock" && known));
+  return own.reduce((sum, { fee }) => sum + fee, balance.spendable);
 }
 
 const CRASH = new Error("the power is cut");
