@@ -1,14 +1,16 @@
 # Bug 281: What the ledger cannot tell a web wallet
 
-Separate tests and a review of the wallets found three things. The web wallet mends the first two as the command line does.
+**Open.** Separate tests and a review of the wallets found these. `web/test/known-bugs.test.ts` shows each. [Bug 255](bug-255-what-the-ledger-cannot-tell.md) is the command line's.
 
-| How it showed | The cause | The fix | The test |
-|---|---|---|---|
-| A request that was paid offline was paid again after a restore. | That payment makes no request at the mint. | The token has a [mark](bug-540-paid-offline-and-again.md), which its payee lists. | `marks.test.ts` |
-| An overtaken device doubted a token that its payee had collected. | The mint does not say who spent a note. | The [restore's sum](bug-541-claimed-tokens-doubted.md) tells, unless a copy has used the wallet's next tag. | `notices.test.ts` |
-| Data that is put back shows what its original has paid offline. | The original has used no tag. | None. | |
+| How it shows | The cause | What we tried |
+|---|---|---|
+| A request that was paid offline is paid again after a restore. | A token that is not locked makes no request, so the ledger has nothing of the payer's. | [A mark](bug-281-mark.patch) behind the token, which its payee lists among the restore notices. |
+| An overtaken device doubts a token that its payee had collected. | The mint says that a note is spent, and neither when nor by whom. | [Comparing the restore's sum](bug-281-restores-sum.patch) with the balance and the tokens. |
+| Data that is put back shows what its original has paid offline. | The original has used no tag. | Nothing. Only the notes' serials differ, and asking about them at each opening ties all of a member's payments together. |
 
-A piece of a QR code has no hyphen, and a page of `c2d3a44` would refuse one. So there an `I` stands before the mark.
+Both attempts passed their tests, and a review then showed that each was worse than its bug.
 
-**Open,** each with a test in `web/test/known-bugs.test.ts`: the third, and the first if the payee lists no mark.
-[Bug 255](bug-255-what-the-ledger-cannot-tell.md) has the histories that look the same. A copy hands out [no spent note online](bug-560-old-notes-unasked.md), and the first refusal corrects its balance.
+- The list of notices would grow with every offline payment, and each restore would read all of it. The mark also shows guardians which requests are offline sales. One that is looked up by its key might work, but needs a new kind of read.
+- A copy that has received or paid anything changes the sum. A token that was taken back can then be called collected, which is false, where the doubt is true.
+
+In the last case [no spent note is handed out online](bug-560-old-notes-unasked.md), and the first refusal corrects the balance.

@@ -6,8 +6,8 @@
 
 **Cause.** The wallet dropped a redemption's notes once it had the receipt.
 
-**Fix.** It keeps each request until the reserve has paid it. If a receipt is from before a loss, and the reserve signs that it is not paid, the wallet makes that very request again. If the mint refuses it, the redemption has failed.
+**Fix.** It keeps each request until the reserve has paid it. If a receipt is from before a loss, and the reserve signs that it is not paid, the wallet makes that very request again. If the mint refuses it, the redemption has failed, and a restore gets back what is not spent.
 
-**Cost.** A waiting redemption stores its requests. One that `c2d3a44` left waiting has none, and a restore finds its notes.
+**Cost.** A waiting redemption stores its requests. One that `c2d3a44` left waiting has none, and only a restore into a new wallet finds its notes.
 
 **Test.** `web/test/losses.test.ts`.

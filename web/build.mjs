@@ -15,6 +15,7 @@ if (process.argv.includes("--tests")) {
     "core/node.ts",
     "test/*.test.ts",
     "browser-test/*.test.ts",
+    "browser-test/long-run.ts",
     "browser-test/restoring.ts",
     "browser-test/timing.ts",
   ];

@@ -73,7 +73,6 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
       tone: "good",
       explanation: "The shop has confirmed it.",
     };
-  if (kind === "send" && operation.known) return { explanation: PAID_ELSEWHERE };
   if (!refusal) return {};
   const why = REFUSALS[refusal];
   if (status === "pending")
@@ -86,8 +85,6 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
   return { title: "May be paid", badge: "Not known", tone: "bad", explanation };
 }
 
-const PAID_ELSEWHERE =
-  "Another device with your 12 words paid this request earlier, and the payee has collected it.";
 const SECOND = "This request had been paid already, so this is a second payment.";
 const PERHAPS_SECOND =
   "An earlier payment for this request is not final, so give nothing back for that yet.";

@@ -29,7 +29,6 @@ interface Member {
   deposit(amount: bigint): Promise<unknown>;
   send(amount: bigint): Promise<string>;
   pay(request: string): Promise<string>;
-  payOffline(request: string): Promise<string>;
   receive(token: string): Promise<unknown>;
   spendable(): Promise<bigint>;
   statusesOf(kind: string): Promise<string[]>;
@@ -43,7 +42,6 @@ async function inBrowser(words?: string): Promise<Member> {
     deposit: (amount) => wallet.faucet(amount).then(() => wallet.deposit(amount)),
     send: async (amount) => (await wallet.send(amount)).token!,
     pay: async (request) => (await payLocked(wallet, request)).token!,
-    payOffline: async (request) => (await wallet.pay(request, undefined, false)).token!,
     receive: (token) => wallet.receive(token),
     spendable: async () => (await wallet.overview()).balance.spendable,
     statusesOf: async (kind) => statuses(await wallet.history(), kind),
@@ -60,7 +58,6 @@ async function onCommandLine(words?: string): Promise<Member> {
     deposit: (amount) => cli("faucet", `${amount}`).then(() => cli("deposit", `${amount}`)),
     send: async (amount) => (await cli("send", `${amount}`)).token,
     pay: async (request) => (await cli("pay", request)).token,
-    payOffline: async (request) => (await cli("pay", request, "--offline")).token,
     receive: (token) => cli("receive", token),
     spendable: async () => BigInt((await cli("balance")).balance.spendable),
     statusesOf: async (kind) => statuses((await cli("history")).operations, kind),
@@ -149,14 +146,6 @@ describe("both wallets", { concurrency: true }, () => {
       const heir = await second(await payer.words());
       for (const request of requests) await assert.rejects(heir.pay(request), { code: 731 });
       assert.equal(await heir.spendable(), 700n);
-    });
-
-    test(`nor is one that was paid offline ${first.name}, to a payee ${second.name}`, async () => {
-      const [payer, payee] = [await funded(first), await second()];
-      const request = (await join()).request({ amount: 100n });
-      await payee.receive(await payer.payOffline(request));
-      const heir = await second(await payer.words());
-      await assert.rejects(heir.payOffline(request), { code: 731 });
     });
 
     test(`an own token that was collected is not called returned ${first.name}`, async () => {

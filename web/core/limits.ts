@@ -77,8 +77,6 @@ export const WAITING_REQUESTS_MAX = 1000;
 export const HEAD_NOTES_PER_DENOMINATION = 8;
 export const PILE_PAGE_NOTES = 64;
 export const SCAN_OPERATIONS_MAX = 1000;
-/** An overtaken wallet doubts all its tokens if they have more different sums. */
-export const TOKEN_SUMS_MAX = 4096;
 export const CHANGE_ROUNDS_MAX = 64;
 
 /** Changes of address that a federation file remembers. */

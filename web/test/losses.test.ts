@@ -104,3 +104,18 @@ for (const isTaken of [false, true])
     if (!isTaken) assert.deepEqual([await ada.spendable(), unpaid], [700n, undefined]);
     new Auditor(world.mint).auditAtRest(await ada.purse());
   });
+
+test("a restore gets back the notes of a redemption that was given up, and is now refused", async (t) => {
+  const world = new Simulation(t);
+  const [ada, acceptLoss] = [await world.member(1000n), world.mint.backUpLedger()];
+  ada.network = without(/payouts/);
+  const redemption = await world.run(ada.wallet.redeem(1000n));
+  acceptLoss();
+  [ada.network, world.mint.left] = [SOUND, 0n];
+  await world.run(ada.wallet.checkOvertaken());
+  assert.equal((await world.run(ada.wallet.finish(redemption))).status, "failed");
+  world.mint.left = undefined;
+  await world.run(ada.wallet.restore());
+  assert.equal(await ada.spendable(), 1000n);
+  new Auditor(world.mint).auditAtRest(await ada.purse());
+});

@@ -234,22 +234,3 @@ function eavesdrop(world: Simulation, device: Device): () => string[] {
   return () =>
     [...world.mint.issued.keys()].filter((it) => Buffer.concat(questions).includes(it, "hex"));
 }
-
-for (const noteFee of [0n, 2n])
-  test(`an overtaken device doubts only tokens that the restore may have taken, at a fee of ${noteFee}`, async (t) => {
-    const world = new Simulation(t, { noteFee });
-    const [ada, bo] = [await world.member(5000n), await world.member()];
-    const collect = async ({ wallet }: Device, amount: bigint) =>
-      world.run(bo.wallet.receive((await world.run(wallet.send(amount))).token!));
-    for (const amount of [16n, 700n, 100n]) await collect(ada, amount);
-    await world.run(ada.wallet.send(100n));
-    const copy = await world.copyOf(ada);
-    await collect(ada, 100n);
-    await world.run((await world.device(await ada.wallet.words())).wallet.resume());
-    const statuses = async ({ wallet }: Device) => {
-      await world.run(wallet.checkOvertaken());
-      return (await wallet.history()).flatMap((it) => (it.kind === "send" ? it.status : [])).join();
-    };
-    assert.equal(await statuses(ada), "done,done,overtaken,overtaken,overtaken");
-    assert.equal(await statuses(copy), "overtaken,overtaken,overtaken,overtaken");
-  });

@@ -90,16 +90,6 @@ test("one guardian can neither add a notice, nor hide one, nor have a wallet ski
   ])
     assert.deepEqual(read(liar, ...honest), { notices: [real], count: 1, position: 1n });
   assert.throws(() => read(lists(0, []), lists(1, []), honest[1]!), { code: 721 });
-  const behind = [
-    lists(0, [], { position: 9n }),
-    lists(1, []),
-    lists(2, []),
-    lists(3, [real], { position: 9n }),
-  ];
-  assert.throws(
-    () => readNotices(mint, { ...question, page: 0 }, list(Attested).write(behind), 9n),
-    { code: 721 },
-  );
   for (const stale of [{ nonce: repeated("00") }, { page: 1 }])
     assert.throws(() => read(lists(0, [real], stale), ...honest.slice(1)), { code: 721 });
 });

@@ -189,7 +189,6 @@ test("a wallet's secrets", async () => {
     "payee key": payee.key,
     "payout key": publicKey(secrets.payout(repeated("02"))),
     "notice MAC": secrets.noticeMac(secrets.noticeId(7)),
-    "payment mark": secrets.paymentMark(repeated("02")),
     memo: memoOf(secrets, "04".repeat(16), payee),
     "locked, blinded": locked.summary.terms.outputs[1]?.blinded,
     "account seed": secrets.account(),

@@ -120,10 +120,10 @@ export class Gateways {
   }
 
   /** The question is the same for all wallets that have read as far. */
-  notices(page: number, since = 0n): Promise<Listing> {
+  notices(page: number): Promise<Listing> {
     const question = { nonce: random32(), page };
     return this.#post("/notices", List.write(question), (bytes) =>
-      this.crew.run("readNotices", this.mint.roster, question, bytes, since),
+      this.crew.run("readNotices", this.mint.roster, question, bytes),
     );
   }
 

@@ -5,15 +5,12 @@ import { hash } from "./signing.ts";
 
 const PART_CHARACTERS_MAX = 400;
 const PART = /^HMPART\/([1-9]\d{0,3})\/([1-9]\d{0,3})\/([0-9A-F]{8})\/([0-9A-Z]+)$/;
-/** A piece has only letters and digits, so this stands for the hyphen before a payment mark. No token has it. */
-const HYPHEN = "I";
-const BEFORE_MARK = new RegExp(`^(HMTOKEN1\\w+)${HYPHEN}`);
 
 /** What to show, in turn. It is upper case, which a QR code holds in fewer squares. */
 export function split(text: string): string[] {
-  const whole = text.toUpperCase().replace("-", HYPHEN);
+  const whole = text.toUpperCase();
   const count = Math.ceil(whole.length / PART_CHARACTERS_MAX);
-  if (count <= 1) return [text.toUpperCase()];
+  if (count <= 1) return [whole];
   const [size, name] = [whole.length / count, nameOf(whole)];
   return Array.from({ length: count }, (_, i) => {
     const piece = whole.slice(Math.round(i * size), Math.round((i + 1) * size));
@@ -43,7 +40,7 @@ export class Joiner {
 
     const whole = Array.from({ length: this.#count }, (_, i) => this.#pieces.get(i + 1)).join("");
     this.#pieces.clear();
-    return nameOf(whole) === name ? whole.replace(BEFORE_MARK, "$1-").toLowerCase() : undefined;
+    return nameOf(whole) === name ? whole.toLowerCase() : undefined;
   }
 }
 

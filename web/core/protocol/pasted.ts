@@ -45,16 +45,6 @@ export function findAll(text: string, ...wanted: Prefix[]): string[] {
   throw new Problem(Code.mistyped, "That code is mistyped or cut short. Copy all of it again.");
 }
 
-/** The payment mark behind the text's token, if there is one. */
-export function findMark(pasted: string): string | undefined {
-  const text = cleaned(pasted);
-  const marks = candidatesIn(text).map(({ prefix, isWhole, end }, i, all) => {
-    const behind = prefix === "hmtoken" && isWhole ? text.slice(end, all[i + 1]?.start) : "";
-    return /^-([0-9a-f]{16})/.exec(behind.replace(/[\s>]/g, ""))?.[1];
-  });
-  return marks.find(Boolean);
-}
-
 /** In lower case, and without the invisible characters that chats and editors add. */
 export function cleaned(text: string): string {
   if (typeof text !== "string") throw new Problem(Code.wrongText, "That is not a text.");

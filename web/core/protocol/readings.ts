@@ -92,13 +92,8 @@ export interface Listing {
   position: bigint;
 }
 
-/** Throws unless the answers settle the whole page, or all up to the end that the list had at `since` or later. */
-export function readNotices(
-  mint: Roster,
-  question: PageQuestion,
-  bytes: Uint8Array,
-  since = 0n,
-): Listing {
+/** Throws unless the answers settle the whole page, or all up to the end of the list. */
+export function readNotices(mint: Roster, question: PageQuestion, bytes: Uint8Array): Listing {
   const listings = listingsIn(mint, question, bytes);
   const notices: RestoreNotice[] = [];
   while (notices.length < PAGE_NOTICES) {
@@ -107,8 +102,6 @@ export function readNotices(
     if (!notice) break;
     notices.push(notice);
   }
-  const ending = listings.filter((it) => it.items.length <= notices.length && it.position >= since);
-  believe(notices.length === PAGE_NOTICES || ending.length > mint.f, "some guardians are behind");
   const counts = listings.map(({ count }) => Number(count)).sort((a, b) => b - a);
   const positions = listings.map(({ position }) => position).sort((a, b) => Number(b - a));
   return { notices, count: counts[mint.f]!, position: positions[mint.f]! };

@@ -12,8 +12,8 @@ import { LockedTokenText } from "../protocol/text.ts";
 import { closePayment } from "./checks.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
-import { isMarked, NAME, operationAt, operationsNamed } from "./past.ts";
-import { begin, type Purse } from "./purse.ts";
+import { NAME, operationAt, operationsNamed } from "./past.ts";
+import type { Purse } from "./purse.ts";
 import { beginReturning } from "./receiving.ts";
 
 /** Error 731, with the payment that has answered the request or is on its way. */
@@ -25,7 +25,7 @@ export class AlreadyPaid extends Problem {
 
 /** The request in a text, if this wallet may begin to pay it. */
 export async function openRequest(context: Context, text: string): Promise<PaymentRequest> {
-  const { mint, gateways } = context;
+  const { mint, store, gateways } = context;
   const request = RequestText.parse(text);
   const { payee, deliverTo } = request.terms;
   if (payee.federation !== mint.id) throw otherMint(mint);
@@ -33,43 +33,26 @@ export async function openRequest(context: Context, text: string): Promise<Payme
     checkUrl(deliverTo, "shop");
     checkProxy(gateways.connection, deliverTo);
   }
-  await checkDue(context, request);
+  await store.look((purse) => refuseUnlessDue(purse, request));
   return request;
 }
 
-/** A mark shows only now which request another device has paid, so that payment joins the history first. */
-export async function checkDue(
-  { store, secrets }: Context,
-  request: PaymentRequest,
-): Promise<void> {
-  const [{ terms }, { amount }] = [request, request.terms];
-  const mark = secrets.paymentMark(digestOf(terms));
-  const isNews = (purse: Purse) => isMarked(purse, mark) && !paymentOf(purse, request);
-  const payment = { kind: "send", status: "done", amount, known: amount, request } as const;
-  if (await store.look(isNews)) await store.update((it) => isNews(it) && begin(it, payment));
-  await store.look((purse) => refuseUnlessDue(purse, request));
-}
-
 /** It is called again in the write, since another tab may have paid, or change may have taken long. */
-export function refuseUnlessDue(purse: Purse, request: PaymentRequest): void {
-  const first = paymentOf(purse, request);
+export function refuseUnlessDue(purse: Purse, { terms }: PaymentRequest): void {
+  // A lock that a restore has found does not know its request, but no other has that address.
+  const names = [NAME.paid(digestOf(terms)), NAME.locked(terms.payee, terms.amount)];
+  const first = operationsNamed(purse, names).find(Boolean);
   if (first) throw new AlreadyPaid(first);
-  if (purse.hasMetOther && !request.terms.deliverTo)
+  if (purse.hasMetOther && !terms.deliverTo)
     throw new Problem(
       Code.mustRestore,
       "Another device with your 12 words may have paid this request. Nothing was paid now. Pay it from there, or restore this wallet first.",
     );
-  if (isExpired(request.terms))
+  if (isExpired(terms))
     throw new Problem(
       Code.expired,
       "This request has expired. Nothing was paid. Ask for a new one.",
     );
-}
-
-function paymentOf(purse: Purse, { terms }: PaymentRequest): Operation | undefined {
-  // A lock that a restore has found does not know its request, but no other has that address.
-  const names = [NAME.paid(digestOf(terms)), NAME.locked(terms.payee, terms.amount)];
-  return operationsNamed(purse, names).find(Boolean);
 }
 
 export function proofOfLock(request: PaymentRequest, token: string): string {

@@ -108,7 +108,7 @@ export class Till {
   /** A token is held against the request that is `shown`, even if it is locked to an earlier and cheaper one. */
   async accept(token: string, shown?: string): Promise<Operation> {
     const { mint, secrets } = this.context;
-    const { notes, salt, mark } = openToken(mint, secrets, token);
+    const { notes, salt } = openToken(mint, secrets, token);
     const meant = shown === undefined ? undefined : this.#own(RequestText.parse(shown));
     if (meant?.deliverTo) {
       const message = "That request is paid by a delivery, so give its token to `takeDelivery`.";
@@ -123,7 +123,7 @@ export class Till {
         !!awaited &&
         awaited.overtaken === purse.notices.timesOvertaken &&
         !serials.some((it) => awaited.taken.includes(it));
-      return beginReceiving(purse, { notes, salt, mark, asked, isFinal }, mint.noteFee);
+      return beginReceiving(purse, { notes, salt, asked, isFinal }, mint.noteFee);
     };
     await this.#reading;
     const operation = await this.runner.update(take).catch(async (error: unknown) => {

@@ -166,7 +166,6 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
     const mac = secrets.noticeMac(secrets.noticeId(counter));
     return { kind: "restoring", value: { notes, salt, mac } };
   }
-  if (operation.mark) return { kind: "restoring", value: { notes, salt, mac: operation.mark } };
   // A lock must not stand out by its memo.
   if (recipe.paid === 0n && couldBeLocked(recipe.denominations))
     return {

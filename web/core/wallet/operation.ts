@@ -123,8 +123,6 @@ interface Receiving {
     tokenId?: Hex;
     /** The wallet's own payment whose token it is. */
     returns?: number;
-    /** The payer's, which each of its requests lists among the restore notices. */
-    mark?: Hex;
     /** The request that it is held against. */
     asked?: Terms;
     /** It is locked to a request that the wallet was waiting for, so it is final even before its reissue. */

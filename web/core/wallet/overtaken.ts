@@ -2,12 +2,10 @@
 
 import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.ts";
 import { Gateways } from "../net/gateways.ts";
-import type { Hex } from "../protocol/borsh.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
-import { collectedBefore } from "./collected.ts";
 import type { Context } from "./context.ts";
 import { noticeLoss, showsNewLoss } from "./losses.ts";
-import { markSeen, nextNumber } from "./past.ts";
+import { nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
@@ -59,7 +57,6 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
       const known = purse.notices;
       const fresh = notices.filter((_, place) => start + place >= known.read);
       const matches = fresh.filter(({ id, mac }) => secrets.noticeMac(id) === mac);
-      markSeen(purse, marksIn(secrets, fresh));
       known.read = Math.max(known.read, start + notices.length);
       known.undecided.push(...matches.map(({ id }) => id));
       const isEmpty = holdsNothing(purse);
@@ -73,34 +70,15 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
   }
 }
 
-/** The marks of all requests that these words had paid by the position `since`, with a token that is not locked. */
-export async function listedMarks({ gateways, secrets }: Context, since: bigint): Promise<Hex[]> {
-  const marks: Hex[] = [];
-  for (let page = 0; ; page++) {
-    const { notices } = await gateways.notices(page, since);
-    marks.push(...marksIn(secrets, notices));
-    if (notices.length < PAGE_NOTICES) return marks;
-  }
-}
-
-function marksIn(secrets: Secrets, notices: { mac: Hex }[]): Hex[] {
-  return notices.map(({ mac }) => mac).filter((mac) => secrets.isOwnMark(mac));
-}
-
 /** Asks about the notes that are in doubt, and drops the spent ones. */
 export async function settleDoubt(context: Context): Promise<void> {
   const { store, gateways } = context;
   for (;;) {
-    const before = await store.look((it) => (it.doubt ? gather(it) : it));
-    const { doubt, notes, notices } = before;
+    const { doubt, notes, notices } = await store.look((it) => (it.doubt ? gather(it) : it));
     if (!doubt) return;
     const isOvertaken =
       doubt.cause === "migration" && (await gateways.spent(doubt.serials)).size > 0;
-    if (doubt.cause !== "migration")
-      await Promise.all([
-        dropSpent(context, notes, doubt.cause === "restore"),
-        closeCollected(context, before, doubt),
-      ]);
+    if (doubt.cause !== "migration") await dropSpent(context, notes, doubt.cause === "restore");
     if (doubt.cause === "restore") {
       // The restore has shown the mint these tokens already.
       for await (const payment of store.scan(notices.operationsOvertaken)) {
@@ -115,19 +93,6 @@ export async function settleDoubt(context: Context): Promise<void> {
   }
 }
 
-async function closeCollected(
-  context: Context,
-  purse: Purse,
-  doubt: { id: Hex; notices?: Hex[] },
-): Promise<void> {
-  const collected = doubt.notices ? await collectedBefore(context, purse, doubt.notices) : [];
-  if (collected.length === 0) return;
-  // The sum is too low if the restore has made a further request meanwhile.
-  await readNotices(context);
-  if ((await context.store.read()).doubt?.id !== doubt.id) return;
-  for (const payment of collected) await checkPayment(context, payment);
-}
-
 /** Another device may have used the tag of a request in flight, so only its answer tells whose notice that is. */
 function sortOutNotices(secrets: Secrets, purse: Purse): void {
   const { notices, operations } = purse;
@@ -138,12 +103,7 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
   notices.undecided = strange.filter((id) => inFlight.includes(id));
   const news = strange.filter((id) => !inFlight.includes(id));
   notices.own.push(...news);
-  if (news.length === 0) return;
-  const isAtRest =
-    !purse.doubt && operations.every(({ status }) => status !== "pending" && status !== "offered");
-  noticeRestore(purse);
-  if (isAtRest && notices.timesOvertaken === 1 && purse.doubt?.cause === "restore")
-    purse.doubt.notices = news;
+  if (news.length > 0) noticeRestore(purse);
 }
 
 function noticeRestore(purse: Purse): void {

@@ -20,7 +20,7 @@ export const FILE = "federation";
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
 export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast"> {
   version: typeof WHOLE_VERSION;
-  /** The serial of every note that this wallet has had, and the marks of payments that it has found. */
+  /** The serial of every note that this wallet has had, and the nonces of the memos that it has recalled. */
   seen: Set<Hex>;
 }
 
@@ -87,7 +87,7 @@ export function unseen({ past }: Purse, serials: Hex[]): Set<Hex> {
   return new Set(serials.filter((_, i) => !marks[i]));
 }
 
-/** Whether a payment's mark, which the wallet keeps beside the serials, has been seen in the ledger. */
+/** Whether a delivery's mark is the nonce of one of the wallet's own memos. It keeps those beside the serials. */
 export function isMarked(purse: Purse, mark: Hex): boolean {
   return unseen(purse, [mark]).size === 0;
 }

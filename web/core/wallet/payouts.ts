@@ -2,9 +2,11 @@
 
 import { believe } from "../errors.ts";
 import { LEAP_POSITIONS } from "../limits.ts";
+import { notesIn } from "../protocol/request.ts";
 import type { Context } from "./context.ts";
 import { fail } from "./endings.ts";
 import { moveTo, paidOut, type Operation } from "./operation.ts";
+import { markSeen } from "./past.ts";
 import type { Consequence } from "./steps.ts";
 
 /** The reserve pays no request that the mint has given up in a loss. That very request is then made again. */
@@ -24,7 +26,16 @@ export async function deliver(
       return (_, it) => (it.receipts[part] = outcome.receipt);
     }
     return (purse, it) => {
-      it.receipts.length = part;
+      // A restore collects only notes that the wallet does not know.
+      const inputs = it.receipts
+        .splice(part)
+        .flatMap(({ fact }) => notesIn(unpaid![fact.id]!.inputs));
+      markSeen(
+        purse,
+        inputs.map(({ serial }) => serial),
+        false,
+      );
+      delete it.unpaid;
       it.lost = it.amount - paidOut(it);
       fail(purse, it, outcome.conflict, GIVEN_UP);
     };

@@ -68,9 +68,7 @@ export interface Notices {
 
 /** Its random `id` keeps an answer from ending a doubt that is newer than the question. */
 export type Doubt = { id: Hex } &
-  /** It has the `notices` of a restore that is the first sign of another device, and met nothing pending. */
-  (
-    | { cause: "restore" | "refusal"; notices?: Hex[] }
+  | { cause: "restore" | "refusal" }
     /** A restore before the migration filed no notice. If there was one, it spent one of these. */
     | { cause: "migration"; serials: Hex[] }
   );
@@ -153,8 +151,6 @@ export function raiseDoubt(purse: Purse, cause: "restore" | "refusal"): void {
 /** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
 export function writeOff(purse: Purse, spent: Held[], isByRestore = false): void {
   withdraw(purse, spent);
-  // Without these notes, the sum of the restore tells nothing.
-  if (purse.doubt?.cause === "restore") delete purse.doubt.notices;
   const exposed = worth(spent.filter(({ isExposed }) => isExposed));
   const amount = worth(spent) - exposed;
   if (exposed > 0n) begin(purse, { kind: "gone", status: "done", amount: exposed });

@@ -13,13 +13,7 @@ import { refuseRepeat } from "./repeats.ts";
 /** A locked token has the salt of the address that it is for. It `isFinal` if the wallet waits for that. */
 export function beginReceiving(
   purse: Purse,
-  {
-    notes,
-    salt,
-    mark,
-    asked,
-    isFinal,
-  }: { notes: Held[]; salt?: Hex; mark?: Hex; asked?: Terms; isFinal?: boolean },
+  { notes, salt, asked, isFinal }: { notes: Held[]; salt?: Hex; asked?: Terms; isFinal?: boolean },
   noteFee: bigint,
 ): Operation {
   refuseRepeat(purse, notes);
@@ -31,13 +25,7 @@ export function beginReceiving(
   const own = ownPayment(purse, notes);
   if (!own) admitToken(purse, notes, noteFee);
   const kind = salt ? "receiveLocked" : "receive";
-  const receiving = begin(purse, {
-    kind,
-    ...reissuing(purse, notes, !!salt),
-    mark,
-    asked,
-    isFinal,
-  });
+  const receiving = begin(purse, { kind, ...reissuing(purse, notes, !!salt), asked, isFinal });
   if (own) {
     Object.assign(beginReturning(purse, own), { notes: [], receivedIn: receiving.number });
     Object.assign(receiving, { returns: own.number });

@@ -35,15 +35,6 @@ export class Secrets {
     return this.#derive("restore-notice", hexToBytes(id)).slice(0, 2 * 8);
   }
 
-  /** A payee lists it among the restore notices, when it collects the token that pays this request. */
-  paymentMark(digest: Hex): Hex {
-    return this.#checked(this.#derive("payment-mark", hexToBytes(digest)));
-  }
-
-  isOwnMark(mac: Hex): boolean {
-    return this.#checked(mac) === mac;
-  }
-
   /** Of the reissue by which this token pays the shop's request with this digest. */
   deliveryMark(digest: Hex, tokenId: Hex): Hex {
     return this.#derive("delivery", hexToBytes(digest + tokenId)).slice(0, 2 * 8);
@@ -76,11 +67,6 @@ export class Secrets {
     return lockedTo
       ? this.#derive("locked", ...place, Payee.write(lockedTo))
       : this.#derive("output", ...place);
-  }
-
-  #checked(bytes: Hex): Hex {
-    const name = bytes.slice(0, 2 * 6);
-    return name + this.#derive("payment-mark-check", hexToBytes(name)).slice(0, 2 * 2);
   }
 
   #derive(purpose: string, ...parts: Uint8Array[]): Hex {

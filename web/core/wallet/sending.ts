@@ -3,8 +3,8 @@
 import { Code, Problem } from "../errors.ts";
 import { IMPATIENCE } from "../limits.ts";
 import type { Payee } from "../protocol/locks.ts";
-import { digestOf, type PaymentRequest } from "../protocol/payments.ts";
-import { checkDue, deliverPayment, refuseUnlessDue } from "./answering.ts";
+import type { PaymentRequest } from "../protocol/payments.ts";
+import { deliverPayment, refuseUnlessDue } from "./answering.ts";
 import { price } from "./change.ts";
 import type { Context } from "./context.ts";
 import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
@@ -27,17 +27,13 @@ export async function beginSend(
   runner: Runner,
   order: Order,
 ): Promise<Operation> {
-  const [{ amount, isOnline, request }, { mint, store, secrets }] = [order, context];
+  const [{ amount, isOnline, request }, { mint, store }] = [order, context];
   const [kind, first] = ["send", nextNumber(await store.read())] as const;
   const write: Payment["begin"] = (purse, notes) => {
     if (request) refuseUnlessDue(purse, request);
     const isChecked = (isOnline && store.isNeverCopied) || notes.every((it) => isFresh(it, first));
     const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
-    const unclaimed = handOver(mint, notes);
-    // A shop refuses a second token by itself.
-    if (request && !request.terms.deliverTo)
-      unclaimed.token += `-${secrets.paymentMark(digestOf(request.terms))}`;
-    return begin(purse, { kind, amount, notes, request, ...unclaimed, ...flags });
+    return begin(purse, { kind, amount, notes, request, ...handOver(mint, notes), ...flags });
   };
   const purpose = request?.terms.deliverTo ? "delivery" : kind;
   return pay(context, runner, { ...order, kind: purpose, begin: write });
@@ -72,7 +68,7 @@ export async function beginAnswer(
   // The copy may have paid this request, so nothing is paid before that is known, however long it takes.
   await catchUpWithCopy(context, copied);
   const order = { amount, request, isOnline, ...limits };
-  await checkDue(context, request);
+  await context.store.look((purse) => refuseUnlessDue(purse, request));
   if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")
     return beginLock(context, runner, { ...order, payee });
   if (isLocked) throw new Problem(Code.noAnswer, "The mint cannot lock it now. Nothing was paid.");

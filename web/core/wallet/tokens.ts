@@ -6,7 +6,7 @@ import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { lock, type Payee } from "../protocol/locks.ts";
 import { lengthen, shorten, verifyNotes } from "../protocol/notes.ts";
-import { findCode, findMark } from "../protocol/pasted.ts";
+import { findCode } from "../protocol/pasted.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { LockedTokenText, PayeeText, TokenText } from "../protocol/text.ts";
 import type { Unclaimed } from "./operation.ts";
@@ -39,7 +39,7 @@ export function openToken(
   secrets: Secrets,
   text: string,
   countMax = TOKEN_NOTES_MAX,
-): { notes: Held[]; salt?: Hex; mark?: Hex } {
+): { notes: Held[]; salt?: Hex } {
   const token = findCode(text, "hmtoken", "hmlocked");
   const form = LockedTokenText.matches(token) ? LockedTokenText : TokenText;
   if (form.parse(token).notes.length > countMax)
@@ -51,9 +51,7 @@ export function openToken(
     throw new Problem(Code.duplicateNote, "This token holds the same note twice.");
   }
   verifyNotes(mint, opened.notes);
-  const mark = findMark(text);
-  // A token that comes back to these words has paid nobody.
-  return mark && !secrets.isOwnMark(mark) ? { ...opened, mark } : opened;
+  return opened;
 }
 
 export function parsePayee(mint: Federation, text: string): Payee {

@@ -1,7 +1,7 @@
 // Members pay each other with both wallets, through interrupts, kills, lost answers, restores and copies. At
 // the end all that a call or a history has said is held against the mint and the reserve, and all money is counted.
 //
-// A seed fixes the choices, but not the timing. `LONG_RUN_SEED=7 LONG_RUN_STEPS=2000` gives another run.
+// A seed fixes the choices, but not the timing, so it is run only on request.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -144,7 +144,14 @@ class Town {
     const [lines, owned] = [new Map<Member, Line[]>(), new Map<Member, bigint>()];
     for (const member of this.#members) {
       lines.set(member, []);
-      for (const device of member.devices) lines.get(member)!.push(...(await device.settle()));
+      for (const device of member.devices) {
+        const history = await device.settle();
+        const sent = history.flatMap((it) =>
+          it.kind === "send" && it.status !== "returned" ? it.amount : [],
+        );
+        assert.equal(new Set(sent).size, sent.length, "one device has paid a request twice");
+        lines.get(member)!.push(...history);
+      }
       for (const { kind, status, amount } of lines.get(member)!) {
         this.#count(`${kind} ${status}`);
         if (status === (kind === "receive" ? "done" : "returned")) this.#took(member, amount);
@@ -170,11 +177,18 @@ class Town {
           add(taker, -amount);
         }
       } else if (verb === "pay") {
-        const [sale, second] = sales.filter((it) => it.amount === amount);
-        assert(!second, `the request for ${amount} was paid twice`);
+        const kinds = sales.filter((it) => it.amount === amount).map(({ kind }) => kind);
+        // A device cannot know what another has paid offline. That is a known issue.
+        const sends = own.filter((it) => it.kind === "send" && it.status !== "returned").length;
+        const locks = kinds.filter((it) => it === "receiveLocked").length;
+        assert(
+          locks <= 1 && kinds.length - locks <= sends,
+          `the request for ${amount} was paid twice`,
+        );
+        if (kinds.length > 1) this.#count("paid offline and again elsewhere");
         const isLocked = own.some((it) => it.kind === "lock" && it.status !== "failed");
-        assert.equal(isLocked, sale?.kind === "receiveLocked", `the lock of ${amount}`);
-        if (sale) add(payer, amount);
+        assert.equal(isLocked, locks === 1, `the lock of ${amount}`);
+        add(payer, amount * BigInt(kinds.length));
       } else if ((await this.#auditAtReserve(payment, own)) && verb === "redeem")
         add(payer, amount);
     }
