@@ -67,11 +67,11 @@ export interface Notices {
 }
 
 /** Its random `id` keeps an answer from ending a doubt that is newer than the question. */
-export type Doubt = { id: Hex } &
+export type Doubt = { id: Hex } & (
   | { cause: "restore" | "refusal" }
-    /** A restore before the migration filed no notice. If there was one, it spent one of these. */
-    | { cause: "migration"; serials: Hex[] }
-  );
+  /** A restore before the migration filed no notice. If there was one, it spent one of these. */
+  | { cause: "migration"; serials: Hex[] }
+);
 
 /** A note and the means to spend it. With a tweak it is locked, and the secret is the payee's. */
 export interface Held extends Note {
