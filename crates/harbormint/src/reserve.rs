@@ -81,8 +81,8 @@ struct Entry {
 
     /// This repeats an entry that the reserve has lost. One that runs from a backup takes no other debit.
     ///
-    /// If the account cannot cover such a debit, it is made as soon as the money comes.
-    #[arg(long)]
+    /// If the account cannot cover such a debit, it is made as soon as the money comes. Until then no account pays.
+    #[arg(long, requires = "reference")]
     from_records: bool,
 }
 
@@ -145,7 +145,8 @@ impl Entry {
             (Err(Error::Rejected(Rejection::NoFunds)), _) => {
                 let news = format!(
                     "{account} does not hold {amount} yet. The debit is on record, and is made as \
-                     soon as it does. Until then the account can pay nothing"
+                     soon as it does. Until then no account can pay, since any may hold that money. \
+                     If no payout brings it, see \"Its folder\" in docs/reserve.md"
                 );
                 ensure!(from_records, news);
                 println!("{news}.");
@@ -153,6 +154,10 @@ impl Entry {
             (Err(Error::Rejected(Rejection::Copy)), _) => bail!(
                 "nothing was changed: the reserve runs from a backup, so the account may hold less \
                  than it shows. Hand nothing out. If you did so before, add --from-records"
+            ),
+            (Err(Error::Rejected(Rejection::Arrears)), _) => bail!(
+                "nothing was changed: a debit --from-records still waits for its money, so this \
+                 account may hold less than it shows. Hand nothing out"
             ),
             (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
             (Err(Error::Rejected(Rejection::BadSignature)), _) => {

@@ -2,9 +2,12 @@
 //!
 //! A backup can lack both a payout and the debit by which its payee took the cash. The mint has that
 //! payout made again, so the debit must follow in the same commit, before the payee can spend it.
+//!
+//! If the payee had passed the money on, it is in another account than the one that is debited, and
+//! nothing here tells in which. So no account pays while a debit waits.
 
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Account, Amount, TransferId, encode};
+use harbormint_protocol::{Account, TransferId, encode};
 use harbormint_reserve::{Adjustment, Movement};
 use rusqlite::{Connection, Result};
 
@@ -35,9 +38,14 @@ pub(crate) fn has_rotted(connection: &Connection, identity: &PublicKey) -> Resul
 }
 
 impl Book {
-    /// Whether `account` may pay `amount`. One in arrears owes more than all that it holds.
-    pub fn can_pay(&self, account: Account, amount: Amount) -> Result<bool> {
-        Ok(amount <= self.tables.balance(account)? && self.arrears(account)?.is_empty())
+    /// Whether the accounts show money that the keeper has handed out.
+    pub fn is_in_arrears(&self) -> Result<bool> {
+        let mut query = self.tables.0.prepare_cached("SELECT account FROM arrears")?;
+        let mut accounts = query.query_map((), |row| row.get(0).map(Account))?;
+        Ok(accounts
+            .find(|it| !it.as_ref().is_ok_and(|it| self.is_mint(*it)))
+            .transpose()?
+            .is_some())
     }
 
     pub fn arrears(&self, account: Account) -> Result<Vec<Adjustment>> {
@@ -49,7 +57,6 @@ impl Book {
     pub fn owe(&mut self, debit: Adjustment) -> Result<()> {
         let values = (debit.account.0, debit.id(&self.identity.public()).0, encode(&debit));
         self.tables.write("INSERT OR IGNORE INTO arrears VALUES (?, ?, ?)", values)?;
-        self.has_news = true;
         self.collect_arrears(debit.account)
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Deposit, Federation, FederationId, Nonce, Paid, Receipt,
+    Acceptance, Account, Amount, Deposit, Federation, FederationId, Nonce, Paid, Position, Receipt,
     TransferId,
 };
 use harbormint_reserve::{
@@ -14,7 +14,7 @@ use harbormint_reserve::{
 use rusqlite::{Connection, Result};
 
 use crate::{
-    endorsements::{Delivery, Endorsements},
+    endorsements::{Delivery, Endorsements, stands},
     tables::Tables,
 };
 
@@ -25,10 +25,6 @@ pub(crate) struct Book {
     pub identity: SigningKey,
     pub tables: Tables,
     pub terms: Terms,
-    /// Whether a verdict, payout or approval has been added since the folder's anchor was made.
-    pub has_news: bool,
-    /// Whether a row has been stored since the rows' anchor was recorded.
-    pub has_new_rows: bool,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -54,8 +50,7 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book =
-            Self { identity, tables, terms, has_news: false, has_new_rows: false, mints };
+        let mut book = Self { identity, tables, terms, mints };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
@@ -113,14 +108,15 @@ impl Book {
     /// Pays what now has t attestations. `delivery` was opened with this mint's federation file.
     pub fn endorse(&mut self, mint: FederationId, delivery: &Delivery) -> Result<Paid> {
         let (mut paid, mut all_paid) = (Vec::new(), true);
+        let written_off = self.eras(mint)?.written_off();
         for (fact, attest) in delivery.redemptions() {
             // Paying removes the attestations, so the journal need not be asked about what is held.
             let was_paid =
                 !self.endorsements(mint).holds(&fact) && self.is_paid(mint, &fact)? == Some(true);
             // Promise 7: fewer than t guardians move nothing.
             all_paid &= was_paid
-                || match self.endorsements(mint).add(fact, attest()) {
-                    Some(receipt) => self.pay(mint, receipt)?,
+                || match self.endorsements(mint).add(fact, attest(), written_off) {
+                    Some(receipt) => self.pay(mint, receipt, written_off)?,
                     None => false,
                 };
             paid.extend(all_paid.then_some(fact));
@@ -133,7 +129,7 @@ impl Book {
     pub fn present(&mut self, mint: FederationId, receipt: Genuine) -> Result<Paid> {
         let request = receipt.0.fact.id;
         let length = self.tables.length()?;
-        let paid = self.pay(mint, receipt.0)?.then_some(request);
+        let paid = self.pay(mint, receipt.0, self.eras(mint)?.written_off())?.then_some(request);
         if self.tables.length()? > length {
             self.tables.add_undelivered(mint, length + 1)?;
         }
@@ -187,7 +183,7 @@ impl Book {
     }
 
     /// Makes the payout of a good receipt, unless it is made. Returns whether it now is.
-    fn pay(&mut self, mint: FederationId, receipt: Receipt) -> Result<bool> {
+    fn pay(&mut self, mint: FederationId, receipt: Receipt, written_off: Position) -> Result<bool> {
         let fact = receipt.fact;
         let Some(payout) = fact.payout else { return Ok(false) };
         // Promise 4: each redemption is paid once.
@@ -197,6 +193,9 @@ impl Book {
             return Ok(false);
         }
         if is_paid.is_none() {
+            if !receipt.attestations.iter().all(|it| stands(&fact, it, written_off)) {
+                return Ok(false);
+            }
             if self.tables.balance(Account(mint.0))? < payout.amount {
                 tracing::error!(%mint, request = %fact.id, "a mint cannot cover a payout");
                 return Ok(false);
@@ -235,7 +234,6 @@ impl Book {
             tables.set_supply(tables.supply()?.try_sub(amount).expect(WITHIN_SUPPLY))?;
         }
         count(&mut self.mints, movement);
-        self.has_news = true;
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
         to.map_or(Ok(()), |payee| self.collect_arrears(payee))
     }

@@ -5,7 +5,7 @@
 //! knows whether there is a newer folder.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
     path::{Path, PathBuf},
 };
@@ -14,7 +14,7 @@ use harbormint_anchor::Anchor;
 use harbormint_protocol::{Era, FederationId, decode, encode};
 use rusqlite::Result;
 
-use crate::{book::Book, rows::anchor::RowsAnchorage, tables::Tables};
+use crate::{book::Book, tables::Tables};
 
 /// `folder` has no row in a database from before there were anchors.
 pub(crate) const SCHEMA: &str = "
@@ -26,63 +26,57 @@ pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS restarted_here (mint BLOB PRIMARY KEY, era BLOB NOT NULL) STRICT;
 ";
 
-/// The subfolder that holds the anchors.
-pub(crate) struct Anchorage {
-    home: PathBuf,
-    pub rows: RowsAnchorage,
-}
+/// The subfolder that holds the anchor.
+pub(crate) struct Anchorage(PathBuf);
 
 impl Anchorage {
-    /// Marks `book` as a copy unless its anchors are in `folder`.
+    /// Marks `book` as a copy unless its anchor is in `folder`.
     pub fn open(folder: &Path, book: &mut Book) -> io::Result<Self> {
-        let home = folder.join("anchor");
-        let anchorage = Self { rows: RowsAnchorage::open(&home)?, home };
+        let anchorage = Self(folder.join("anchor"));
+        fs::create_dir_all(&anchorage.0)?;
         File::open(folder)?.sync_all()?;
-        let finds = |query, place: &Path| {
-            let recorded = book.tables.read(query, (), |row| row.get::<_, Vec<u8>>(0));
-            let is_there =
-                |it: Vec<u8>| decode::<Anchor>(&it).map_or(Ok(false), |it| it.is_in(place));
-            recorded.map_err(io::Error::other)?.map(is_there).transpose()
-        };
-        let has_its_rows =
-            finds("SELECT anchor FROM rows_anchor", &anchorage.rows.0)? != Some(false);
-        let is_original = finds("SELECT anchor FROM folder", &anchorage.home)?
-            .is_none_or(|it| it && has_its_rows);
-        let rows_anchor = anchorage.rows.create()?;
+        let recorded = book.tables.read("SELECT anchor FROM folder", (), |row| row.get(0));
+        let is_there =
+            |it: Vec<u8>| decode::<Anchor>(&it).map_or(Ok(false), |it| it.is_in(&anchorage.0));
+        let is_original = recorded.map_err(io::Error::other)?.map_or(Ok(true), is_there)?;
         anchorage.transact(book, |book| {
-            book.has_news = true;
-            book.anchor_rows(&rows_anchor)?;
-            if !is_original {
-                book.tables.set_copy(true)?;
-                book.tables.write("DELETE FROM restarted_here", ())?;
-                book.clear_board(rand::random())?;
-            }
-            Ok(())
+            // This is always a change, since a run that was killed may have left an earlier anchor.
+            let query =
+                "INSERT INTO folder VALUES (1, x'', 0) ON CONFLICT DO UPDATE SET anchor = x''";
+            book.tables.write(query, ())?;
+            if is_original { Ok(()) } else { book.become_copy() }
         })?;
-        rows_anchor.remove_others(&anchorage.rows.0)?;
         Ok(anchorage)
     }
 
-    /// [`Book::transact`]. After news, the anchor that an earlier backup names is gone.
+    /// [`Book::transact`]. After any change, the anchor that an earlier backup names is gone.
     pub fn transact<T>(
         &self,
         book: &mut Book,
         calls: impl FnOnce(&mut Book) -> Result<T>,
     ) -> io::Result<T> {
         let done = book.transact(|book| {
+            let changes = book.tables.0.total_changes();
             let answers = calls(book)?;
-            let renew = || Anchor::create(&self.home, "../lock");
-            let anchor = std::mem::take(&mut book.has_news).then(renew).transpose();
+            let renew = || Anchor::create(&self.0, "../lock");
+            let anchor = (book.tables.0.total_changes() > changes).then(renew).transpose();
             if let Ok(Some(anchor)) = &anchor {
-                let query =
-                    "INSERT INTO folder VALUES (1, ?1, 0) ON CONFLICT DO UPDATE SET anchor = ?1";
-                book.tables.write(query, [encode(anchor)])?;
+                book.tables.write("UPDATE folder SET anchor = ?", [encode(anchor)])?;
             }
             Ok((answers, anchor))
         });
         let (answers, anchor) = done.map_err(io::Error::other)?;
-        anchor?.map_or(Ok(()), |it| it.remove_others(&self.home))?;
+        anchor?.map_or(Ok(()), |it| it.remove_others(&self.0))?;
         Ok(answers)
+    }
+}
+
+impl Book {
+    /// Stops relying on what the original may have changed since.
+    pub fn become_copy(&self) -> Result<()> {
+        self.tables.set_copy(true)?;
+        self.tables.write("DELETE FROM restarted_here", ())?;
+        self.clear_board(rand::random())
     }
 }
 

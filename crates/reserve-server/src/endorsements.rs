@@ -58,11 +58,21 @@ impl Endorsements {
     }
 
     /// Takes in an attestation that is known to be good, and returns a receipt if t now agree.
-    pub fn add(&mut self, fact: Acceptance, attestation: Attestation) -> Option<Receipt> {
+    pub fn add(
+        &mut self,
+        fact: Acceptance,
+        attestation: Attestation,
+        written_off: Position,
+    ) -> Option<Receipt> {
+        let counts = |it: &&Attestation| stands(&fact, it, written_off);
+        if !counts(&&attestation) {
+            return None;
+        }
         let guardian = attestation.guardian().index();
         self.piles[guardian].insert(key(&fact), (fact, attestation));
-        let receipt = (self.held(&fact).count() >= self.quorum)
-            .then(|| Receipt::new(fact, self.held(&fact).take(self.quorum).cloned().collect()));
+        let agreeing = || self.held(&fact).filter(counts);
+        let receipt = (agreeing().count() >= self.quorum)
+            .then(|| Receipt::new(fact, agreeing().take(self.quorum).cloned().collect()));
 
         // Dropping the newest makes all honest piles hold the same oldest redemptions, so even a
         // backlog far longer than a pile gets paid, whoever delivers it and in whatever order.
@@ -83,6 +93,12 @@ impl Endorsements {
         let entries = self.piles.iter().filter_map(|pile| pile.get(&key(fact)));
         entries.filter_map(move |(attested, attestation)| (attested == fact).then_some(attestation))
     }
+}
+
+/// Whether `attestation` shows that the ledger has `fact`, now that the operators have accepted losses
+/// up to `written_off`. One from before that may be of a history whose notes can be spent again.
+pub(crate) fn stands(fact: &Acceptance, attestation: &Attestation, written_off: Position) -> bool {
+    fact.position.max(attestation.header.mark.position) >= written_off
 }
 
 fn key(fact: &Acceptance) -> Key {

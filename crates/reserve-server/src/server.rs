@@ -53,7 +53,6 @@ use crate::{
     folder,
     merit::Known,
     price,
-    rows::anchor::Spare,
     watermark::Watermark,
 };
 
@@ -98,20 +97,16 @@ pub async fn serve_on(
             folder.display()
         );
     }
+    if book.is_in_arrears().map_err(io::Error::other)? {
+        tracing::error!("{}: see \"Its folder\" in docs/reserve.md", Rejection::Arrears);
+    }
 
     let mints = Vec::from_iter(book.federations().cloned());
     let asked = vec![OnceCell::new(); mints.len()];
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
-    let (supplier, spares) = mpsc::channel(1);
-    let waker = calls.clone();
-    // If the line is full, the book is awake.
-    let supply = anchorage.rows.clone().supply(supplier, move || {
-        let nothing: Call = Box::new(|_| Ok(Box::new(|| ())));
-        _ = waker.try_send(nothing);
-    });
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, &anchorage, watermark, waiting, spares)
+        keep(book, &anchorage, watermark, waiting)
     });
     let run = Nonce(rand::random());
     let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
@@ -153,7 +148,6 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
-        failed = supply => failed.map(|never| match never {}),
         kept = keeper => kept?,
     }
 }
@@ -193,20 +187,13 @@ fn keep(
     anchorage: &Anchorage,
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
-    mut spares: mpsc::Receiver<Spare>,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
-        let work = |book: &mut Book| {
-            let tells: rusqlite::Result<Vec<_>> = calls.drain(..).map(|call| call(book)).collect();
-            Ok((tells?, book.take_spare(&mut spares)?))
-        };
-        let (tells, supplier) = anchorage.transact(&mut book, work)?;
+        let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
+        let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
         watermark.raise(book.commits().map_err(io::Error::other)?)?;
         tells.into_iter().for_each(|tell| tell());
-        if let Some(supplier) = supplier {
-            _ = supplier.send(());
-        }
     }
     Ok(())
 }
@@ -432,8 +419,15 @@ impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let Self(error) = self;
         let (status, rejection) = match error {
-            Error::Rejected(passing @ (Rejection::Busy | Rejection::Copy)) => {
-                (StatusCode::SERVICE_UNAVAILABLE, Some(passing))
+            Error::Rejected(
+                passing @ (Rejection::Busy
+                | Rejection::Copy
+                | Rejection::Arrears
+                | Rejection::MintUnheard),
+            ) => (StatusCode::SERVICE_UNAVAILABLE, Some(passing)),
+            // An earlier release shows only the status of a rejection that it does not know.
+            Error::Rejected(old @ Rejection::OtherSeries) => {
+                (StatusCode::UPGRADE_REQUIRED, Some(old))
             }
             Error::Rejected(rejection) => (StatusCode::BAD_REQUEST, Some(rejection)),
             Error::Refused(_) | Error::Unknown(_) => (StatusCode::INTERNAL_SERVER_ERROR, None),

@@ -35,11 +35,11 @@ impl Book {
             return verdict(Some(refusal));
         }
         if let Some(payer) = transfer.from {
+            if self.is_in_arrears()? {
+                return Ok(Err(Rejection::Arrears));
+            }
             let balance = self.tables.balance(payer)?;
-            let is_short = !transfer
-                .amount
-                .try_add(fee)
-                .map_or(Ok(false), |cost| self.can_pay(payer, cost))?;
+            let is_short = !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance);
             // The fee would take the last place before the expiry. It may be dropped, so this
             // refusal needs a record.
             let is_late =
@@ -52,7 +52,7 @@ impl Book {
                 {
                     return Ok(Err(Rejection::NoFunds));
                 }
-                self.refuse(id, refusal)?;
+                self.tables.add_refusal(id.0, refusal)?;
                 self.tables.charge_refusal(payer, id.0, transfer.expiry())?;
                 return verdict(Some(refusal));
             }
@@ -83,27 +83,30 @@ impl Book {
             return Ok(Err(Rejection::NoFunds));
         }
         // The member may have spent the money at the original, and would now be handed it again.
-        if direction == Direction::Debit && !is_replay && self.tables.is_copy()? {
-            return Ok(Err(Rejection::Copy));
+        if direction == Direction::Debit && !is_replay {
+            if self.tables.is_copy()? {
+                return Ok(Err(Rejection::Copy));
+            } else if self.is_in_arrears()? {
+                return Ok(Err(Rejection::Arrears));
+            }
         }
         let refusal = match direction {
             _ if amount == Amount::ZERO => Some(Refusal::NoAmount),
             Direction::Credit => (!self.fits(amount, SUPPLY_MAX)?).then_some(Refusal::SupplyLimit),
             Direction::Debit if self.is_mint(account) => Some(Refusal::MintAccount),
-            Direction::Debit => (!is_replay && !self.can_pay(account, amount)?)
-                .then_some(Refusal::InsufficientFunds),
+            Direction::Debit => {
+                let lack = amount.try_sub(self.tables.balance(account)?).unwrap_or_default();
+                // One that no credit could cover would wait for ever.
+                let may_wait = is_replay && self.fits(lack, SUPPLY_MAX)?;
+                (lack > Amount::ZERO && !may_wait).then_some(Refusal::InsufficientFunds)
+            }
         };
         match refusal {
-            Some(refusal) => self.refuse(id, refusal)?,
+            Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
             None if is_replay && direction == Direction::Debit => self.owe(adjustment)?,
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
         Ok(Ok(Verdict { transfer: id, refusal }))
-    }
-
-    fn refuse(&mut self, id: TransferId, refusal: Refusal) -> Result<()> {
-        self.has_news = true;
-        self.tables.add_refusal(id.0, refusal)
     }
 
     fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {

@@ -4,7 +4,8 @@ mod common;
 
 use common::{Cast, PAYEE, redemption};
 use harbormint_protocol::{
-    Account, Amount, Digest, Era, Finding, LedgerHead, Motion, Nonce, Pin, Position, Restart,
+    Acceptance, Account, Amount, Digest, Era, Finding, LedgerHead, Motion, Nonce, Payout, Pin,
+    Position, Restart,
 };
 use harbormint_reserve::{
     Accounts, Adjustment, Board,
@@ -226,27 +227,57 @@ fn an_image_brings_back_no_withdrawn_approval() {
     });
 }
 
-#[test]
-fn a_redemption_that_was_written_off_is_not_paid() {
-    fails(350, "it was paid", async {
-        let cast = Cast::new(1);
-        let (reserve, previous, block) = (with_image(&cast), Era::FIRST, Digest([1; 32]));
-        reserve.transfer(cast.faucet(40, 0)).await.unwrap();
-        reserve.transfer(cast.deposit(40, 0)).await.unwrap();
-        let ledger = LedgerHead { position: Position(1), head: block };
-        let restart = Restart { previous, height: 1, block, ledger, writes_off: true };
-        for motion in [Motion::Seal(previous), Motion::Restart(restart)] {
-            let minutes = reserve.minutes().await.unwrap();
-            for keys in &cast.dealt.guardians {
-                let next =
-                    minutes.next_approval(&cast.dealt.federation, keys, Some(motion.clone()));
-                reserve.approve(next.unwrap()).await.unwrap();
-            }
+/// Has the operators restart the mint after position 2, and accept the loss of the rest.
+async fn write_off(cast: &Cast, reserve: &LocalReserve) -> Position {
+    let (previous, block) = (Era::FIRST, Digest([1; 32]));
+    let ledger = LedgerHead { position: Position(2), head: block };
+    let restart = Restart { previous, height: 1, block, ledger, writes_off: true };
+    let minutes = async || reserve.minutes().await.expect("it answers");
+    for motion in [Motion::Seal(previous), Motion::Restart(restart)] {
+        for keys in &cast.dealt.guardians {
+            let next =
+                minutes().await.next_approval(&cast.dealt.federation, keys, Some(motion.clone()));
+            reserve.approve(next.expect("they are a guardian's")).await.expect("it is signed");
         }
-        assert_eq!(reserve.minutes().await.unwrap().eras.current(), restart.era());
-        let lost = cast.receipt(0..5, redemption(2, 40));
-        assert!(!reserve.present(lost).await.unwrap(), "it was paid");
-    });
+    }
+    minutes().await.eras.written_off()
+}
+
+#[tokio::test]
+async fn a_redemption_that_was_written_off_is_not_paid() {
+    let cast = Cast::new(1);
+    let reserve = with_image(&cast);
+    reserve.transfer(cast.faucet(400, 0)).await.unwrap();
+    reserve.transfer(cast.deposit(400, 0)).await.unwrap();
+    let [paid, kept, lost] = [(1, 1), (2, 2), (3, 40)].map(|(at, sum)| redemption(at, sum));
+    let forked = Acceptance { position: kept.position, ..redemption(4, 50) };
+    assert!(reserve.present(cast.receipt(0..5, paid)).await.unwrap());
+    for guardian in 0..4 {
+        reserve.endorse(cast.endorsements(guardian, &[kept, forked, lost])).await.unwrap();
+    }
+    let start = write_off(&cast, &reserve).await;
+    let deliver = async |guardian, at, fact| {
+        let bulletin = cast.bulletin_at(at, guardian, &[fact]).into_bulletin();
+        reserve.endorse(vec![bulletin]).await.unwrap();
+    };
+    for fact in [lost, forked] {
+        assert!(!reserve.present(cast.receipt(0..5, fact)).await.unwrap(), "it was paid");
+        // Two cheats sign anew, and anybody can hand in what the others signed before.
+        for guardian in (0..7).rev() {
+            deliver(guardian, if guardian < 5 { fact.position } else { start }, fact).await;
+        }
+    }
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(1)));
+
+    for guardian in 2..7 {
+        deliver(guardian, start, kept).await;
+        deliver(guardian, kept.position, kept).await;
+    }
+    let again = Acceptance { position: Position(start.0 + 1), ..lost };
+    for fact in [paid, kept, again, lost] {
+        assert!(reserve.present(cast.receipt(0..5, fact)).await.unwrap());
+    }
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(43)));
 }
 
 #[tokio::test]
@@ -287,17 +318,40 @@ async fn a_payout_that_is_made_again_is_not_there_to_be_spent_again() {
 #[tokio::test]
 async fn an_account_pays_nothing_while_a_repeated_debit_waits_for_the_rest() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
-    let (account, short) = (cast.account(), Error::from(Refusal::InsufficientFunds));
+    let (account, held) = (cast.account(), Error::from(Rejection::Arrears));
+    assert_eq!(kept.repeat_debit(account, u64::MAX).await, Err(Refusal::InsufficientFunds.into()));
     for amount in [40, 50] {
         kept.repeat_debit(account, amount).await.unwrap();
     }
     kept.enter(Credit, account, 30).await.unwrap();
-    assert_eq!(reserve.transfer(cast.deposit(30, 0)).await, Err(short.clone()));
-    assert_eq!(kept.enter(Debit, account, 30).await, Err(short));
+    assert_eq!(reserve.transfer(cast.deposit(30, 0)).await, Err(held.clone()));
+    assert_eq!(kept.enter(Debit, account, 30).await, Err(held));
     assert_eq!(kept.enter(Debit, account, 40).await, Err(Rejection::NoFunds.into()));
 
     kept.enter(Credit, account, 65).await.unwrap();
     kept.enter(Debit, account, 40).await.unwrap();
     assert_eq!(reserve.balance(account).await, Ok(Amount(5)));
     reserve.transfer(cast.deposit(5, 0)).await.unwrap();
+}
+
+/// The journal lacks her payout, her transfer of it to the payee, and his withdrawal.
+#[tokio::test]
+async fn a_payout_that_was_passed_on_and_withdrawn_cannot_be_spent_again() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    let (account, held) = (cast.account(), Error::from(Rejection::Arrears));
+    kept.enter(Credit, account, 45).await.unwrap();
+    let made = reserve.transfer(cast.deposit(40, 0)).await;
+    kept.repeat_debit(PAYEE, 40).await.unwrap();
+    let payout = Some(Payout { account, amount: Amount(40) });
+    let receipt = cast.receipt(0..5, Acceptance { payout, ..redemption(1, 40) });
+    assert!(reserve.present(receipt).await.unwrap());
+    assert_eq!(reserve.transfer(cast.deposit(40, 1)).await, Err(held.clone()));
+    assert_eq!(kept.enter(Debit, account, 41).await, Err(held));
+    assert_eq!(reserve.transfer(cast.deposit(40, 0)).await, made);
+
+    // The keeper learns who paid him, and enters that.
+    kept.repeat_debit(account, 40).await.unwrap();
+    kept.enter(Credit, PAYEE, 40).await.unwrap();
+    reserve.transfer(cast.deposit(5, 2)).await.unwrap();
+    assert_eq!(kept.rows("balances"), 1, "only the mint holds anything");
 }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{ops::Range, path::Path, time::Duration};
+use std::{ops::Range, path::Path};
 
 use axum::Router;
 use common::Cast;
@@ -77,7 +77,7 @@ fn each_guardians_highest_row_outlasts_a_restart() {
     });
 }
 
-/// The second row comes too soon for a new anchor, and no call follows it.
+/// The reserve stops as soon as it has taken the row.
 #[test]
 fn a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder() {
     let cast = Cast::new(1);
@@ -93,16 +93,7 @@ fn a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder()
             }
             commits = std::fs::read(folder.join("commits")).unwrap();
             connect().backup("main", &backup, None::<fn(_)>).unwrap();
-            let query = "SELECT CAST(substr(anchor, 5, 23) AS TEXT) FROM rows_anchor";
-            let saved = Connection::open(&backup).unwrap();
-            let name: String = saved.query_row(query, (), |it| it.get(0)).unwrap();
             reserve.put_row(row(&cast, 0, 9, 0)).await.unwrap();
-            let replaced = async {
-                while folder.join("anchor/rows").join(&name).exists() {
-                    tokio::time::sleep(Duration::from_millis(10)).await;
-                }
-            };
-            tokio::time::timeout(Duration::from_secs(120), replaced).await.unwrap();
         });
         connect().restore("main", &backup, None::<fn(_)>).unwrap();
         std::fs::write(folder.join("commits"), commits).unwrap();
@@ -254,17 +245,14 @@ fn only_t_operators_who_approve_at_the_same_time_seal_an_era() {
 }
 
 #[test]
-fn an_approval_of_another_series_is_kept_or_rejected() {
+fn an_approval_of_another_series_is_rejected() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-    harbormint_known_bug::fails(477, "dropped with no word", || {
-        run(&cast, folder.path(), async |reserve, _| {
-            let (minutes, keys) = (reserve.minutes().await.unwrap(), &cast.dealt.guardians[0]);
-            let approval = minutes.next_approval(&cast.dealt.federation, keys, SEAL).unwrap();
-            change(folder.path(), "REPLACE INTO board VALUES (1, 7)");
-            let is_taken = reserve.approve(approval).await.is_ok();
-            let is_kept = !reserve.minutes().await.unwrap().approvals.is_empty();
-            assert_eq!(is_taken, is_kept, "dropped with no word");
-        });
+    run(&cast, folder.path(), async |reserve, _| {
+        let (minutes, keys) = (reserve.minutes().await.unwrap(), &cast.dealt.guardians[0]);
+        let approval = minutes.next_approval(&cast.dealt.federation, keys, SEAL).unwrap();
+        change(folder.path(), "REPLACE INTO board VALUES (1, 7)");
+        assert_eq!(reserve.approve(approval).await, Err(Rejection::OtherSeries.into()));
+        assert_eq!(reserve.minutes().await.unwrap().approvals, []);
     });
 }
 

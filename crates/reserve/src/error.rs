@@ -70,6 +70,19 @@ pub enum Rejection {
     Copy,
     #[error("the row is not of the era that the reserve knows to be open")]
     ClosedEra,
+    #[error(
+        "the reserve has lost movements, and takes no transfer until its keeper's debits are covered"
+    )]
+    Arrears,
+    #[error(
+        "the reserve was moved or restored, and takes no approval that was numbered for its old \
+         board: run the command again, with a harbormint as new as the reserve's"
+    )]
+    OtherSeries,
+    #[error(
+        "the reserve has not heard from the mint's guardians since it started, so deposits wait"
+    )]
+    MintUnheard,
 }
 
 impl Error {

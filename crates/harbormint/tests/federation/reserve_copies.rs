@@ -116,7 +116,7 @@ fn withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again()
         (0..2).for_each(|operator| drop(recover(operator, "withdraw")));
         put_back(local, REPLACE);
         for approval in withdrawn {
-            member.reserve.approve(approval).await.unwrap();
+            assert_eq!(member.reserve.approve(approval).await.map_err(|it| it.code()), Err(629));
         }
         for (count, operator) in (1..).zip([2, 1, 0]) {
             let said = recover(operator, "seal 0");
@@ -137,7 +137,11 @@ fn a_copy_takes_a_debit_only_from_the_keepers_records() {
         assert!(shell.succeed(&debit).contains("by 40 of the smallest unit"));
         put_back(local, REPLACE);
         assert!(shell.fail(&debit).contains("Hand nothing out"));
-        shell.succeed(&format!("{debit} --from-records"));
+        assert!(shell.reject(&format!("{debit} --from-records")).contains("--reference"));
+        for _ in 0..2 {
+            let said = shell.succeed(&format!("{debit} --from-records --reference first"));
+            assert!(said.contains("is debited"), "{said}");
+        }
         assert_eq!(member.reserve.balance(account.0).await, Ok(Amount::ZERO));
 
         // One that the account cannot cover waits, also through a restart.

@@ -68,15 +68,16 @@ impl Book {
     }
 
     /// Takes an approval, and countersigns the seal or restart that it carries.
-    pub(super) fn approve(&mut self, mint: FederationId, approval: &Approval) -> Answer<()> {
+    pub(super) fn approve(&self, mint: FederationId, approval: &Approval) -> Answer<()> {
         let Some(federation) = self.signer_of(mint, |it| approval.verify(it)) else {
             return Ok(Err(Rejection::BadSignature));
         };
         let stays = |kept: &Approval| kept.number >= approval.number && kept.verify(federation);
         let before = self.minutes(mint)?;
-        if !before.is_in_series(approval)
-            || before.approval_of(approval.guardian).is_some_and(stays)
-        {
+        if !before.is_in_series(approval) {
+            return Ok(Err(Rejection::OtherSeries));
+        }
+        if before.approval_of(approval.guardian).is_some_and(stays) {
             return Ok(Ok(()));
         }
         let insert = "INSERT OR REPLACE INTO approvals VALUES (?, ?, ?)";
@@ -99,7 +100,6 @@ impl Book {
                 self.tables.note_restart(mint, eras.current())?;
             }
         }
-        self.has_news = true;
         Ok(Ok(()))
     }
 

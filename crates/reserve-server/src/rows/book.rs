@@ -14,10 +14,6 @@ pub(crate) const SCHEMA: &str = "
         PRIMARY KEY (mint, guardian)
     ) STRICT;
     CREATE TABLE IF NOT EXISTS opened (mint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS rows_anchor (
-        one INTEGER PRIMARY KEY CHECK (one = 1),
-        anchor BLOB NOT NULL
-    ) STRICT;
 ";
 
 /// A row that has been verified.
@@ -77,7 +73,7 @@ impl Book {
     ///
     /// A guardian takes success to mean that a stored row covers its block.
     pub(super) fn put_row(
-        &mut self,
+        &self,
         mint: FederationId,
         ValidRow(row): ValidRow,
     ) -> Result<Result<(), Rejection>> {
@@ -95,7 +91,6 @@ impl Book {
             return Ok(Ok(()));
         }
         self.note_opened(mint)?;
-        self.has_new_rows = true;
         let insert = "INSERT OR REPLACE INTO guardian_rows VALUES (?, ?, ?)";
         self.tables.write(insert, (mint.0, row.guardian.0, encode(&row))).map(Ok)
     }

@@ -1,6 +1,5 @@
 //! Keeps the rows for each mint. See [`RowKeeper`](harbormint_reserve::RowKeeper).
 
-pub(crate) mod anchor;
 mod book;
 mod local;
 mod server;

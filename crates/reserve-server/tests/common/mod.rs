@@ -59,7 +59,17 @@ impl Cast {
     }
 
     pub fn bulletin(&self, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
-        let mark = LedgerHead { position: Position(0), head: Digest([0; 32]) };
+        self.bulletin_at(Position(0), guardian, facts)
+    }
+
+    /// What a guardian signs while its ledger is at `position`.
+    pub fn bulletin_at(
+        &self,
+        position: Position,
+        guardian: u8,
+        facts: &[Acceptance],
+    ) -> OpenBulletin {
+        let mark = LedgerHead { position, head: Digest([0; 32]) };
         let header = Header { guardian: GuardianId(guardian), mark };
         let identity = &self.dealt.guardians[usize::from(guardian)].identity;
         let statements = facts.iter().map(|fact| fact.statement()).collect();
