@@ -2,8 +2,11 @@
 //!
 //! Totals cannot: any deposit that is not claimed yet would stand in for a lost one.
 
+use std::collections::BTreeMap;
+
 use harbormint_checkpoint::PAGE_CREDITS_MAX;
 use harbormint_ledger::Credit;
+use harbormint_protocol::GuardianId;
 
 use crate::{Error, Sources, guardians::Answer, journal::Journal, pages};
 
@@ -14,13 +17,14 @@ pub struct Credits {
     missing: Vec<Credit>,
     /// The number in the journal, and the amount, of each of the others.
     found: Vec<(u64, u128)>,
+    /// The shortest list that each guardian has reported during this audit.
+    reported: BTreeMap<GuardianId, u64>,
 }
 
 impl Credits {
     /// Reads on as far as more than f `answers` go. `journal` has been read since they were given.
     ///
-    /// An honest guardian had come so far by then, so a sound journal has all of these deposits. And
-    /// more than f honest ones signed each receipt, so liars cannot cut the list short of one.
+    /// An honest guardian had come so far by then, so a sound journal has all of these deposits.
     pub async fn read_on(
         &mut self,
         sources: &mut impl Sources,
@@ -28,6 +32,10 @@ impl Credits {
         f: usize,
         journal: &Journal,
     ) -> Result<(), Error> {
+        for Answer { guardian, totals, .. } in answers {
+            let shortest = self.reported.entry(*guardian).or_insert(totals.credits);
+            *shortest = totals.credits.min(*shortest);
+        }
         let count = pages::reached(answers, f, |totals| totals.credits);
         while self.count < count {
             let end = count.min(self.count + PAGE_CREDITS_MAX);
@@ -38,6 +46,13 @@ impl Credits {
             self.count = end;
         }
         Ok(())
+    }
+
+    /// Whether they include every deposit with a receipt from before the audit.
+    ///
+    /// That is so once the lists of `t` guardians have been read, since an honest one of any t signed it.
+    pub fn is_whole(&self, t: usize) -> bool {
+        self.reported.values().filter(|it| **it <= self.count).count() >= t
     }
 
     /// How many have been read.

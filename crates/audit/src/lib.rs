@@ -55,6 +55,9 @@ pub struct Findings {
     /// Whether more than f reports show that the reserve's payouts are not the ledger's. Then it has
     /// paid on a forged receipt, or one of the two has lost history, and sums mean as little.
     pub is_unmatched: bool,
+    /// Whether money has left the account with no movement, and has not been paid in again. Fees may
+    /// cover the sum, but the reserve's books then do not add up.
+    pub is_drained: bool,
     /// Set if the reserve has gone back behind the ledger's pin. Deposits and redemptions then wait.
     pub divergence: Option<Divergence>,
     /// Whether the reserve runs from a copy of its folder that nobody has vouched for. It may then
@@ -189,12 +192,21 @@ async fn decide(
             || findings.is_overdrawn
             || findings.is_halted
             || findings.divergence.is_some();
-        if is_grave || settled.count() >= federation.t() {
-            // Only clearing the mint takes the whole list.
-            return if findings.is_backed() { listed.map(|()| findings) } else { Ok(findings) };
+        let is_settled = settled.count() >= federation.t();
+        if is_grave || is_settled && !findings.is_backed() {
+            return Ok(findings);
+        }
+        // Only clearing the mint takes the whole list.
+        if is_settled && listed.map(|()| credits.is_whole(federation.t()))? {
+            return Ok(findings);
         }
         if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
-            return findings.is_unmatched.then_some(findings).ok_or(Error::PayoutsWait);
+            let why = if is_settled {
+                Error::CreditsUnknown(credits.count() + 1)
+            } else {
+                Error::PayoutsWait
+            };
+            return findings.is_unmatched.then_some(findings).ok_or(why);
         }
         sleep(ROUND_INTERVAL).await;
         answers = ask_until_level(sources, federation, &mut journal).await?;
@@ -232,6 +244,7 @@ impl Findings {
             is_overdrawn,
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
             is_unmatched,
+            is_drained: journal.vanished > journal.strays,
             divergence: Divergence::find(answers, federation.f(), journal, credits),
             is_copy: false,
             is_lower_bound: false,
@@ -255,6 +268,7 @@ impl Findings {
             && !self.is_overdrawn
             && !self.is_halted
             && !self.is_unmatched
+            && !self.is_drained
             && self.divergence.is_none()
     }
 

@@ -55,6 +55,38 @@ async fn a_lost_deposit_is_found_to_the_unit_whatever_deposits_are_on_their_way(
     }
 }
 
+/// Of those who answer, only one honest guardian may have seen the deposit.
+#[tokio::test(start_paused = true)]
+async fn a_lost_deposit_is_not_hidden_if_f_lie_and_f_more_are_missing() {
+    for federation in [4, 7].map(federation) {
+        let mut found = 0;
+        for seed in 0..SEEDS {
+            let mut world = World::new(&federation, seed, Trouble::LostDeposit);
+            world.missing = world.f..2 * world.f;
+            if let Ok(findings) = decide(&mut world, &federation, Duration::from_secs(30)).await {
+                assert_eq!(findings.shortfall(), 2, "seed {seed}");
+                found += 1;
+            }
+        }
+        assert!(found > SEEDS / 4, "{found}");
+    }
+}
+
+#[test]
+fn money_that_is_gone_with_no_movement_fails_the_audit_although_the_fees_cover_it() {
+    let federation = federation(4);
+    let empty = Totals::from(&harbormint_ledger::Books::new(federation.id()));
+    let totals = Totals { deposited: 100, fees: 10, outstanding: 90, ..empty };
+    let answer =
+        |guardian| Answer { guardian, totals, is_halted: false, pin: None, certified: None };
+    let answers = Vec::from_iter(federation.guardian_ids().map(answer));
+    for (strays, is_made_good) in [(0, false), (6, false), (7, true)] {
+        let journal = Journal { deposits: 100, vanished: 7, strays, ..Journal::default() };
+        let findings = Findings::new(&federation, &answers, &journal, &Credits::default());
+        assert_eq!((findings.shortfall(), findings.is_backed()), (0, is_made_good));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_reserve_of_a_lost_history_is_sized_to_the_unit() {
     for federation in [4, 7].map(federation) {
@@ -94,6 +126,8 @@ struct World {
     rng: StdRng,
     f: usize,
     trouble: Trouble,
+    /// Honest guardians that answer nothing.
+    missing: Range<usize>,
     /// The books at each position.
     history: Vec<Totals>,
     queue: VecDeque<Acceptance>,
@@ -115,6 +149,7 @@ impl World {
             rng: StdRng::seed_from_u64(seed),
             f: federation.f(),
             trouble,
+            missing: 0..0,
             history: vec![Totals::from(&harbormint_ledger::Books::new(federation.id()))],
             queue: VecDeque::new(),
             redemptions: BTreeMap::new(),
@@ -357,10 +392,11 @@ impl Sources for World {
             let guardian = GuardianId(number as u8);
             let answer =
                 |totals| Answer { guardian, totals, is_halted: false, pin: None, certified: None };
-            answers.extend(totals.map(answer));
+            answers.extend(totals.filter(|_| !self.missing.contains(&number)).map(answer));
             self.go_on(2);
         }
-        Ok(answers)
+        let is_quorum = answers.len() >= self.reached.len() - self.f;
+        is_quorum.then_some(answers).ok_or(Error::TooFewGuardians(Vec::new()))
     }
 
     /// The liars answer first and alike, to hide a loss or to invent one.
@@ -368,7 +404,7 @@ impl Sources for World {
         let (start, end) = (range.start as usize, range.end as usize);
         let lie = (TransferId([0; 32]), Amount(self.rng.random_range(0..2)));
         let mut pages = vec![vec![lie; end - start]; self.f];
-        for reached in &mut self.reached[self.f..] {
+        for reached in &mut self.reached[self.f.max(self.missing.end)..] {
             if self.rng.random_ratio(4, 5) {
                 *reached = self.history.len() - 1;
             }

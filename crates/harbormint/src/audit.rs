@@ -113,6 +113,9 @@ fn describe(federation: &Federation, findings: &Findings) {
         0 if findings.divergence.is_some() => {
             println!("The mint is NOT backed: it relies on movements that the reserve has lost.");
         }
+        0 if findings.is_drained => {
+            println!("The mint is NOT backed: money has left its account with no movement.");
+        }
         0 => println!("The mint is fully backed."),
         shortfall => {
             let shortfall = in_unit(federation, shortfall);

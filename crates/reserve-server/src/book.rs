@@ -15,6 +15,7 @@ use rusqlite::{Connection, Result};
 
 use crate::{
     endorsements::{Delivery, Endorsements, stands},
+    fees::Fees,
     tables::Tables,
 };
 
@@ -24,7 +25,7 @@ use crate::{
 pub(crate) struct Book {
     pub identity: SigningKey,
     pub tables: Tables,
-    pub terms: Terms,
+    pub fees: Fees,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -50,8 +51,10 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, terms, mints };
-        book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
+        let mut book = Self { identity, tables, fees: Fees::new(terms), mints };
+        book.tables
+            .replay(|it| count(&mut book.mints, &mut book.fees, &it))
+            .map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
     }
@@ -128,9 +131,9 @@ impl Book {
     /// Pays on a whole receipt that was verified with this mint's federation file.
     pub fn present(&mut self, mint: FederationId, receipt: Genuine) -> Result<Paid> {
         let request = receipt.0.fact.id;
-        let length = self.tables.length()?;
+        let length = self.tables.length();
         let paid = self.pay(mint, receipt.0, self.eras(mint)?.written_off())?.then_some(request);
-        if self.tables.length()? > length {
+        if self.tables.length() > length {
             self.tables.add_undelivered(mint, length + 1)?;
         }
         Ok(Paid::sign(&self.identity, mint, paid.into_iter().collect()))
@@ -141,7 +144,7 @@ impl Book {
     }
 
     pub fn balance(&self, account: Account) -> Result<Balance> {
-        let (amount, length) = (self.tables.balance(account)?, self.tables.length()?);
+        let (amount, length) = (self.tables.balance(account)?, self.tables.length());
         Ok(Balance { account, amount, length })
     }
 
@@ -156,12 +159,12 @@ impl Book {
     }
 
     pub fn transfers(&self, account: Account, after: u64) -> Result<Transfers> {
-        let (transfers, length) = (self.tables.transfers(account, after)?, self.tables.length()?);
+        let (transfers, length) = (self.tables.transfers(account, after)?, self.tables.length());
         Ok(Transfers { account, after, transfers, length })
     }
 
     pub fn journal(&self, after: u64) -> Result<Page> {
-        Ok(Page { after, movements: self.tables.movements(after)?, length: self.tables.length()? })
+        Ok(Page { after, movements: self.tables.movements(after)?, length: self.tables.length() })
     }
 
     /// Notes that a guardian's ledger has these payouts, which are made.
@@ -233,7 +236,7 @@ impl Book {
         } else {
             tables.set_supply(tables.supply()?.try_sub(amount).expect(WITHIN_SUPPLY))?;
         }
-        count(&mut self.mints, movement);
+        count(&mut self.mints, &mut self.fees, movement);
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
         to.map_or(Ok(()), |payee| self.collect_arrears(payee))
     }
@@ -255,7 +258,8 @@ impl Mint {
     }
 }
 
-fn count(mints: &mut BTreeMap<Account, Mint>, movement: &Movement) {
+fn count(mints: &mut BTreeMap<Account, Mint>, fees: &mut Fees, movement: &Movement) {
+    fees.count(movement);
     if let Some(mint) = movement.mint().and_then(|account| mints.get_mut(&account)) {
         mint.turnover.add(movement);
     }

@@ -34,21 +34,33 @@ pub(crate) fn passes(connection: &Connection, head: JournalHead) -> Result<bool>
 impl Tables {
     /// The end of the journal.
     pub fn head(&self) -> Result<JournalHead> {
-        let query = "SELECT hash, number FROM chain ORDER BY number DESC LIMIT 1";
-        let head = self
-            .read(query, (), |row| Ok(JournalHead { hash: decoded(row)?, length: row.get(1)? }));
-        Ok(head?.unwrap_or(JournalHead::EMPTY))
+        self.head_at(self.length())
+    }
+
+    /// [`passes`], but rot is no "no".
+    pub fn extends(&self, head: JournalHead) -> Result<bool> {
+        Ok(self.head_at(head.length.min(self.length()))? == head)
+    }
+
+    fn head_at(&self, length: u64) -> Result<JournalHead> {
+        let Some(before) = length.checked_sub(1) else { return Ok(JournalHead::EMPTY) };
+        Ok(JournalHead { length, hash: self.hashes_after(before, 1)?[0] })
     }
 
     /// Up to `count` hashes that follow the first `length`.
     pub fn hashes_after(&self, length: u64, count: u32) -> Result<Vec<Digest>> {
         let query = "SELECT hash FROM chain WHERE number > ? ORDER BY number LIMIT ?";
-        self.0.prepare_cached(query)?.query_map((length, count), decoded)?.collect()
+        let mut query = self.0.prepare_cached(query)?;
+        let hashes: Vec<_> =
+            query.query_map((length, count), |row| row.get(0))?.collect::<Result<_>>()?;
+        self.1.check_chain(length, count, &hashes)?;
+        Ok(hashes.into_iter().map(Digest).collect())
     }
 
     /// Chains the movement that is being added to the journal.
     pub fn extend_chain(&self, movement: &Movement) -> Result<()> {
         let head = self.head()?.then(movement);
+        self.1.extend_chain(head.hash.0);
         self.write(INSERT, (head.length, head.hash.0))
     }
 }

@@ -24,7 +24,11 @@ pub(crate) const SCHEMA: &str = "
         is_copy INTEGER NOT NULL
     ) STRICT;
     CREATE TABLE IF NOT EXISTS restarted_here (mint BLOB PRIMARY KEY, era BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS excused (mint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 ";
+
+pub(crate) const COPY_ADVICE: &str = "Transfers, deposits and redemptions wait. If there is no newer \
+    folder, stop the reserve and run `harbormint reserve confirm`: see \"Its folder\" in docs/reserve.md";
 
 /// The subfolder that holds the anchor.
 pub(crate) struct Anchorage(PathBuf);
@@ -78,6 +82,14 @@ impl Book {
         self.tables.write("DELETE FROM restarted_here", ())?;
         self.clear_board(rand::random())
     }
+
+    /// Goes on with this folder, also while it [lacks a mint's pin](crate::catch_up).
+    pub fn vouch(&self) -> Result<()> {
+        for mint in self.federations() {
+            self.tables.write("INSERT OR IGNORE INTO excused VALUES (?)", [mint.id().0])?;
+        }
+        self.tables.set_copy(false)
+    }
 }
 
 impl Tables {
@@ -96,7 +108,16 @@ impl Tables {
         self.write("REPLACE INTO restarted_here VALUES (?, ?)", [mint.0, era.0])
     }
 
-    pub fn set_copy(&self, is_copy: bool) -> Result<()> {
+    /// Whether somebody has vouched for this folder since it was last seen to have `mint`'s pin.
+    pub fn is_excused(&self, mint: FederationId) -> Result<bool> {
+        self.0.prepare_cached("SELECT 1 FROM excused WHERE mint = ?")?.exists([mint.0])
+    }
+
+    pub fn end_excuse(&self, mint: FederationId) -> Result<()> {
+        self.write("DELETE FROM excused WHERE mint = ?", [mint.0])
+    }
+
+    fn set_copy(&self, is_copy: bool) -> Result<()> {
         self.write("UPDATE folder SET is_copy = ?", [is_copy])
     }
 }

@@ -36,7 +36,7 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
 /// Returns how many movements its journal has.
 pub fn confirm(folder: &Path) -> io::Result<u64> {
     let (mut book, anchorage, _, _lock) = open(folder, read_key(folder)?, Terms::default())?;
-    anchorage.transact(&mut book, |book| book.tables.set_copy(false).and(book.tables.length()))
+    anchorage.transact(&mut book, |book| book.vouch().map(|()| book.tables.length()))
 }
 
 /// Opens the book. The folder stays locked until the file that comes with it is dropped.

@@ -6,10 +6,13 @@
 mod arrears;
 mod board;
 mod book;
+mod catch_up;
 mod chain;
 mod copies;
 mod endorsements;
 mod excerpts;
+mod fees;
+mod fingerprints;
 mod folder;
 mod local;
 mod merit;

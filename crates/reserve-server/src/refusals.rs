@@ -2,12 +2,16 @@
 //!
 //! An overdraft is refused for good only if that is recorded, since anybody could send it again once
 //! the money is there. So each payer has room for a few, and an expired transfer frees its place.
+//! Keys are free, so those that have never had money only share one room.
 
-use harbormint_protocol::Account;
-use harbormint_reserve::MovementId;
+use harbormint_protocol::{Account, Amount};
+use harbormint_reserve::{
+    MovementId,
+    limits::{REFUSALS_PER_PAYER_MAX, REFUSALS_SHARED_MAX},
+};
 use rusqlite::Result;
 
-use crate::tables::Tables;
+use crate::{fingerprints::Kind, tables::Tables};
 
 /// Whose each refused transfer is, and the journal's length at which it expires.
 pub(crate) const SCHEMA: &str = "
@@ -20,12 +24,22 @@ pub(crate) const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS refusals_by_expiry ON refusals_by_payer (expiry);
 ";
 
+/// Stands for the room that all payers share.
+const SHARED: Account = Account([0; 32]);
+
 impl Tables {
-    pub fn has_paid(&self, payer: Account) -> Result<bool> {
-        self.0.prepare_cached("SELECT 1 FROM transfers_by_payer WHERE payer = ?")?.exists([payer.0])
+    /// Against whom one more refusal of `payer` can be counted. `None` is the faucet.
+    pub fn room_for_refusal(&self, payer: Option<Account>) -> Result<Option<Account>> {
+        if let Some(payer) = payer
+            && (self.balance(payer)? > Amount::ZERO || self.count_transfers(payer)? > 0)
+            && self.count_refusals(payer)? < REFUSALS_PER_PAYER_MAX
+        {
+            return Ok(Some(payer));
+        }
+        Ok((self.count_refusals(SHARED)? < REFUSALS_SHARED_MAX).then_some(SHARED))
     }
 
-    pub fn count_refusals(&self, payer: Account) -> Result<usize> {
+    fn count_refusals(&self, payer: Account) -> Result<usize> {
         let query = "SELECT count(*) FROM refusals_by_payer WHERE payer = ?";
         Ok(self.read(query, [payer.0], |row| row.get(0))?.unwrap_or_default())
     }
@@ -43,9 +57,11 @@ impl Tables {
 
     pub fn remove_expired_refusals(&self) -> Result<()> {
         let query = "DELETE FROM refusals
-                     WHERE id IN (SELECT id FROM refusals_by_payer WHERE expiry <= ?)";
-        let length = self.length()?;
-        self.write(query, [length])?;
+                     WHERE id IN (SELECT id FROM refusals_by_payer WHERE expiry <= ?) RETURNING id";
+        let length = self.length();
+        for id in self.0.prepare_cached(query)?.query_map([length], |row| row.get(0))? {
+            self.1.note(Kind::Refusal, id?, None::<()>);
+        }
         self.write("DELETE FROM refusals_by_payer WHERE expiry <= ?", [length])
     }
 }

@@ -98,7 +98,7 @@ pub(crate) fn version(connection: &Connection) -> Result<Option<u32>> {
 
 /// Brings a new or released database to [`VERSION`]. It is one transaction, so a crash undoes it.
 pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
-    let Tables(connection) = tables;
+    let Tables(connection, _) = tables;
     connection.execute_batch(PRAGMAS)?;
     let transaction = connection.unchecked_transaction()?;
     let found = version(connection)?;
@@ -120,7 +120,7 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
     transaction.commit()
 }
 
-fn copy_from_0(tables @ Tables(connection): &Tables) -> Result<()> {
+fn copy_from_0(tables @ Tables(connection, _): &Tables) -> Result<()> {
     let mut journal = connection.prepare("SELECT movement, id FROM journal_0 ORDER BY number")?;
     journal
         .query_map((), |row| tables.add_movement(row.get(1)?, &decoded(row)?))?

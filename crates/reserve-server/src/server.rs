@@ -15,17 +15,16 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use harbormint_client::amendments::follow_guardians;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Bulletin, Chain, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
+    Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
 };
 use harbormint_reserve::{
     Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Terms,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, GUARDIAN_PATIENCE, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND,
-        INQUIRY_TRANSFERS_MAX, PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
+        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
     },
     wire::{
         Balance, Challenge, Deposited, Folder, Hex, Problem, Signed, Statement, Transfers, Verdict,
@@ -35,19 +34,19 @@ use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
     http::{self, CallProgress, Site},
-    proxy::Proxy,
 };
 use serde::Deserialize;
 use tokio::{
     net::TcpListener,
-    sync::{OnceCell, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     time::{Instant, sleep},
 };
 use tower_http::cors::CorsLayer;
 
 use crate::{
     book::{Book, Genuine},
-    copies::Anchorage,
+    catch_up::Asked,
+    copies::{Anchorage, COPY_ADVICE},
     endorsements::Delivery,
     excerpts::excerpt,
     folder,
@@ -91,9 +90,7 @@ pub async fn serve_on(
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
     if book.tables.is_copy().map_err(io::Error::other)? {
         tracing::error!(
-            "{} is a copy or a backup, and may lack what the original has answered. Transfers, \
-             deposits and redemptions wait. If there is no newer folder, stop the reserve and run \
-             `harbormint reserve confirm`: see \"Its folder\" in docs/reserve.md",
+            "{} is a copy or a backup, and may lack what the original has answered. {COPY_ADVICE}",
             folder.display()
         );
     }
@@ -102,7 +99,7 @@ pub async fn serve_on(
     }
 
     let mints = Vec::from_iter(book.federations().cloned());
-    let asked = vec![OnceCell::new(); mints.len()];
+    let asked = vec![Asked::default(); mints.len()];
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
@@ -117,7 +114,7 @@ pub async fn serve_on(
         .route("/mints/{mint}/excerpts", post(excerpt))
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
-        .route("/terms", get(async move || Json(terms)))
+        .route("/terms", get(show_terms))
         .route("/folder", get(show_folder))
         .route("/adjustments", post(adjust::<false>))
         .route("/adjustments/replayed", post(adjust::<true>))
@@ -131,7 +128,7 @@ pub async fn serve_on(
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.
         .layer(CorsLayer::permissive().vary([]))
-        .with_state(desk);
+        .with_state(desk.clone());
     let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
     let capacity = http::Capacity {
         connections,
@@ -148,6 +145,7 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
+        never = desk.compare_pins() => match never {},
         kept = keeper => kept?,
     }
 }
@@ -158,11 +156,11 @@ pub(crate) struct Desk {
     /// See [`Holdings::run`].
     run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
-    mints: Vec<Federation>,
-    /// For each of them, whether its guardians have been asked for amendments.
-    asked: Vec<OnceCell<()>>,
+    pub mints: Vec<Federation>,
+    /// One for each of them.
+    pub asked: Vec<Asked>,
     calls: mpsc::Sender<Call>,
-    known: Known,
+    pub known: Known,
 }
 
 /// One connection's means of paying.
@@ -207,6 +205,15 @@ impl Desk {
         payment: Payment,
         work: impl FnOnce(&mut Book) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
+        self.work(work, payment).await
+    }
+
+    /// [`Self::call`], for which the reserve itself need not pay.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Book) -> rusqlite::Result<T> + Send + 'static,
+        payment: impl Send + 'static,
+    ) -> Result<T, Error> {
         let (caller, answered) = oneshot::channel();
         let call: Call = Box::new(|book| {
             let answer = work(book)?;
@@ -221,16 +228,6 @@ impl Desk {
 
     pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
         self.mints.iter().find(|federation| federation.id() == mint).ok_or(Rejection::UnknownMint)
-    }
-
-    /// If `account` is a mint's, its amendments. It may have wound down while the reserve was not
-    /// running, so the first deposit since the start waits until the guardians have been asked.
-    async fn amendments(&self, account: Account) -> Option<(FederationId, Arc<Chain>)> {
-        let mut mints = self.mints.iter().zip(&self.asked);
-        let (mint, asked) = mints.find(|(it, _)| it.account() == account)?;
-        let proxy = Proxy::default();
-        asked.get_or_init(|| follow_guardians(mint, &proxy, GUARDIAN_PATIENCE)).await;
-        Some((mint.id(), mint.amendments()))
     }
 
     /// How many signatures the largest movement has.
@@ -329,10 +326,15 @@ async fn transfer(
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
-    let amended = desk.amendments(transfer.transfer.to).await;
+    let (amended, ()) = tokio::join!(desk.amendments(transfer.transfer.to), desk.pins_compared());
     let payment = caller.book.pay(price::TRANSFER).await;
     let work = move |book: &mut Book| {
-        amended.map(|(mint, chain)| book.amend(mint, &chain.0)).transpose()?;
+        if let Some((mint, chain, is_heard)) = amended {
+            _ = book.amend(mint, &chain.0)?;
+            if !is_heard && book.needs_guardians(mint, &transfer.transfer)? {
+                return Ok(Err(Rejection::MintUnheard));
+            }
+        }
         book.transfer(transfer)
     };
     Ok(Json(desk.sign(desk.call(payment, work).await??)))
@@ -344,6 +346,7 @@ async fn adjust<const IS_REPLAY: bool>(
     body: Result<Json<Signed<Adjustment>>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(adjustment) = body.map_err(malformed)?;
+    desk.pins_compared().await;
     let payment = caller.book.pay(price::TRANSFER).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.adjust(adjustment, IS_REPLAY)).await??)))
 }
@@ -356,6 +359,14 @@ async fn balance(
     let Path(account) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::LOOK_UP).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
+}
+
+async fn show_terms(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<Terms> {
+    let payment = caller.book.pay(price::LOOK_UP).await;
+    Ok(Json(desk.call(payment, |book| Ok(book.fees.terms())).await?))
 }
 
 async fn show_folder(

@@ -1,31 +1,37 @@
 //! How the book is kept in SQLite. No rule lives here.
 
+use std::hash::Hash;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
     Account, Amount, Federation, FederationId, Position, Receipt, decode, encode, hash,
 };
 use harbormint_reserve::{
-    Movement, MovementId, Refusal, SignedTransfer, Transfer,
+    Movement, MovementId, Refusal, Transfer,
     limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, UNDELIVERED_PAYOUTS_MAX},
 };
 use rusqlite::{
-    Connection, Error::SqliteFailure, OptionalExtension, Params, Result, Row, ffi,
-    types::FromSqlError as Damaged,
+    Connection,
+    Error::SqliteFailure,
+    OptionalExtension, Params, Result, Row, ffi,
+    types::{FromSql, FromSqlError as Damaged},
 };
 
-use crate::schema;
+use crate::{
+    fingerprints::{Fingerprints, Kind, rot},
+    schema,
+};
 
-/// The database.
-pub(crate) struct Tables(pub Connection);
+/// The database, and what it must hold.
+pub(crate) struct Tables(pub Connection, pub Fingerprints);
 
 /// An open transaction, with the number of rows that had been changed before it.
 pub(crate) struct Begun(u64);
 
 /// Each payer's transfers are numbered, so that a page costs the same however many come before it.
-/// A transfer's bytes follow its case of `Movement`.
 const TRANSFERS: &str = "
-    SELECT substr(movement, 2) FROM transfers_by_payer JOIN journal USING (number)
+    SELECT movement, id, checksum, number FROM transfers_by_payer JOIN journal USING (number)
     WHERE payer = ? AND ordinal > ? ORDER BY ordinal LIMIT ?
 ";
 
@@ -49,8 +55,9 @@ pub(crate) fn mints(connection: &Connection) -> Result<Vec<Federation>> {
 impl Tables {
     /// Makes the tables if they are new, and migrates them if they are old.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
-        let tables = Self(connection);
+        let mut tables = Self(connection, Fingerprints::default());
         schema::migrate(&tables, identity)?;
+        tables.1 = Fingerprints::of(&tables.0)?;
         tables.sync()?;
         Ok(tables)
     }
@@ -87,10 +94,12 @@ impl Tables {
 
     /// All the money in the accounts.
     pub fn supply(&self) -> Result<Amount> {
-        Ok(self.read("SELECT supply FROM reserve", (), amount)?.unwrap_or_default())
+        let read = self.read("SELECT supply FROM reserve", (), |row| row.get(0))?;
+        Ok(Amount(self.1.check(Kind::Supply, [0; 32], read)?.unwrap_or_default()))
     }
 
     pub fn set_supply(&self, supply: Amount) -> Result<()> {
+        self.1.note(Kind::Supply, [0; 32], Some(supply.0));
         self.write("UPDATE reserve SET supply = ?", [supply.0])
     }
 
@@ -105,10 +114,11 @@ impl Tables {
 
     pub fn balance(&self, account: Account) -> Result<Amount> {
         let query = "SELECT amount FROM balances WHERE account = ?";
-        Ok(self.read(query, [account.0], amount)?.unwrap_or_default())
+        Ok(Amount(self.look_up(Kind::Balance, query, account.0)?.unwrap_or_default()))
     }
 
     pub fn set_balance(&self, account: Account, amount: Amount) -> Result<()> {
+        self.1.note(Kind::Balance, account.0, Some(amount.0).filter(|it| *it > 0));
         match amount {
             Amount::ZERO => self.write("DELETE FROM balances WHERE account = ?", [account.0]),
             _ => self.write("REPLACE INTO balances VALUES (?, ?)", (account.0, amount.0)),
@@ -116,37 +126,55 @@ impl Tables {
     }
 
     pub fn movement(&self, id: MovementId) -> Result<Option<Movement>> {
-        self.read("SELECT movement FROM journal WHERE id = ?", [id], decoded)
+        let query = "SELECT movement, ?, checksum FROM journal WHERE number = ?";
+        let read = |number| self.read(query, (id, number), sound)?.flatten().ok_or_else(rot);
+        self.number(id)?.map(read).transpose()
     }
 
     /// Where a movement is in the journal, counting from 1.
     pub fn number(&self, id: MovementId) -> Result<Option<u64>> {
-        self.read("SELECT number FROM journal WHERE id = ?", [id], |row| row.get(0))
+        self.look_up(Kind::Number, "SELECT number FROM journal WHERE id = ?", id)
     }
 
     pub fn add_movement(&self, id: MovementId, movement: &Movement) -> Result<()> {
-        let query = "INSERT INTO journal (id, movement, checksum) VALUES (?, ?, ?)";
-        self.write(query, (id, encode(movement), checksum(id, movement)))?;
+        let (query, number) = ("INSERT INTO journal VALUES (?, ?, ?, ?)", self.length() + 1);
+        self.write(query, (number, id, encode(movement), checksum(id, movement)))?;
+        self.1.note(Kind::Number, id, Some(number));
         if let Movement::Transfer(signed) = movement
             && let Some(payer) = signed.transfer.from
         {
-            let query = "INSERT INTO transfers_by_payer
-                         SELECT ?1, coalesce(max(ordinal), 0) + 1, last_insert_rowid()
-                         FROM transfers_by_payer WHERE payer = ?1";
-            self.write(query, [payer.0])?;
+            let ordinal = self.count_transfers(payer)? + 1;
+            self.write(
+                "INSERT INTO transfers_by_payer VALUES (?, ?, ?)",
+                (payer.0, ordinal, number),
+            )?;
+            self.1.note(Kind::Transfers, payer.0, Some(ordinal));
         }
         self.extend_chain(movement)
     }
 
+    pub fn count_transfers(&self, payer: Account) -> Result<u64> {
+        let query =
+            "SELECT ordinal FROM transfers_by_payer WHERE payer = ? ORDER BY ordinal DESC LIMIT 1";
+        Ok(self.look_up(Kind::Transfers, query, payer.0)?.unwrap_or_default())
+    }
+
     /// Fails on rot that has come since the start: an audit would take it for theft.
     pub fn movements(&self, after: u64) -> Result<Vec<Movement>> {
-        let query =
-            "SELECT movement, id, checksum FROM journal WHERE number > ? ORDER BY number LIMIT ?";
-        let parse = |row: &Row| {
-            Ok(sound(row)?.ok_or_else(|| Damaged::Other("a movement has rotted".into()))?)
-        };
-        let after = i64::try_from(after).unwrap_or(i64::MAX);
-        self.0.prepare_cached(query)?.query_map((after, PAGE_MOVEMENTS_MAX), parse)?.collect()
+        let query = "SELECT movement, id, checksum, number FROM journal
+                     WHERE number > ? ORDER BY number LIMIT ?";
+        let after = after.min(self.length());
+        self.page(query, (after, PAGE_MOVEMENTS_MAX), self.length() - after)
+    }
+
+    /// The first page of `left` movements. `query` gives each with its id, checksum and number.
+    fn page(&self, query: &str, values: impl Params, left: u64) -> Result<Vec<Movement>> {
+        let parse =
+            |row: &Row| Ok((sound::<Movement>(row)?.ok_or_else(rot)?, row.get::<_, u64>(3)?));
+        let (page, numbers): (Vec<_>, Vec<_>) =
+            self.0.prepare_cached(query)?.query_map(values, parse)?.collect::<Result<_>>()?;
+        let is_whole = page.len() as u64 == left.min(PAGE_MOVEMENTS_MAX as u64);
+        (is_whole && numbers.is_sorted_by(|a, b| a < b)).then_some(page).ok_or_else(rot)
     }
 
     /// Shows `visit` every movement.
@@ -157,10 +185,14 @@ impl Tables {
 
     /// The transfers from `payer` that follow its first `after`.
     pub fn transfers(&self, payer: Account, after: u64) -> Result<Vec<Transfer>> {
-        let after = i64::try_from(after).unwrap_or(i64::MAX);
-        let values = (payer.0, after, PAGE_MOVEMENTS_MAX);
-        let parse = |row: &Row| Ok(decoded::<SignedTransfer>(row)?.transfer);
-        self.0.prepare_cached(TRANSFERS)?.query_map(values, parse)?.collect()
+        let count = self.count_transfers(payer)?;
+        let after = after.min(count);
+        let page = self.page(TRANSFERS, (payer.0, after, PAGE_MOVEMENTS_MAX), count - after)?;
+        let own = |movement| match movement {
+            Movement::Transfer(it) if it.transfer.from == Some(payer) => Ok(it.transfer),
+            _ => Err(rot()),
+        };
+        page.into_iter().map(own).collect()
     }
 
     /// The receipts of `mint`'s last payouts, newest first, and of two kinds that those may bury.
@@ -211,20 +243,40 @@ impl Tables {
     }
 
     /// How many movements there are. They are numbered from 1 and never removed.
-    pub fn length(&self) -> Result<u64> {
-        let query = "SELECT number FROM journal ORDER BY number DESC LIMIT 1";
-        Ok(self.read(query, (), |row| row.get(0))?.unwrap_or_default())
+    pub fn length(&self) -> u64 {
+        self.1.length()
     }
 
     pub fn refusal(&self, id: MovementId) -> Result<Option<Refusal>> {
-        self.read("SELECT refusal FROM refusals WHERE id = ?", [id], decoded)
+        self.look_up_encoded(Kind::Refusal, "SELECT refusal FROM refusals WHERE id = ?", id)
     }
 
     pub fn add_refusal(&self, id: MovementId, refusal: Refusal) -> Result<()> {
+        self.1.note(Kind::Refusal, id, Some(encode(&refusal)));
         self.write(
             "INSERT INTO refusals VALUES (?, ?, ?)",
             (id, encode(&refusal), checksum(id, &refusal)),
         )
+    }
+
+    /// The one value that `query` finds for `key`. Fails if that is not what was written.
+    fn look_up<T: FromSql + Hash>(
+        &self,
+        kind: Kind,
+        query: &str,
+        key: [u8; 32],
+    ) -> Result<Option<T>> {
+        self.1.check(kind, key, self.read(query, [key], |row| row.get(0))?)
+    }
+
+    pub fn look_up_encoded<T: BorshDeserialize>(
+        &self,
+        kind: Kind,
+        query: &str,
+        key: [u8; 32],
+    ) -> Result<Option<T>> {
+        let bytes = self.look_up::<Vec<u8>>(kind, query, key)?;
+        Ok(bytes.map(|it| decode(&it)).transpose().map_err(Damaged::other)?)
     }
 
     pub fn read<T>(
@@ -251,10 +303,6 @@ pub(crate) fn sound<T: BorshDeserialize + BorshSerialize>(row: &Row) -> Result<O
 fn checksum(id: MovementId, value: &impl BorshSerialize) -> u32 {
     let [a, b, c, d, ..] = hash("harbormint/1/reserve/row", &(id, value)).0;
     u32::from_le_bytes([a, b, c, d])
-}
-
-fn amount(row: &Row) -> Result<Amount> {
-    row.get(0).map(Amount)
 }
 
 pub(crate) fn decoded<T: BorshDeserialize>(row: &Row) -> Result<T> {

@@ -3,10 +3,7 @@
 use harbormint_protocol::{Amount, Nonce, TransferId};
 use harbormint_reserve::{
     Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
-    limits::{
-        FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, REFUSALS_PER_PAYER_MAX,
-        SUPPLY_MAX,
-    },
+    limits::{FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, SUPPLY_MAX},
     wire::{Signed, Verdict},
 };
 use rusqlite::Result;
@@ -19,7 +16,7 @@ impl Book {
         let Some(id) = signed.verify(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
-        let (transfer, fee) = (signed.transfer, self.terms.transfer_fee);
+        let (transfer, fee) = (signed.transfer, self.fees.terms().transfer_fee);
         let verdict = |refusal| Ok(Ok(Verdict { transfer: id, refusal }));
         if transfer.claim.is_some() && !self.is_mint(transfer.to) {
             return Ok(Err(Rejection::UnknownMint));
@@ -42,25 +39,18 @@ impl Book {
             let is_short = !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance);
             // The fee would take the last place before the expiry. It may be dropped, so this
             // refusal needs a record.
-            let is_late =
-                fee > Amount::ZERO && transfer.expiry() == Some(self.tables.length()? + 1);
+            let is_late = fee > Amount::ZERO && transfer.expiry() == Some(self.tables.length() + 1);
             if is_short || is_late {
                 let refusal = if is_short { Refusal::InsufficientFunds } else { Refusal::Expired };
-                // Keys are free, so one that has never had money must not cost a row.
-                if balance == Amount::ZERO && !self.tables.has_paid(payer)?
-                    || self.tables.count_refusals(payer)? >= REFUSALS_PER_PAYER_MAX
-                {
-                    return Ok(Err(Rejection::NoFunds));
-                }
-                self.tables.add_refusal(id.0, refusal)?;
-                self.tables.charge_refusal(payer, id.0, transfer.expiry())?;
-                return verdict(Some(refusal));
+                return self.refuse(id, &transfer, refusal);
             }
             if fee > Amount::ZERO {
                 let (direction, reference) = (Direction::Debit, Nonce(id.0));
                 let fee = Adjustment { account: payer, direction, amount: fee, reference };
                 self.make(&Movement::Adjustment(fee))?;
             }
+        } else if !self.faucet_gives(transfer.amount)? {
+            return self.refuse(id, &transfer, Refusal::FaucetLimit);
         }
         self.make(&Movement::Transfer(signed))?;
         verdict(None)
@@ -109,7 +99,17 @@ impl Book {
         Ok(Ok(Verdict { transfer: id, refusal }))
     }
 
-    fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
+    /// Refuses for a reason that may pass. Without room for a record, it gives no verdict.
+    fn refuse(&self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
+        let Some(room) = self.tables.room_for_refusal(transfer.from)? else {
+            return Ok(Err(Rejection::NoFunds));
+        };
+        self.tables.add_refusal(id.0, refusal)?;
+        self.tables.charge_refusal(room, id.0, transfer.expiry())?;
+        Ok(Ok(Verdict { transfer: id, refusal: Some(refusal) }))
+    }
+
+    pub fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
         let refusal = self.tables.refusal(id.0)?;
         let is_recorded = refusal.is_some() || self.tables.number(id.0)?.is_some();
         Ok(is_recorded.then_some(Verdict { transfer: id, refusal }))
@@ -126,19 +126,17 @@ impl Book {
             Some(Refusal::NoClaimKey)
         } else if self.is_winding_down(to) {
             Some(Refusal::WindingDown)
-        } else if let Some(expiry) = transfer.expiry()
-            && expiry <= self.tables.length()?
-        {
-            Some(Refusal::Expired)
         } else {
-            (from.is_none() && !self.faucet_gives(amount)?).then_some(Refusal::FaucetLimit)
+            transfer.expiry().filter(|it| *it <= self.tables.length()).map(|_| Refusal::Expired)
         })
     }
 
     fn faucet_gives(&self, amount: Amount) -> Result<bool> {
         let supply_max =
             if amount > FAUCET_LOW_AMOUNT_MAX { FAUCET_LOW_SUPPLY } else { SUPPLY_MAX };
-        Ok(self.terms.faucet && amount <= FAUCET_AMOUNT_MAX && self.fits(amount, supply_max)?)
+        Ok(self.fees.chosen.faucet
+            && amount <= FAUCET_AMOUNT_MAX
+            && self.fits(amount, supply_max)?)
     }
 
     fn fits(&self, amount: Amount, supply_max: Amount) -> Result<bool> {

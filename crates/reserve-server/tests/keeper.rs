@@ -3,6 +3,8 @@
 mod common;
 
 use common::{Cast, PAYEE, redemption};
+use futures::{StreamExt, stream::iter};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Digest, Era, Finding, LedgerHead, Motion, Nonce, Payout, Pin,
     Position, Restart,
@@ -11,7 +13,7 @@ use harbormint_reserve::{
     Accounts, Adjustment, Board,
     Direction::{self, Credit, Debit},
     Error, HttpReserve, Refusal, Rejection, Reserve, Subject, Terms, Transfer, adjust,
-    limits::{REFUSALS_PER_PAYER_MAX, SUPPLY_MAX},
+    limits::{REFUSALS_PER_PAYER_MAX, REFUSALS_SHARED_MAX, SUPPLY_MAX},
     replay,
 };
 use harbormint_reserve_server::{LocalReserve, save_identity, serve_on};
@@ -56,6 +58,17 @@ impl Kept {
             reference: Nonce([0; 32]),
         };
         replay(&self.url, &self.cast.dealt.reserve, debit).await
+    }
+
+    async fn use_up_shared_refusals(&self) {
+        let overdraw = async |_| {
+            let stranger = SigningKey::random(&mut rand::rng());
+            let from = Some(Account(stranger.public().0));
+            let transfer = Transfer { from, ..self.cast.deposit(5, 0).transfer };
+            let signed = transfer.sign(&self.cast.dealt.reserve.public(), &stranger);
+            assert_eq!(self.reserve.transfer(signed).await, Err(Refusal::InsufficientFunds.into()));
+        };
+        iter(0..REFUSALS_SHARED_MAX).for_each_concurrent(32, overdraw).await;
     }
 
     fn rows(&self, table: &str) -> usize {
@@ -105,15 +118,10 @@ async fn the_fee_is_charged_once_on_top_of_a_transfer_and_never_to_a_mint() {
 }
 
 #[tokio::test]
-async fn a_key_without_money_leaves_no_row_and_gets_no_verdict_that_could_change() {
+async fn a_transfer_that_can_never_be_made_leaves_no_row() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
     let unclaimed = cast.sign(Transfer { claim: None, ..cast.deposit(5, 0).transfer });
-    let hopeless = [
-        (cast.deposit(0, 0), Refusal::NoAmount),
-        (unclaimed, Refusal::NoClaimKey),
-        (cast.faucet(5, 0), Refusal::FaucetLimit),
-    ];
-    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, Err(Rejection::NoFunds.into()));
+    let hopeless = [(cast.deposit(0, 0), Refusal::NoAmount), (unclaimed, Refusal::NoClaimKey)];
     for rows in 0..2 {
         for (transfer, refusal) in hopeless {
             assert_eq!(reserve.transfer(transfer).await, Err(refusal.into()));
@@ -124,8 +132,20 @@ async fn a_key_without_money_leaves_no_row_and_gets_no_verdict_that_could_change
 }
 
 #[tokio::test]
+async fn keys_without_money_leave_few_rows_and_get_no_verdict_that_could_change() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    kept.use_up_shared_refusals().await;
+    for transfer in [cast.deposit(5, 0), cast.faucet(5, 0)] {
+        assert_eq!(reserve.transfer(transfer).await, Err(Rejection::NoFunds.into()));
+    }
+    let rows = ["refusals", "balances", "journal"].map(|it| kept.rows(it));
+    assert_eq!(rows, [REFUSALS_SHARED_MAX, 0, 0]);
+}
+
+#[tokio::test]
 async fn a_payer_has_few_refusals_on_record_and_an_expired_one_is_never_made() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    kept.use_up_shared_refusals().await;
     kept.enter(Credit, cast.account(), 2).await.unwrap();
     let expiring = |amount, number: usize| {
         let nonce = Transfer::expiring_nonce(4, [number as u8; 16]);
@@ -141,10 +161,13 @@ async fn a_payer_has_few_refusals_on_record_and_an_expired_one_is_never_made() {
 
     kept.enter(Credit, cast.account(), 100).await.unwrap();
     assert_eq!(expiring(5, 1).await, refused);
-    assert_eq!(kept.rows("refusals"), REFUSALS_PER_PAYER_MAX);
+    assert_eq!(kept.rows("refusals"), REFUSALS_SHARED_MAX + REFUSALS_PER_PAYER_MAX);
 
     kept.enter(Credit, PAYEE, 1).await.unwrap();
-    assert_eq!(["refusals", "refusals_by_payer"].map(|it| kept.rows(it)), [1, 1]);
+    assert_eq!(
+        ["refusals", "refusals_by_payer"].map(|it| kept.rows(it)),
+        [REFUSALS_SHARED_MAX + 1; 2]
+    );
     assert_eq!(expiring(5, 1).await, Err(Refusal::Expired.into()));
     assert_eq!(expiring(1, 0).await, Ok(made));
     assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, refused);
@@ -169,27 +192,12 @@ fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
     harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
 }
 
-#[test]
-fn a_transfer_that_was_rejected_is_never_made() {
-    fails(230, "it was made", async {
-        let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
-        reserve.transfer(cast.deposit(5, 0)).await.unwrap_err();
-        kept.enter(Credit, cast.account(), 5).await.unwrap();
-        assert!(reserve.transfer(cast.deposit(5, 0)).await.is_err(), "it was made");
-    });
-}
-
-#[test]
-fn one_unit_does_not_grow_the_journal_without_end() {
-    fails(231, "each was stored", async {
-        let kept @ Kept { cast, reserve, .. } = &Kept::start(Terms::default().transfer_fee.0).await;
-        kept.enter(Credit, cast.account(), 1).await.unwrap();
-        for number in 0..100 {
-            let (to, deposit) = (cast.account(), cast.deposit(1, number).transfer);
-            let _ = reserve.transfer(cast.sign(Transfer { to, claim: None, ..deposit })).await;
-        }
-        assert!(kept.rows("journal") <= 100, "each was stored");
-    });
+#[tokio::test]
+async fn a_transfer_that_was_rejected_is_never_made() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    reserve.transfer(cast.deposit(5, 0)).await.unwrap_err();
+    kept.enter(Credit, cast.account(), 5).await.unwrap();
+    assert!(reserve.transfer(cast.deposit(5, 0)).await.is_err(), "it was made");
 }
 
 /// A reserve in memory goes back as the image of a whole disk does.

@@ -308,3 +308,26 @@ fn a_reserve_that_went_back_is_reminded_of_true_eras_only_and_refuses_rotten_one
     });
     assert!(refusal.to_string().contains("eras are not the ones"), "{refusal}");
 }
+
+/// It may have wound down for good, and its guardians would then never credit a deposit.
+#[test]
+fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+        reserve.put_row(row(&cast, 0, 5, 0)).await.unwrap();
+    });
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 1)).await.unwrap();
+        reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+        for (guardian, keys) in (0..3).zip(&cast.dealt.guardians) {
+            assert_eq!(
+                reserve.transfer(cast.deposit(1, 1)).await,
+                Err(Rejection::MintUnheard.into())
+            );
+            reserve.clone().of_guardian(GuardianId(guardian), &keys.identity).rows().await.unwrap();
+        }
+        reserve.transfer(cast.deposit(1, 1)).await.unwrap();
+    });
+}

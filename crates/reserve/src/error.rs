@@ -64,7 +64,9 @@ pub enum Rejection {
     UnknownMint,
     #[error("the reserve is busy: try again shortly")]
     Busy,
-    #[error("the account at the reserve does not hold that much yet")]
+    #[error(
+        "the account at the reserve does not hold that much yet, and this may be made once it does"
+    )]
     NoFunds,
     #[error("the reserve runs from a backup, and takes no transfer until its keeper confirms that")]
     Copy,

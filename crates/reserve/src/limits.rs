@@ -15,8 +15,17 @@ pub const FAUCET_LOW_SUPPLY: Amount = Amount(1 << 62);
 /// and gives only this much at a time. To empty it then takes 2^42 calls, and a journal of a petabyte.
 pub const FAUCET_LOW_AMOUNT_MAX: Amount = Amount(1 << 20);
 
-/// Overdrafts that are on record for one payer. Its further ones get no verdict.
+/// Refusals that are on record for one payer that has had money,
 pub const REFUSALS_PER_PAYER_MAX: usize = 64;
+/// and all further ones together. Beyond those, a transfer that cannot be made gets no verdict.
+pub const REFUSALS_SHARED_MAX: usize = 512;
+
+/// Without a fee, so many transfers are free at first, which is about 70 MB of the journal,
+pub const FREE_TRANSFERS: u64 = 1 << 18;
+/// and as many again each time that the keeper has entered so many credits.
+pub const CREDITS_PER_FREE_TRANSFERS: u64 = 1 << 13;
+/// What the others cost.
+pub const TRANSFER_FEE_MIN: Amount = Amount(1);
 
 /// Redemptions in one delivery. A guardian has one delivery under way, and needs up to two to learn
 /// of a payout, so this is what it can do in two round trips.
@@ -60,7 +69,10 @@ pub const CALLS_WAITING_MAX: usize = 4096;
 /// Calls that share one write to disk.
 pub const CALLS_PER_COMMIT_MAX: usize = 512;
 
-/// How long the reserve waits for a guardian's amendments.
+/// A guardian's signed pin.
+pub const PIN_REPORT_BYTES_MAX: usize = 256;
+
+/// How long the reserve waits for a guardian's amendments or pin, and before it asks for pins again.
 pub const GUARDIAN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How long the client waits for an answer.

@@ -3,15 +3,17 @@
 use std::process::Command;
 
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, Board, Transfer};
+use harbormint_reserve::{Accounts, Board, Reserve, Transfer};
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
     audit::{audit, invite},
-    harness::{guardian, random_key, with_federation},
+    backups::{image, lose_gateway},
+    gate::{load, reboot, save, secure, start, stop},
+    harness::{guardian, payout, random_key, with_federation},
     pin::{adopt, back_up, funded, until_all},
     restart::{insist, restart},
-    shell::Shell,
+    shell::{Shell, wait_until},
 };
 
 /// Runs `script` on the reserve's folder, `$1`, and the backup's, `$2`.
@@ -122,6 +124,71 @@ fn withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again()
             let said = recover(operator, "seal 0");
             assert!(said.contains(&format!("Signed. It has {count} of the 3")), "{said}");
         }
+    });
+}
+
+/// The old folder of a reserve that has moved is an original too, just as an image is.
+#[test]
+fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals() {
+    with_federation(4, async |local, member| {
+        let (data, old) = (local.layout().data(Node::Reserve), local.layout().root().join("old"));
+        let (ada, reserve) =
+            (funded(&member, 40).await, member.federation.charter().reserve.identity);
+        let pay = |payee| {
+            let gift = Transfer::faucet(ada.public(), Amount(40), Nonce([0; 32]));
+            let transfer = Transfer { from: Some(gift.to), to: Account([payee; 32]), ..gift };
+            member.reserve.transfer(transfer.sign(&reserve, &ada))
+        };
+        member.deposit(&[0]).await;
+        insist(local, 0, "seal 0", "Signed").unwrap();
+        local.kill(Node::Reserve).unwrap();
+        image(data, old);
+        local.start_all().unwrap();
+        insist(local, 0, "withdraw", "").unwrap();
+        pay(1).await.unwrap();
+        until_all(local, |it| it.pin.head.length == 4);
+
+        put_back(local, r#"rm -r "$1"; mv "$2" "$1""#);
+        assert_eq!(pay(2).await.map_err(|it| it.code()), Err(626));
+        assert_eq!(member.reserve.minutes().await.unwrap().approvals, []);
+
+        local.kill(Node::Reserve).unwrap();
+        harbormint_reserve_server::confirm(&local.layout().data(Node::Reserve)).unwrap();
+        local.start_all().unwrap();
+        pay(2).await.unwrap();
+        put_back(local, "true");
+        funded(&member, 1).await;
+    });
+}
+
+#[test]
+fn after_a_loss_the_reserve_pays_only_the_redemptions_that_the_ledger_has() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        let redeem = async |at: usize, amount| {
+            let request = member.draft(&[]).paying(payout(amount)).spend(&notes[at..=at]);
+            member.accepted(&request).await.receipt
+        };
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        let kept = redeem(0, 8).await;
+        wait_until(|| local.guardians().all(|it| local.status(it).is_ok_and(|it| it.unpaid == 1)));
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..4);
+        let lost = redeem(1, 16).await;
+        lose_gateway(local);
+        stop(local, 0..4);
+        load(local, 0..4, "old");
+        reboot(local, 0..4);
+        local.start_all().unwrap();
+        restart(local, 0, 0..3, "--accept-loss");
+
+        assert_eq!(member.reserve.present(lost).await, Ok(false));
+        local.settled_status().unwrap();
+        assert_eq!(member.reserve.present(kept).await, Ok(true));
+        assert_eq!(member.reserve.present(redeem(1, 16).await).await, Ok(true));
+        audit(&invite(local), 0, "fully backed").await;
     });
 }
 

@@ -8,7 +8,8 @@ use rusqlite::{Connection, Result};
 
 use crate::{
     book::{Answer, Book},
-    tables::{decoded, mints},
+    fingerprints::Kind,
+    tables::mints,
 };
 
 pub(crate) const SCHEMA: &str = "
@@ -45,8 +46,8 @@ pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
 
 impl Book {
     pub fn eras(&self, mint: FederationId) -> Result<Eras> {
-        let eras = self.tables.read("SELECT eras FROM eras WHERE mint = ?", [mint.0], decoded)?;
-        Ok(eras.unwrap_or_default())
+        let query = "SELECT eras FROM eras WHERE mint = ?";
+        Ok(self.tables.look_up_encoded(Kind::Eras, query, mint.0)?.unwrap_or_default())
     }
 
     /// An approval that has rotted beyond reading is left out. Its operator can give it again.
@@ -89,7 +90,7 @@ impl Book {
         if carried.as_ref().is_some_and(|it| matches!(it.motion, Motion::Adopt(_)))
             && self.federations().count() == 1
         {
-            self.tables.set_copy(false)?;
+            self.vouch()?;
         }
         if let Some(carried) = carried
             && self.reaches_rows(federation, &carried.motion)?
@@ -161,6 +162,7 @@ impl Book {
 
     fn set_eras(&self, mint: FederationId, eras: &Eras) -> Result<()> {
         tracing::warn!(%mint, era = %eras.current(), sealed = eras.is_sealed(), "a mint's era has changed");
+        self.tables.1.note(Kind::Eras, mint.0, Some(encode(eras)));
         self.tables.write("INSERT OR REPLACE INTO eras VALUES (?, ?)", (mint.0, encode(eras)))
     }
 }

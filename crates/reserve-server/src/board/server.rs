@@ -38,6 +38,7 @@ async fn approve(
     body: Result<Json<Hex<Approval>>, JsonRejection>,
 ) -> Reply<()> {
     let (Path(mint), Json(Hex(approval))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    desk.pins_compared().await;
     let payment = caller.book.pay(price::receipt(desk.federation(mint)?.n())).await;
     Ok(Json(desk.call(payment, move |book| book.approve(mint, &approval)).await??))
 }

@@ -8,10 +8,7 @@ use harbormint_reserve::{
 };
 use rusqlite::Result;
 
-use crate::{
-    book::{Answer, Book},
-    chain,
-};
+use crate::book::{Answer, Book};
 
 impl Book {
     pub fn excerpt(&self, mint: FederationId, question: &Question) -> Answer<Excerpt> {
@@ -20,9 +17,7 @@ impl Book {
         };
         let pinned = question.pin.head;
         let finding = match &question.subject {
-            _ if self.tables.is_copy()? || !chain::passes(&self.tables.0, pinned)? => {
-                Finding::Diverged
-            }
+            _ if self.tables.is_copy()? || !self.tables.extends(pinned)? => Finding::Diverged,
             Subject::Extension { hashes } if *hashes <= EXCERPT_HASHES_MAX => {
                 Finding::Extends(self.tables.hashes_after(pinned.length, *hashes)?)
             }
