@@ -18,14 +18,15 @@
 | a copy goes on by itself once it extends the pin | The same. |
 | a copy does not start | Its rows still hold old folders back, though they [open none](bug-431-rows-of-a-copied-reserve.md), and operators need its journal and board. |
 | a new anchor only at each start | A backup of a running reserve, copied over the folder, would find its anchor. |
-| a new anchor in each commit | Rows are committed with every block, and answers wait for them. They have [an anchor of their own](bug-475-backup-that-lacks-only-rows.md). |
 
-**The cost.** A commit with a verdict, payout or approval has three more syncs, and rows that share it wait for them. Not measured.
+**The cost.** A commit has [three more syncs](bug-475-backup-that-lacks-only-rows.md).
 Each guardian orders up to one more entry a second while the journal grows. A move to a new disk takes one command.
 A backup that lacks only members' transfers now pauses the mint until it is adopted.
 
 **What remains.** The loss is noticed, and not undone: only a second copy of the journal could do that. A copy still shows its own balances, since an audit's freshness rests on that call.
-An image of a whole disk has its anchor. If it lacks only what no guardian has seen, every disk is as it would be had that never happened.
+An image of a whole disk has its anchor. [The pin shows it to be a copy](bug-521-image-answers-behind-the-pin.md), unless it lacks only what no guardian has seen.
+No program can notice that. With the guardians down, "image, credit, the image is put back, start" and "image, start" leave every disk the same, and the second must go on.
+Only confirming nothing until guardians have pinned it would rule the first out. The keeper could then hand nobody their money while a mint is closed, or after it has wound down. We did not build that.
 
 **The tests.** federation: `a_reserve_that_loses_only_a_members_money_pauses_the_mint`, `a_copy_gives_no_verdict_` and `an_adoption_does_for_the_keepers_word`.
 The first replaces `strangers_transfers_and_questions_do_not_move_the_pin`, which asserted this bug.

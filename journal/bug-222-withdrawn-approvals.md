@@ -13,7 +13,9 @@ An expiry would need clocks that agree. Clearing the board at every start would 
 
 **The cost.** Operators repeat their approvals after a restore or a move.
 
-**What remains.** An image of the whole disk is not known as a copy, and brings its approvals back.
+**What remains.** An image of the whole disk is known as a copy [only if it lacks a pinned movement](bug-521-image-answers-behind-the-pin.md). Any other brings its approvals back.
+"Approve, image, withdraw, the image is put back, start" and "approve, start" leave every server's disk the same, and the second must keep its approval.
+Running guardians could remember withdrawals and post them again, which is not built. It would not cover a withdrawal while they are down, and that is when operators sign seals.
 
 **The test.** federation: `withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again`.
 reserve-server: `an_image_brings_back_no_withdrawn_approval` is expected to fail.

@@ -8,8 +8,11 @@
 
 **The fix.** The first deposit to a mint after a start waits until the reserve has asked that mint's guardians. `amend` brings a wind-down to the reserve itself, and says so if it cannot. Guardians try again after half a second.
 
-**The cost.** That deposit waits for a round trip, or for 3 s if guardians hang. The reserve now calls the guardians' pages.
+A reserve that reached no guardian still took deposits. If the guardians have stopped for good, such a deposit is lost.
+So a new deposit to a mint that has opened is rejected with 630 until more than f guardians have answered or called since the start. Calls count, since a reserve may be unable to call out.
 
-**What remains.** A reserve that reaches no guardian, and is reached by none, takes deposits. To refuse them would stop all deposits whenever a mint is closed.
+**The cost.** The first deposit waits for a round trip, or for 3 s if guardians hang. A reserve that starts while a mint is down takes no deposit for it, where the member could not have claimed one anyway.
 
-**The test.** federation: `a_reserve_that_was_down_for_a_wind_down_takes_no_deposit`.
+**What remains.** A reserve that is cut off after that takes deposits until a guardian reaches it, and `amend` says so. It cannot tell that from a mint that is merely down.
+
+**The tests.** federation: `a_reserve_that_was_down_for_a_wind_down_takes_no_deposit`. reserve-server: `a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit`.

@@ -1,20 +1,20 @@
-# Bug 230: a rejected transfer can be made later
+# Bug 230: a rejected transfer could be made later
 
-**Open.** Found by a separate review.
+**Found by** a separate review.
 
-**How it shows.** A key that has never had money signs a transfer, and gets `no_funds`. Once the money is there, anybody who saw the transfer can have it made. The rejection is unsigned and says "not yet", so no verdict changes.
-Our wallets read the balance before they sign.
+**How it showed.** A key that had never had money signed a transfer, and got `no_funds`. Once the money was there, anybody who had seen the transfer could have it made.
+And the faucet's signed refusal, 605, was not recorded, so a faucet that opened later gave a second verdict.
 
 **The cause.** A final refusal takes a record, and keys are free: see [bug 82](bug-82-free-transfers.md).
 
-**Why it is not fixed.** A transfer names no time. With no record, "rejected, credited, sent again" and "credited, sent" leave the reserve with the same state and the same call.
+**The fix.** Refusals that no payer has room for share a room of 512, and are then signed and final. So are the faucet's. When that room is full the reserve signs nothing, and its rejection says that the transfer may yet be made.
+We tried 4,096 first, which `a_strangers_transfers_do_not_fill_the_disk` does not allow. Our wallets read the balance first, so they use none of it.
 
-| option | why not |
-|---|---|
-| record each refusal | Anybody fills the disk. |
-| a pool of records for such keys, or a filter of fixed size | Anybody fills it in seconds, for good. A full filter also refuses sound transfers. |
-| every transfer must expire | It would do, but refuses every transfer that wallets have stored or that documented clients make. |
+**The cost.** About 100 kB.
 
-These were reasoned, and not built. A client that needs a bound can set [an expiry](../docs/reserve.md#rules).
+**What remains, and why no fix is possible.** Anybody can fill the shared room, and then it is as before for keys that never had money.
+A stranger can sign more transfers than any disk can tell apart. So for some transfer, "rejected, credited, sent again" and "credited, sent" leave the same state and the same call, and the second must be made.
+To have every transfer expire would do, but refuses all that wallets have stored and that documented clients make. A client that needs a bound can set [an expiry](../docs/reserve.md#rules).
 
-**The test.** reserve-server: `a_transfer_that_was_rejected_is_never_made`, which is expected to fail.
+**The tests.** reserve-server: `a_transfer_that_was_rejected_is_never_made` and `a_faucet_that_opens_does_not_give_what_was_refused`.
+`a_transfer_that_was_rejected_after_a_flood_is_never_made` is expected to fail.

@@ -20,4 +20,4 @@ The reserve cannot know of a debit that the keeper has not repeated, so the guid
 
 **The tests.** reserve-server: `a_payout_that_is_made_again_is_not_there_to_be_spent_again`, whose debit now says that it is from the records, and `an_account_pays_nothing_while_a_repeated_debit_waits_for_the_rest`. federation: `a_copy_takes_a_debit_only_from_the_keepers_records`.
 
-**What is left,** by a separate review's reading, and not yet tried: a waiting debit binds only its own account. If the backup lacks a payout to A, A's transfer to B, and B's withdrawal, then A is paid again and can spend it, while B's debit waits.
+At first a waiting debit bound only its own account: see [bug 520](bug-520-passed-on-and-withdrawn.md).

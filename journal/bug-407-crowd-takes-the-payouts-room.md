@@ -5,7 +5,15 @@
 ## The cause
 
 The ledger holds 11,428 unpaid payouts, and shares that room by address. Each new address may take half of what is left, so about ten take it all.
-Members are anonymous, so nothing tells those addresses from ten members. No fix was tried.
+Members are anonymous, so nothing tells those addresses from ten members' gateways: both send the same valid redemptions, each backed by money that its sender gives up.
+
+| option | why not |
+|---|---|
+| one place for each address in the last eighth | It then takes 204 addresses in place of ten. And a gateway is one address, so in a flood with the reserve up, all its members would share one place. |
+| no bound | The unpaid payouts are in every checkpoint, so a stranger could grow that without end. |
+| put an accepted redemption out for a newcomer | It has a receipt. |
+
+These were reasoned, and not built. Any bounded room can be filled while nothing leaves it, so a rule can only change the number of addresses.
 
 ## The test
 

@@ -7,17 +7,14 @@ The reserve signed that it was no copy, a signed restart needed no `--accept-los
 
 **The cause.** Only a verdict, payout, approval or start replaced the anchor. Reissues bring only rows, so the backup found its anchor.
 
-**The fix.** Rows have an anchor of their own, in `anchor/rows/`. Another thread makes a spare in advance, the next commit with a higher row records it, and that thread then removes the old one and rests for a second.
-If rows came during the rest and no call follows, it wakes the book a second later.
+**The fix.** Every commit that changes anything replaces the anchor before it is answered. That also covers eras and amendments that guardians bring.
 
 | option | why not |
 |---|---|
-| a row sets `has_news`, at most once a second | That row, and every member's answer behind it, would wait for three more syncs. |
-| the book renews the anchor after it has answered | The next rows would wait for them. |
-| another thread renews the one anchor | A verdict must remove every older anchor before it is told, and would race with the making of the spare. |
+| a second anchor for rows, which another thread replaced once a second | We built this first, so that no answer would wait. A backup of the last two seconds still passed for the original. It took a thread, a table and two flags, which are gone. |
+| one file, renamed after each commit | One sync in place of three. But where files have no time of birth, a rename changes what tells them from a copy. |
 
-**The cost.** While rows come, three syncs a second off the book's thread, and one more page in a commit. Not measured. A new table, which starts empty and so needs no migration.
+**The cost.** A commit with a row has three more syncs, and members' answers wait for rows. We timed only that pattern of syncs, 60 times a run on a loaded disk:
+the median rose from 1.4 to 2.9 ms, and in a second pair of runs from 0.4 to 2.4 ms. The mint's latency was not measured.
 
-**What remains.** A backup from the last two seconds before the reserve stopped can pass for the original, if it lacks only rows. A slow disk adds its syncs to that. To close this, rows would have to wait.
-
-**The test.** reserve-server: `a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder`.
+**The test.** reserve-server: `a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder`, which stops the reserve as soon as it has taken the row.

@@ -194,10 +194,22 @@ fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
 
 #[tokio::test]
 async fn a_transfer_that_was_rejected_is_never_made() {
-    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
-    reserve.transfer(cast.deposit(5, 0)).await.unwrap_err();
+    overdraw_and_send_again(&Kept::start(0).await).await;
+}
+
+async fn overdraw_and_send_again(kept @ Kept { cast, reserve, .. }: &Kept) {
+    reserve.transfer(cast.deposit(5, 0)).await.expect_err("she has nothing");
     kept.enter(Credit, cast.account(), 5).await.unwrap();
     assert!(reserve.transfer(cast.deposit(5, 0)).await.is_err(), "it was made");
+}
+
+#[test]
+fn a_transfer_that_was_rejected_after_a_flood_is_never_made() {
+    fails(230, "it was made", async {
+        let kept = Kept::start(0).await;
+        kept.use_up_shared_refusals().await;
+        overdraw_and_send_again(&kept).await;
+    });
 }
 
 /// A reserve in memory goes back as the image of a whole disk does.

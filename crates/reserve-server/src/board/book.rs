@@ -89,6 +89,7 @@ impl Book {
         // The operators of one mint cannot speak for another's members.
         if carried.as_ref().is_some_and(|it| matches!(it.motion, Motion::Adopt(_)))
             && self.federations().count() == 1
+            && self.tables.is_copy()?
         {
             self.vouch()?;
         }

@@ -56,7 +56,7 @@ pub struct FreshMinutes {
     /// As they were after the call came.
     #[serde(with = "hex_borsh")]
     pub minutes: Minutes,
-    /// See [`Minutes::series`]. It needs no signature: a false one only has an approval dropped.
+    /// See [`Minutes::series`]. It needs no signature: a false one only has an approval rejected.
     #[borsh(skip)]
     #[serde(default)]
     pub series: u32,
