@@ -199,7 +199,7 @@ async fn a_transfer_that_was_rejected_is_never_made() {
 
 async fn overdraw_and_send_again(kept @ Kept { cast, reserve, .. }: &Kept) {
     reserve.transfer(cast.deposit(5, 0)).await.expect_err("she has nothing");
-    kept.enter(Credit, cast.account(), 5).await.unwrap();
+    kept.enter(Credit, cast.account(), 5).await.expect("there is room");
     assert!(reserve.transfer(cast.deposit(5, 0)).await.is_err(), "it was made");
 }
 
