@@ -20,3 +20,4 @@ The counts follow from the journal, so nothing new is stored. Free transfers com
 The few transfers that were quoted just before the fee begins pay it too, or are refused if they would empty their account.
 
 **The test.** reserve-server: `one_unit_does_not_grow_the_journal_without_end`. It was an expected failure that allowed 100 transfers, and now begins ten before the end of the free ones.
+On real processes with default settings, one unit made 262,143 transfers after one deposit, and was then refused. A wallet still deposited and redeemed, and the fee outlasted a restart.

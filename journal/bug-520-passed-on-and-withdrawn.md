@@ -1,6 +1,6 @@
 # Bug 520: a lost payout that was passed on and withdrawn could be spent again
 
-**Found by** a separate review, as what [bug 357](bug-357-withdrawn-payout-is-paid-again.md) left.
+**Found by** a separate review, as what [bug 357](bug-357-withdrawn-payout-is-paid-again.md) left. A separate test of the servers reproduced it.
 
 **How it showed.** A backup lacked a payout to A, her transfer to B, and B's withdrawal. A was paid again and deposited the money, while B's debit waited.
 
