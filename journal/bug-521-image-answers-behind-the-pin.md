@@ -13,6 +13,7 @@
 | ask the guardians for their signed pins after a start | Chosen. Auditors use that page already. |
 
 **The fix.** Verdicts and approvals wait for one round of that question. If the journal lacks the pins of more than f guardians, the reserve [is a copy](bug-221-reserve-loses-a-credit.md). It asks again every 3 s until t have answered and it has their pins.
+The first deposit asks too. At first it ignored the pins that it got, so the reserve went on calling, which a test of the wallet's routes took for the wallet.
 A new table, `excused`, holds the keeper's or the operators' word until then. The copy's flag could not: it is clear both before anybody has noticed and after `confirm`.
 
 **The cost.** The first verdicts after a start wait for a round trip, or for 3 s if more than f guardians hang.

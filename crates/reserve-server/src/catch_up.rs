@@ -31,23 +31,32 @@ use crate::{book::Book, copies::COPY_ADVICE, server::Desk};
 #[derive(Clone, Default)]
 pub(crate) struct Asked {
     pins: SetOnce<()>,
+    agreed: SetOnce<()>,
     amendments: OnceCell<()>,
 }
 
 impl Desk {
     /// Holds the journal against each mint's pin, and again until enough guardians agree with it.
     pub async fn compare_pins(&self) -> Infallible {
-        let compare = async |(mint, asked): (&Federation, &Asked)| loop {
-            let (id, f, t, pins) = (mint.id(), mint.f(), mint.t(), pins(mint).await);
-            let is_settled = self.work(move |book| book.meet_pins(id, (f, t), &pins), ()).await;
-            _ = asked.pins.set(());
-            if is_settled == Ok(true) {
-                break;
+        let compare = async |(mint, asked): (&Federation, &Asked)| {
+            while !asked.agreed.initialized() {
+                self.compare_once(mint, asked).await;
+                sleep(GUARDIAN_PATIENCE).await;
             }
-            sleep(GUARDIAN_PATIENCE).await;
         };
         join_all(self.mints.iter().zip(&self.asked).map(compare)).await;
         pending().await
+    }
+
+    /// Returns how many guardians have answered.
+    async fn compare_once(&self, mint: &Federation, asked: &Asked) -> usize {
+        let (id, f, t, pins) = (mint.id(), mint.f(), mint.t(), pins(mint).await);
+        let count = pins.len();
+        if self.work(move |book| book.meet_pins(id, (f, t), &pins), ()).await == Ok(true) {
+            _ = asked.agreed.set(());
+        }
+        _ = asked.pins.set(());
+        count
     }
 
     /// Waits for the first comparison with each mint, whether or not its guardians have answered.
@@ -63,12 +72,10 @@ impl Desk {
         let (mint, asked) = mints.find(|(it, _)| it.account() == account)?;
         let ask = || async {
             let proxy = Proxy::default();
+            let follow = follow_guardians(mint, &proxy, GUARDIAN_PATIENCE);
+            let ((), answers) = tokio::join!(follow, self.compare_once(mint, asked));
             // Guardians that the reserve cannot call bring their amendments themselves.
-            let have_called = || self.known.count(mint.id()) > mint.f();
-            let answer = async { have_called() || pins(mint).await.len() > mint.f() };
-            let ((), answer) =
-                tokio::join!(follow_guardians(mint, &proxy, GUARDIAN_PATIENCE), answer);
-            (answer || have_called()).then_some(()).ok_or(())
+            (answers.max(self.known.count(mint.id())) > mint.f()).then_some(()).ok_or(())
         };
         let is_heard = asked.amendments.get_or_try_init(ask).await.is_ok();
         Some((mint.id(), mint.amendments(), is_heard))
