@@ -64,12 +64,27 @@ pub enum Rejection {
     UnknownMint,
     #[error("the reserve is busy: try again shortly")]
     Busy,
-    #[error("the account at the reserve does not hold that much yet")]
+    #[error(
+        "the account at the reserve does not hold that much yet, and this may be made once it does"
+    )]
     NoFunds,
     #[error("the reserve runs from a backup, and takes no transfer until its keeper confirms that")]
     Copy,
     #[error("the row is not of the era that the reserve knows to be open")]
     ClosedEra,
+    #[error(
+        "the reserve has lost movements, and takes no transfer until its keeper's debits are covered"
+    )]
+    Arrears,
+    #[error(
+        "the reserve was moved or restored, and takes no approval that was numbered for its old \
+         board: run the command again, with a harbormint as new as the reserve's"
+    )]
+    OtherSeries,
+    #[error(
+        "the reserve has not heard from the mint's guardians since it started, so deposits wait"
+    )]
+    MintUnheard,
 }
 
 impl Error {
