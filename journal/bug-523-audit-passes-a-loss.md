@@ -16,7 +16,7 @@
 
 **How it showed.** The reserve signed a balance below what its own journal leaves. The fees covered the difference, so the audit listed it and ended with status 0.
 
-**The fix.** That ends with "NOT backed" until as much has been paid in.
+**The fix.** That ends with "NOT backed" whatever has been paid in, since nothing tells whether that came before the loss.
 
 ## What is no bug
 

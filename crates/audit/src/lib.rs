@@ -55,7 +55,7 @@ pub struct Findings {
     /// Whether more than f reports show that the reserve's payouts are not the ledger's. Then it has
     /// paid on a forged receipt, or one of the two has lost history, and sums mean as little.
     pub is_unmatched: bool,
-    /// Whether money has left the account with no movement, and has not been paid in again. Fees may
+    /// Whether money has left the account with no movement. Fees may
     /// cover the sum, but the reserve's books then do not add up.
     pub is_drained: bool,
     /// Set if the reserve has gone back behind the ledger's pin. Deposits and redemptions then wait.
@@ -244,7 +244,7 @@ impl Findings {
             is_overdrawn,
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
             is_unmatched,
-            is_drained: journal.vanished > journal.strays,
+            is_drained: journal.vanished > 0,
             divergence: Divergence::find(answers, federation.f(), journal, credits),
             is_copy: false,
             is_lower_bound: false,

@@ -80,10 +80,10 @@ fn money_that_is_gone_with_no_movement_fails_the_audit_although_the_fees_cover_i
     let answer =
         |guardian| Answer { guardian, totals, is_halted: false, pin: None, certified: None };
     let answers = Vec::from_iter(federation.guardian_ids().map(answer));
-    for (strays, is_made_good) in [(0, false), (6, false), (7, true)] {
+    for strays in [0, 10] {
         let journal = Journal { deposits: 100, vanished: 7, strays, ..Journal::default() };
         let findings = Findings::new(&federation, &answers, &journal, &Credits::default());
-        assert_eq!((findings.shortfall(), findings.is_backed()), (0, is_made_good));
+        assert_eq!((findings.shortfall(), findings.is_backed()), (0, false));
     }
 }
 

@@ -30,8 +30,6 @@ pub struct Command {
     mints: Vec<PathBuf>,
 
     /// What the payer of each transfer is charged on top. Payouts are free.
-    ///
-    /// With 0, a transfer costs 1 once the free ones are used up: see docs/reserve.md.
     #[arg(long, default_value_t = 0, value_name = "AMOUNT")]
     transfer_fee: u64,
 

@@ -15,7 +15,6 @@ use rusqlite::{Connection, Result};
 
 use crate::{
     endorsements::{Delivery, Endorsements, stands},
-    fees::Fees,
     tables::Tables,
 };
 
@@ -25,7 +24,7 @@ use crate::{
 pub(crate) struct Book {
     pub identity: SigningKey,
     pub tables: Tables,
-    pub fees: Fees,
+    pub terms: Terms,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -51,10 +50,8 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, fees: Fees::new(terms), mints };
-        book.tables
-            .replay(|it| count(&mut book.mints, &mut book.fees, &it))
-            .map_err(io::Error::other)?;
+        let mut book = Self { identity, tables, terms, mints };
+        book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
     }
@@ -236,7 +233,7 @@ impl Book {
         } else {
             tables.set_supply(tables.supply()?.try_sub(amount).expect(WITHIN_SUPPLY))?;
         }
-        count(&mut self.mints, &mut self.fees, movement);
+        count(&mut self.mints, movement);
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
         to.map_or(Ok(()), |payee| self.collect_arrears(payee))
     }
@@ -258,8 +255,7 @@ impl Mint {
     }
 }
 
-fn count(mints: &mut BTreeMap<Account, Mint>, fees: &mut Fees, movement: &Movement) {
-    fees.count(movement);
+fn count(mints: &mut BTreeMap<Account, Mint>, movement: &Movement) {
     if let Some(mint) = movement.mint().and_then(|account| mints.get_mut(&account)) {
         mint.turnover.add(movement);
     }

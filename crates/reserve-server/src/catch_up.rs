@@ -31,6 +31,7 @@ use crate::{book::Book, copies::COPY_ADVICE, server::Desk};
 #[derive(Clone, Default)]
 pub(crate) struct Asked {
     pins: SetOnce<()>,
+    heard: SetOnce<()>,
     agreed: SetOnce<()>,
     amendments: OnceCell<()>,
 }
@@ -48,15 +49,22 @@ impl Desk {
         pending().await
     }
 
-    /// Returns how many guardians have answered.
-    async fn compare_once(&self, mint: &Federation, asked: &Asked) -> usize {
-        let (id, f, t, pins) = (mint.id(), mint.f(), mint.t(), pins(mint).await);
-        let count = pins.len();
-        if self.work(move |book| book.meet_pins(id, (f, t), &pins), ()).await == Ok(true) {
+    async fn compare_once(&self, mint: &Federation, asked: &Asked) {
+        let (id, f, t, proxy) = (mint.id(), mint.f(), mint.t(), Proxy::default());
+        let agree = |pins: Vec<Pin>| async move {
+            self.work(move |book| book.meet_pins(id, (f, t), &pins), ()).await == Ok(true)
+        };
+        let ((), first) =
+            tokio::join!(follow_guardians(mint, &proxy, GUARDIAN_PATIENCE), pins(mint, t));
+        let count = first.len();
+        if count > f {
+            _ = asked.heard.set(());
+        }
+        // The first t may be f liars and a guardian that lags.
+        if agree(first).await || count == t && agree(pins(mint, mint.n()).await).await {
             _ = asked.agreed.set(());
         }
         _ = asked.pins.set(());
-        count
     }
 
     /// Waits for the first comparison with each mint, whether or not its guardians have answered.
@@ -70,14 +78,9 @@ impl Desk {
     pub async fn amendments(&self, account: Account) -> Option<(FederationId, Arc<Chain>, bool)> {
         let mut mints = self.mints.iter().zip(&self.asked);
         let (mint, asked) = mints.find(|(it, _)| it.account() == account)?;
-        let ask = || async {
-            let proxy = Proxy::default();
-            let follow = follow_guardians(mint, &proxy, GUARDIAN_PATIENCE);
-            let ((), answers) = tokio::join!(follow, self.compare_once(mint, asked));
-            // Guardians that the reserve cannot call bring their amendments themselves.
-            (answers.max(self.known.count(mint.id())) > mint.f()).then_some(()).ok_or(())
-        };
-        let is_heard = asked.amendments.get_or_try_init(ask).await.is_ok();
+        asked.amendments.get_or_init(|| self.compare_once(mint, asked)).await;
+        // Guardians that the reserve cannot call bring their amendments themselves.
+        let is_heard = asked.heard.initialized() || self.known.count(mint.id()) > mint.f();
         Some((mint.id(), mint.amendments(), is_heard))
     }
 }
@@ -94,23 +97,28 @@ impl Book {
     /// Returns whether the guardians need not be asked again.
     fn meet_pins(&self, mint: FederationId, (f, t): (usize, usize), pins: &[Pin]) -> Result<bool> {
         let lacks = |pin: &Pin| self.tables.extends(pin.head).map(|it| usize::from(!it));
-        if pins.iter().map(lacks).sum::<Result<usize>>()? > f {
-            if !self.tables.is_copy()? && !self.tables.is_excused(mint)? {
+        let lacking = pins.iter().map(lacks).sum::<Result<usize>>()?;
+        if lacking > f {
+            // The guardians of one mint must not stop another's members.
+            if self.federations().count() == 1
+                && !self.tables.is_copy()?
+                && !self.tables.is_excused(mint)?
+            {
                 tracing::error!(%mint, "the journal lacks what guardians have pinned. {COPY_ADVICE}");
                 self.become_copy()?;
             }
-        } else if pins.len() >= t {
+        } else if pins.len() - lacking >= t {
             return self.tables.end_excuse(mint).map(|()| true);
         }
         Ok(false)
     }
 }
 
-/// The pins of the first t guardians that answer.
-async fn pins(mint: &Federation) -> Vec<Pin> {
+/// The pins of the first `count` guardians that answer.
+async fn pins(mint: &Federation, count: usize) -> Vec<Pin> {
     let urls = mint.guardian_ids().zip(mint.roster());
     let calls: FuturesUnordered<_> = urls.map(|(id, it)| pin(mint, id, it.url)).collect();
-    calls.filter_map(ready).take(mint.t()).collect().await
+    calls.filter_map(ready).take(count).collect().await
 }
 
 async fn pin(mint: &Federation, guardian: GuardianId, url: String) -> Option<Pin> {

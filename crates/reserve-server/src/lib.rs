@@ -11,7 +11,6 @@ mod chain;
 mod copies;
 mod endorsements;
 mod excerpts;
-mod fees;
 mod fingerprints;
 mod folder;
 mod local;

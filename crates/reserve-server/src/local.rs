@@ -48,7 +48,7 @@ impl LocalReserve {
         let book = self.book.lock().expect("no call panics");
         let mut copy = Connection::open_in_memory().expect(IN_MEMORY);
         Backup::new(&book.tables.0, &mut copy).and_then(|all| all.step(-1)).expect(IN_MEMORY);
-        Book::open(copy, book.identity.clone(), book.fees.chosen).expect(IN_MEMORY)
+        Book::open(copy, book.identity.clone(), book.terms).expect(IN_MEMORY)
     }
 
     pub(crate) fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {
@@ -85,7 +85,7 @@ impl Reserve for LocalReserve {
 
 impl Accounts for LocalReserve {
     async fn terms(&self) -> Result<Terms, Error> {
-        Ok(self.call(|book| Ok(book.fees.terms())))
+        Ok(self.call(|book| Ok(book.terms)))
     }
 
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {

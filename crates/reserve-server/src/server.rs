@@ -114,7 +114,7 @@ pub async fn serve_on(
         .route("/mints/{mint}/excerpts", post(excerpt))
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
-        .route("/terms", get(show_terms))
+        .route("/terms", get(async move || Json(terms)))
         .route("/folder", get(show_folder))
         .route("/adjustments", post(adjust::<false>))
         .route("/adjustments/replayed", post(adjust::<true>))
@@ -359,14 +359,6 @@ async fn balance(
     let Path(account) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::LOOK_UP).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
-}
-
-async fn show_terms(
-    State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Caller>,
-) -> Reply<Terms> {
-    let payment = caller.book.pay(price::LOOK_UP).await;
-    Ok(Json(desk.call(payment, |book| Ok(book.fees.terms())).await?))
 }
 
 async fn show_folder(

@@ -16,7 +16,7 @@ impl Book {
         let Some(id) = signed.verify(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
-        let (transfer, fee) = (signed.transfer, self.fees.terms().transfer_fee);
+        let (transfer, fee) = (signed.transfer, self.terms.transfer_fee);
         let verdict = |refusal| Ok(Ok(Verdict { transfer: id, refusal }));
         if transfer.claim.is_some() && !self.is_mint(transfer.to) {
             return Ok(Err(Rejection::UnknownMint));
@@ -99,10 +99,12 @@ impl Book {
         Ok(Ok(Verdict { transfer: id, refusal }))
     }
 
-    /// Refuses for a reason that may pass. Without room for a record, it gives no verdict.
+    /// Refuses for a reason that may pass. Without room for a record, a payer gets no verdict.
     fn refuse(&self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
         let Some(room) = self.tables.room_for_refusal(transfer.from)? else {
-            return Ok(Err(Rejection::NoFunds));
+            // No money will come to end a wallet's wait for the faucet, and only play money is at stake.
+            let verdict = Verdict { transfer: id, refusal: Some(refusal) };
+            return Ok(transfer.from.map_or(Ok(verdict), |_| Err(Rejection::NoFunds)));
         };
         self.tables.add_refusal(id.0, refusal)?;
         self.tables.charge_refusal(room, id.0, transfer.expiry())?;
@@ -134,9 +136,7 @@ impl Book {
     fn faucet_gives(&self, amount: Amount) -> Result<bool> {
         let supply_max =
             if amount > FAUCET_LOW_AMOUNT_MAX { FAUCET_LOW_SUPPLY } else { SUPPLY_MAX };
-        Ok(self.fees.chosen.faucet
-            && amount <= FAUCET_AMOUNT_MAX
-            && self.fits(amount, supply_max)?)
+        Ok(self.terms.faucet && amount <= FAUCET_AMOUNT_MAX && self.fits(amount, supply_max)?)
     }
 
     fn fits(&self, amount: Amount, supply_max: Amount) -> Result<bool> {

@@ -135,9 +135,8 @@ async fn a_transfer_that_can_never_be_made_leaves_no_row() {
 async fn keys_without_money_leave_few_rows_and_get_no_verdict_that_could_change() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
     kept.use_up_shared_refusals().await;
-    for transfer in [cast.deposit(5, 0), cast.faucet(5, 0)] {
-        assert_eq!(reserve.transfer(transfer).await, Err(Rejection::NoFunds.into()));
-    }
+    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, Err(Rejection::NoFunds.into()));
+    assert_eq!(reserve.transfer(cast.faucet(5, 0)).await, Err(Refusal::FaucetLimit.into()));
     let rows = ["refusals", "balances", "journal"].map(|it| kept.rows(it));
     assert_eq!(rows, [REFUSALS_SHARED_MAX, 0, 0]);
 }
@@ -209,6 +208,19 @@ fn a_transfer_that_was_rejected_after_a_flood_is_never_made() {
         let kept = Kept::start(0).await;
         kept.use_up_shared_refusals().await;
         overdraw_and_send_again(&kept).await;
+    });
+}
+
+#[test]
+fn one_unit_does_not_grow_the_journal_without_end() {
+    fails(231, "each was stored", async {
+        let kept @ Kept { cast, reserve, .. } = &Kept::start(Terms::default().transfer_fee.0).await;
+        kept.enter(Credit, cast.account(), 1).await.unwrap();
+        for number in 0..100 {
+            let (to, deposit) = (cast.account(), cast.deposit(1, number).transfer);
+            let _ = reserve.transfer(cast.sign(Transfer { to, claim: None, ..deposit })).await;
+        }
+        assert!(kept.rows("journal") <= 100, "each was stored");
     });
 }
 

@@ -20,13 +20,6 @@ pub const REFUSALS_PER_PAYER_MAX: usize = 64;
 /// and all further ones together. Beyond those, a transfer that cannot be made gets no verdict.
 pub const REFUSALS_SHARED_MAX: usize = 512;
 
-/// Without a fee, so many transfers are free at first, which is about 70 MB of the journal,
-pub const FREE_TRANSFERS: u64 = 1 << 18;
-/// and as many again each time that the keeper has entered so many credits.
-pub const CREDITS_PER_FREE_TRANSFERS: u64 = 1 << 13;
-/// What the others cost.
-pub const TRANSFER_FEE_MIN: Amount = Amount(1);
-
 /// Redemptions in one delivery. A guardian has one delivery under way, and needs up to two to learn
 /// of a payout, so this is what it can do in two round trips.
 pub const DELIVERY_PAYOUTS_MAX: usize = 8192;

@@ -149,6 +149,12 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals()
         until_all(local, |it| it.pin.head.length == 4);
 
         put_back(local, r#"rm -r "$1"; mv "$2" "$1""#);
+        let noticed = async {
+            while member.reserve.is_copy().await != Ok(true) {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(crate::harness::PATIENCE, noticed).await.unwrap();
         assert_eq!(pay(2).await.map_err(|it| it.code()), Err(626));
         assert_eq!(member.reserve.minutes().await.unwrap().approvals, []);
 
