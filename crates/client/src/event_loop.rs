@@ -22,6 +22,7 @@ use crate::{
     caller::{Caller, tell_all},
     context::Context,
     doubt::{Doubt, resolve},
+    eras::Eras,
     event::{Call, Event},
     evidence::{Evidence, Said},
     heads::Heads,
@@ -59,6 +60,7 @@ struct EventLoop<E> {
     requests: PendingRequests,
     polls: BTreeMap<Digest, Poll>,
     heads: Heads,
+    eras: Eras,
     throttle: Arc<Mutex<Throttle>>,
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
@@ -132,6 +134,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             requests: PendingRequests::default(),
             polls: BTreeMap::new(),
             heads: Heads::new(n),
+            eras: Eras::new(n),
             throttle,
             finishers: Vec::new(),
             lingering_max: calls_max,
@@ -188,7 +191,10 @@ impl<E: Runtime> EventLoop<E> {
     }
 
     fn is_idle(&self) -> bool {
-        self.requests.is_empty() && self.polls.is_empty() && self.context.cross_checks.is_idle()
+        self.requests.is_empty()
+            && self.polls.is_empty()
+            && self.context.cross_checks.is_idle()
+            && !self.eras.is_waiting(&self.context)
     }
 
     fn wake_at(&self) -> Option<SystemTime> {
@@ -245,6 +251,7 @@ impl<E: Runtime> EventLoop<E> {
                 for proof in context.evidence.proofs() {
                     context.sessions.send(guardian, Query::Accuse(Box::new(proof)));
                 }
+                self.eras.ask(guardian, context);
                 self.requests.wake_all(|_| ());
                 self.sweep_at = context.now;
             }
@@ -261,6 +268,7 @@ impl<E: Runtime> EventLoop<E> {
                 }
             }
             News::Statements(statements, _permit) => {
+                self.eras.note(&statements[0], context);
                 let proofs = self.heads.note(&statements, context.now, context.federation.f());
                 self.convict(proofs);
                 self.hear(statements);
@@ -283,6 +291,8 @@ impl<E: Runtime> EventLoop<E> {
                         pending.hear(said, context);
                     }
                 });
+            } else if let Statement::Open(open) = *said.statement() {
+                self.eras.hear(open, said.attested.attestation, &mut self.context);
             } else if let Some(key) = poll::key_of(said.statement()) {
                 if let Statement::Deposited(deposit) = said.statement() {
                     self.context.owed.hear(said.guardian(), deposit.transfer);

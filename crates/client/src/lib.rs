@@ -18,6 +18,7 @@ mod caller;
 mod config;
 mod context;
 mod doubt;
+mod eras;
 mod error;
 mod event;
 mod event_loop;

@@ -189,7 +189,6 @@ impl Link {
             }
         };
         if self.ready.is_some() {
-            // In a frame of its own, since a guardian that does not know it ignores the whole frame.
             self.send(&mut sender, &[Query::ExplainReadiness]).await?;
         }
         let mut ask_ready = Box::pin(ready_timer(Duration::ZERO));
@@ -223,7 +222,9 @@ impl Link {
 
     async fn send(&self, sender: &mut Sender<impl Sink>, queries: &[Query]) -> Result<(), End> {
         let mut frames = Vec::new();
-        pack(queries, &mut frames);
+        for together in queries.chunk_by(|a, b| !a.needs_own_frame() && !b.needs_own_frame()) {
+            pack(together, &mut frames);
+        }
         for frame in frames {
             self.show(Direction::Sent, &frame);
             sender.send(frame).await?;
