@@ -20,6 +20,7 @@ mod returning;
 mod seats;
 mod slow_network;
 mod strangers;
+mod thaw;
 mod window;
 mod work;
 mod workers;
