@@ -90,7 +90,8 @@ impl Eras {
         };
         let behind =
             self.guardians.iter().filter_map(|it| it.latest).filter(|it| *it < era(&said.attested));
-        context.federation.committee().includes_honest(behind.count())
+        era(&said.attested) > self.begun
+            && context.federation.committee().includes_honest(behind.count())
     }
 
     fn challenges(&self) -> impl Iterator<Item = &Challenge> {
