@@ -30,12 +30,13 @@ use crate::{
         BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
         RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
-    link::{Link, News, Ready},
+    link::{Link, News},
     metrics::Metrics,
     owed::Owed,
     pace::Pace,
     pending_requests::PendingRequests,
     poll::{self, Poll},
+    readiness::{Ready, Service},
     receipts::Receipts,
     sessions::{Sessions, State},
     shares::{self, Combination, Lies},
@@ -120,6 +121,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             sessions: Sessions::new(n),
             owed: Owed::new(n),
             pace: Pace::new(n, runtime.next_u32() as usize),
+            service: Service::new(ready),
             signers: Signers::new(n, t),
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::new(shown.map(|shown| *shown)),
@@ -257,6 +259,7 @@ impl<E: Runtime> EventLoop<E> {
             }
             News::Disconnected => {
                 context.sessions.set(guardian, State::Dialling);
+                context.service.lost_session(guardian, context.federation.f());
                 self.requests.wake_all(|e| e.lost_session(guardian, context.now));
                 self.polls.values_mut().for_each(|poll| poll.lost_session(guardian));
                 self.sweep_at = context.now;
@@ -334,7 +337,7 @@ impl<E: Runtime> EventLoop<E> {
                 self.context.owed.hear(guardian, transfer);
             }
             // The link has noted it.
-            Notice::Ready(_) | Notice::OnlySigns => {}
+            Notice::Ready(_) | Notice::OnlySigns => self.context.service.review(self.context.now),
         }
     }
 
@@ -345,7 +348,7 @@ impl<E: Runtime> EventLoop<E> {
         self.convict(lies.proofs);
         for (id, combination) in combinations {
             self.requests.update(id, &mut self.context, |pending, context| {
-                pending.combined(combination, lies.liars, context.now)
+                pending.combined(combination, lies.liars, context)
             });
         }
     }

@@ -37,6 +37,7 @@ mod poll;
 mod price;
 mod queue_delay;
 mod quorum;
+mod readiness;
 mod readings;
 mod receipts;
 mod sessions;

@@ -25,6 +25,7 @@ use crate::{
         WRITE_QUERIES_MAX,
     },
     price,
+    readiness::Ready,
     sessions::Set,
 };
 
@@ -39,14 +40,6 @@ pub struct Link {
     pub events: mpsc::UnboundedSender<Event>,
     /// The guardians that say that they are ready, if we ask. Each link keeps its own guardian's part.
     pub ready: Option<watch::Sender<Ready>>,
-}
-
-/// The guardians that are ready, by their own word.
-#[derive(Default)]
-pub struct Ready {
-    pub signing: Set,
-    /// Those of them that take new requests.
-    pub admitting: Set,
 }
 
 /// What a link tells the event loop.
@@ -274,7 +267,7 @@ impl Link {
 
     fn set_ready(&self, said: Notice) {
         let Some(ready) = &self.ready else { return };
-        ready.send_modify(|Ready { signing, admitting }| {
+        ready.send_modify(|Ready { signing, admitting, .. }| {
             let put = |set: &mut Set, is_in| match is_in {
                 true => _ = set.insert(self.guardian),
                 false => set.remove(self.guardian),

@@ -61,7 +61,7 @@ pub enum Conduct {
     PausesDeposits,
     /// Says that it is ready though the mint has stalled.
     AlwaysReady,
-    /// Says that it turns new requests away.
+    /// Turns new requests away, and says so.
     OnlySigns,
     /// Sends 100 KB of notices that nobody asked for with each block.
     Babbles,
@@ -280,7 +280,9 @@ impl State {
         let rejected = |rejection| Notice::Rejected { id, rejection };
         match self.conduct[me] {
             Conduct::Dead | Conduct::Mute | Conduct::Censors => {}
-            Conduct::Busy => self.notify(me, Notice::Busy { id, retry_after_ms: 250 }),
+            Conduct::Busy | Conduct::OnlySigns => {
+                self.notify(me, Notice::Busy { id, retry_after_ms: 250 })
+            }
             Conduct::NoPayoutRoom if request.terms.payout.is_some() => {
                 self.notify(me, Notice::NoPayoutRoom(id));
             }
