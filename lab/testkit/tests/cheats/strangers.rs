@@ -19,8 +19,9 @@ use harbormint_protocol::{
     *,
 };
 use harbormint_reserve::{Accounts, Transfer};
-use harbormint_testkit::{draft::Draft, simulator::runtime::Context};
+use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::{price as wire, session};
+use rand::RngExt;
 
 use crate::world::{FREE_TIME_PER_SECOND, World, behind_proxy, simulate};
 
@@ -98,7 +99,7 @@ fn a_session_that_has_earned_it_shares_batches_until_its_forgeries_have_used_tha
         };
         let sound = |client| Box::pin(async move { assert!(deposit(client).await.is_ok()) });
         let forged = || async {
-            let rejected = submit(&turncoat, &forgery(&world.federation)).await;
+            let rejected = submit(&turncoat, &forgery(world)).await;
             assert!(
                 matches!(rejected, Err(Error::Rejected(Rejection::ForgedNote))),
                 "{rejected:?}"
@@ -214,25 +215,33 @@ pub async fn submit(client: &Quorum, request: &Arc<Request>) -> Result<Answer, E
 /// A sound request with as many outputs as there can be.
 pub async fn largest_deposit(world: &World, client: &Quorum) -> Arc<Request> {
     let (federation, amount) = (&world.federation, Amount(OUTPUTS_MAX as u64));
-    let (bank, [owner, claim]) = (federation.charter().reserve.identity, [(); 2].map(|()| key()));
+    let (bank, [owner, claim]) =
+        (federation.charter().reserve.identity, [(); 2].map(|()| key(world)));
     let pay_in = Transfer::deposit(owner.public(), federation.account(), amount, claim.public());
     for transfer in [Transfer::faucet(owner.public(), amount, Nonce([0; 32])), pay_in] {
         world.reserve().transfer(transfer.sign(&bank, &owner)).await.unwrap();
     }
-    let mut draft = Draft::new(federation, [Denomination::new(0).unwrap()]);
-    draft.terms.outputs = vec![draft.terms.outputs[0]; OUTPUTS_MAX];
-    draft.claim(client.attest_deposit(pay_in.id(&bank)).await.unwrap(), &claim)
+    let (terms, tag) = terms(world, OUTPUTS_MAX);
+    let deposit = client.attest_deposit(pay_in.id(&bank)).await.unwrap();
+    Arc::new(Request::deposit(federation.id(), deposit, &claim, terms, &tag))
 }
 
 /// A request that is sound in all but its note's signature, which is a valid point.
-fn forgery(federation: &Federation) -> Arc<Request> {
-    let (denomination, key) = (Denomination::new(0).unwrap(), key());
-    let draft = Draft::new(federation, [denomination]);
-    let (keyset, signature) = (draft.terms.keyset, draft.terms.outputs[0].blinded);
-    let note = Note { keyset, denomination, serial: Serial::of(&key), signature };
-    draft.spend(&[OwnedNote { note, key }])
+fn forgery(world: &World) -> Arc<Request> {
+    let ((terms, tag), key) = (terms(world, 1), key(world));
+    let (denomination, signature) = (terms.outputs[0].denomination, terms.outputs[0].blinded);
+    let note = Note { keyset: terms.keyset, denomination, serial: Serial::of(&key), signature };
+    Arc::new(Request::spend(world.federation.id(), &[OwnedNote { note, key }], terms, &tag))
 }
 
-fn key() -> SigningKey {
-    SigningKey::random(&mut rand::rng())
+/// Terms that ask so many `times` for one note, and their tag's key. A `Draft` would follow no seed.
+fn terms(world: &World, times: usize) -> (Terms, SigningKey) {
+    let seed = world.runtime.child("secret").random();
+    let output = OutputSecret::from_seed(Denomination::new(0).unwrap(), &seed).output();
+    let (tag, keyset) = (key(world), world.federation.active_keyset().id());
+    (Terms { tag: Tag::of(&tag), keyset, outputs: vec![output; times], payout: None }, tag)
+}
+
+fn key(world: &World) -> SigningKey {
+    SigningKey::random(&mut world.runtime.child("key"))
 }
