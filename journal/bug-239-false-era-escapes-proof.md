@@ -19,6 +19,7 @@ A guardian answers from its list of eras, and not from its head, which keeps the
 **Why it names no honest guardian.** An operator approves a restart only once its own guardian has sealed, and a sealed guardian answers nobody. So once an era has begun, t cannot call an earlier one open.
 That is the property `OneHistory` of the model of eras, whose cases E1 and E2 cover guardians and a reserve that go back. Answers cannot be gathered beforehand, since the nonce follows from the suspect's signature.
 The model's limit L8 is this proof's too: if the reserve and more than f guardians go back to before a restart, the old era opens again, and its guardians contradict all that was said in the new.
+See also bugs [585](bug-585-false-era-after-a-rollback.md) and [586](bug-586-hash-that-looks-like-a-stamp.md).
 
 **The cost.** A query, a statement and a kind of proof. A client looks at the stamp of each bulletin. The query and all accusations have frames of their own, since `c2d3a44` ignores a frame that it cannot read.
 So the proof needs t upgraded guardians. A guardian that holds one cannot go back to an earlier release until the file is moved out of `proofs/`.

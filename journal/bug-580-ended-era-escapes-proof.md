@@ -8,5 +8,6 @@
 2. It cheats. Era 0 ended at 100.
 
 Every signature that a client or the other guardians hold is the same in both, and so is its time. Only guardian 6 could show block 101, and its silence proves nothing, since it may have lost its disk too.
+The same holds for a lie at a position that the restart kept, since era 0 may have forked.
 
 **The test.** protocol: `a_lie_that_names_an_era_which_has_ended_convicts`, which is expected to fail.

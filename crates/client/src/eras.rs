@@ -10,7 +10,7 @@ use crate::{context::Context, evidence::Said, pace::since, sessions::Set};
 
 pub struct Eras {
     guardians: Vec<Named>,
-    /// The latest era that t guardians have called open.
+    /// The latest era that t guardians have called open, or an honest one has named.
     begun: u32,
     convicted: Set,
 }
@@ -48,6 +48,10 @@ impl Eras {
         if number > named.boldest.as_ref().map_or(self.begun, |said| era(&said.attested)) {
             named.boldest = Some(Said { attested: attested.clone(), at: context.now });
         }
+        let alike = self.guardians.iter().filter(|it| it.latest >= Some(number));
+        if number > self.begun && context.federation.committee().includes_honest(alike.count()) {
+            self.begun = number;
+        }
         let suspects = context.federation.guardian_ids().filter(|it| self.is_suspect(*it, context));
         for suspect in Set::from_iter(suspects).without(self.convicted).iter() {
             let named = &mut self.guardians[suspect.index()];
@@ -71,8 +75,8 @@ impl Eras {
             slot.as_mut().and_then(|it| it.count(open, attestation, context.federation.t()));
         let Some(truth) = truth else { return };
         let Said { attested: lie, at } = slot.take().expect("it has just counted").said;
-        self.begun = open.number;
-        if open.number < era(&lie) {
+        self.begun = self.begun.max(open.number);
+        if self.begun < era(&lie) {
             self.convicted.insert(lie.attestation.guardian());
             context.convict(Proof::FalseEra { lie, truth }, at);
         }

@@ -79,12 +79,15 @@ impl LedgerHead {
         number.map_or(0, |number| u32::from_le_bytes(*number))
     }
 
-    /// The same, with the era's number written over the head's first bytes. Era 0 has no stamp.
+    /// The same, with the era's number written over the head's first bytes. Era 0 has no stamp,
+    /// and a hash of that era that looks like one is changed, or it would convict whoever signs it.
     #[must_use]
     pub fn stamped(mut self, era_number: u32) -> Self {
         if era_number > 0 {
             let stamp = STAMP.into_iter().chain(era_number.to_le_bytes());
             self.head.0.iter_mut().zip(stamp).for_each(|(byte, new)| *byte = new);
+        } else if self.head.0.starts_with(&STAMP) {
+            self.head.0[0] ^= 1;
         }
         self
     }

@@ -159,6 +159,20 @@ fn the_first_to_stamp_a_new_era_is_not_named_and_holds_up_nobody() {
 }
 
 #[test]
+fn an_era_that_has_served_is_not_called_false_when_most_guardians_go_back_to_before_it() {
+    simulate(async |scene| {
+        for (request, eras) in [(0, [1; 7]), (1, [1, 1, 0, 0, 0, 0, 0])] {
+            scene.fakes.state().era = eras;
+            scene.fakes.state().open_era = eras.map(Some);
+            scene.reissue(request, Route::Any).await;
+            scene.sleep(1_000).await;
+        }
+        scene.quorum.finish().await.unwrap();
+        assert_eq!(scene.convicted(), []);
+    });
+}
+
+#[test]
 fn a_false_head_is_outvoted() {
     simulate(async |scene| {
         scene.fakes.set(0, Conduct::FalseHead);

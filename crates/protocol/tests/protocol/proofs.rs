@@ -320,6 +320,13 @@ fn a_lie_that_names_an_era_which_never_began_convicts() {
 }
 
 #[test]
+fn a_hash_of_the_first_era_that_looks_like_a_stamp_convicts_nobody() {
+    let ground = mark(9, "true").stamped(7);
+    let lie = MINT.say_at(HONEST, ground.stamped(0), Statement::Checked(reading(9, Vec::new())));
+    assert_fails(Proof::FalseEra { truth: challenge(&lie, 0, 2..7), lie });
+}
+
+#[test]
 fn an_era_that_has_begun_cannot_be_made_to_look_false() {
     let say = |position, era| {
         let read = Statement::Checked(reading(position, Vec::new()));
