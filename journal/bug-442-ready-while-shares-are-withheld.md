@@ -1,6 +1,6 @@
 # Bug 442: the mint was called open while withheld shares halted it
 
-**Mended at gateways. Guardians cannot know.** Known since [bug 10](bug-10-status-says-open.md).
+**Mended at gateways. Not built for guardians.** Known since [bug 10](bug-10-status-says-open.md).
 
 **How it showed.** One of seven guardians was down, and two voted but withheld their shares, which makes more than f faults. No note was issued, and every guardian and gateway said that the mint was open.
 
@@ -17,6 +17,9 @@ It goes on asking for that one request's shares after its member has left, so it
 2. The two are honest, and the mint serves. The gateway is a stranger's, and lies.
 
 An honest guardian hears the same in both. To believe the gateway would let anybody raise a false alarm.
+
+**What was not built.** That pair covers only cheats that give shares to guardians. A guardian that collected its peers' shares would notice those that withhold from everybody, as in the open test.
+It could also heed listed gateways, which prove their keys. And at a gateway any served request ends the doubt, so cheats that serve a few of their own hide that they withhold from the rest.
 
 **The tests.** client: `missing_or_bad_shares_close_the_mint_until_they_come_though_nobody_asks_any_more`. cheats: `a_gateway_notices_that_withheld_shares_halt_the_mint_and_that_it_is_back`.
 `guardians_notice_that_withheld_shares_halt_the_mint` is expected to fail.

@@ -337,7 +337,7 @@ impl<E: Runtime> EventLoop<E> {
                 self.context.owed.hear(guardian, transfer);
             }
             // The link has noted it.
-            Notice::Ready(_) | Notice::OnlySigns => self.context.service.review(self.context.now),
+            Notice::Ready(_) | Notice::OnlySigns => {}
         }
     }
 

@@ -108,14 +108,11 @@ impl PendingRequest {
         for (guardian, notice) in mem::take(&mut self.unread) {
             self.heed(guardian, notice, context);
         }
-        let fails = |submission: &mut Submission| {
-            let failure = submission.failure(context);
-            if self.decided_at.is_none() {
-                submission.report_drop(failure.as_ref(), context);
-            }
-            failure
-        };
-        dismiss(&mut self.submissions, fails, |submission| submission.caller);
+        dismiss(
+            &mut self.submissions,
+            |submission| submission.failure(context),
+            |submission| submission.caller,
+        );
         dismiss(&mut self.collectors, |caller| caller.lost_hope(context), |caller| caller);
         if self.submissions.is_empty()
             && self.collectors.is_empty()
@@ -208,7 +205,6 @@ impl PendingRequest {
             }
             (Some(Outcome::Accepted(receipt)), Stage::Asking) => {
                 self.stage = Stage::Gathering(context.now);
-                context.service.accepted(receipt.fact.position, context.now);
                 if let Some(submission) = self.submissions.first() {
                     context.receipts.insert(&submission.request, receipt);
                     // An old request is answered without being ordered, which says nothing of pace.

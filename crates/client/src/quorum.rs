@@ -117,14 +117,14 @@ impl Quorum {
 
     /// How many of them say that they are ready, given [`Config::asks_ready`]. The mint needs t.
     ///
-    /// This count and the next leave out those whose word the client's own requests have disproved.
+    /// It leaves out those for want of whose shares the client's own requests get no notes.
     pub fn ready(&self) -> usize {
         self.0.ready.borrow().signers()
     }
 
     /// How many of those also take new requests. The mint needs one.
     pub fn admitting(&self) -> usize {
-        self.0.ready.borrow().admitters(self.federation().f())
+        self.0.ready.borrow().admitting.len()
     }
 
     /// Waits until there are sessions with `count` guardians.

@@ -17,47 +17,6 @@ async fn ask_in_vain(scene: &Scene) {
     assert!(!matches!(first, Either::Left((Ok(_), _))));
 }
 
-/// All disks are short, except perhaps that of guardian 0.
-async fn leave_room_to_one(scene: &Scene, conduct: Conduct) {
-    (1..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::OnlySigns));
-    scene.fakes.set(0, conduct);
-    scene.sleep(4_000).await;
-}
-
-#[test]
-fn a_claim_of_room_counts_no_more_once_a_request_has_come_to_nothing() {
-    for conduct in [Conduct::Censors, Conduct::Busy, Conduct::Rejects, Conduct::Refuses] {
-        as_gateway(async |scene| {
-            leave_room_to_one(scene, conduct).await;
-            ask_in_vain(scene).await;
-            assert_eq!(scene.quorum.admitting(), 0, "{conduct:?}");
-            scene.sleep(20_000).await;
-            assert_eq!(scene.quorum.admitting(), 0, "{conduct:?}");
-            scene.fakes.set(3, Conduct::Honest);
-            scene.sleep(1_000).await;
-            assert_eq!(scene.quorum.admitting(), 1);
-        });
-    }
-}
-
-#[test]
-fn the_one_guardian_with_room_counts_whatever_strangers_send_and_again_after_a_busy_spell() {
-    as_gateway(async |scene| {
-        leave_room_to_one(scene, Conduct::Busy).await;
-        ask_in_vain(scene).await;
-        scene.fakes.set(0, Conduct::Honest);
-        scene.sleep(31_000).await;
-        assert_eq!(scene.quorum.admitting(), 1);
-        for request in
-            [keys::request(1), keys::damaged(&keys::request(2)), keys::rival(1), keys::request(1)]
-        {
-            let _ = scene.submit(request, Route::Any).await;
-            scene.sleep(4_000).await;
-            assert_eq!((scene.quorum.admitting(), scene.quorum.ready()), (1, 7));
-        }
-    });
-}
-
 #[test]
 fn missing_or_bad_shares_close_the_mint_until_they_come_though_nobody_asks_any_more() {
     for conduct in [Conduct::WithholdsShares(1), Conduct::WrongShares(1), Conduct::TooFewShares] {
