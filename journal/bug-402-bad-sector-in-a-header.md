@@ -8,6 +8,7 @@
 
 **The fix.** The test reads the whole file. At a start, such a file gets a second name in the quarantine, and is replaced at one stroke by a transcript: a new header, and every sector that can be read.
 Any other becomes zeros, which the file's reader treats as it does all rot. To move the file aside would have cost the whole log, or all votes, for a header that holds nothing.
+A log with unreadable records is [moved aside](bug-588-zeros-pass-for-a-torn-write.md) all the same.
 An error that passes, or that a new file meets too, still stops the guardian and changes nothing.
 
 **The cost.** Room for one copy of the file. A header that cannot be read tells no version, so the other files speak for it.

@@ -93,6 +93,12 @@ impl Folder {
                 let is_suspect = matches!(partition, Partition::WATERMARK | Partition::PEERS)
                     || self.at_path(&file, read_header).is_err();
                 if is_suspect && self.has_bad_sector(&file) {
+                    // Zeros at a log's end could pass for a torn write, so its reader must meet the error.
+                    if partition == Partition::LOG
+                        && self.at_path(&file, |path| read_from(path, HEADER_BYTES)).is_err()
+                    {
+                        continue;
+                    }
                     tracing::warn!("{file} has a bad sector: writing the file anew");
                     self.quarantine().keep_unread(disk, partition, &name).await?;
                     self.transcribe(&file, &file, partition.version)?;
@@ -132,7 +138,7 @@ impl Folder {
             // The runtime passes over a file with such a name.
             let trial = path.with_added_extension("trial");
             fs::write(&trial, [0; 2 * HEADER_BYTES as usize])?;
-            let read = read_through(&trial);
+            let read = read_from(&trial, 0);
             fs::remove_file(trial).and(read)
         };
         self.at_path(file, try_one).is_ok()
@@ -140,7 +146,7 @@ impl Folder {
 
     /// Whether reading `file` fails again as it does on a bad sector, on a disk that works otherwise.
     pub(crate) fn has_bad_sector(&self, file: &str) -> bool {
-        let read = self.root.as_ref().map(|root| read_through(&root.join(file)));
+        let read = self.root.as_ref().map(|root| read_from(&root.join(file), 0));
         matches!(read, Some(Err(error)) if error.raw_os_error() == Some(EIO))
             && self.reads_beside(file)
     }
@@ -171,19 +177,10 @@ impl Folder {
         let from = self.at_path(file, |path| File::open(path))?;
         self.at_path(copy, |to| {
             // The runtime passes over a file with such a name.
-            let (draft, len) = (to.with_added_extension("new"), from.metadata()?.len());
-            let mut writer = BufWriter::new(File::create(&draft)?);
-            writer.write_all(&header(version))?;
-            for offset in (HEADER_BYTES..len).step_by(SECTOR_BYTES) {
-                let sector = &mut [0; SECTOR_BYTES][..SECTOR_BYTES.min((len - offset) as usize)];
-                match from.read_exact_at(sector, offset) {
-                    Err(error) if error.raw_os_error() == Some(EIO) => sector.fill(0),
-                    read => read?,
-                }
-                writer.write_all(sector)?;
-            }
-            writer.into_inner()?.sync_all()?;
-            fs::rename(draft, to)?;
+            let draft = to.with_added_extension("new");
+            write_transcript(&from, &draft, version)
+                .and_then(|()| fs::rename(&draft, to))
+                .inspect_err(|_| drop(fs::remove_file(&draft)))?;
             to.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
         })
     }
@@ -253,13 +250,27 @@ fn header(version: u16) -> Vec<u8> {
     header
 }
 
+fn write_transcript(from: &File, to: &Path, version: u16) -> io::Result<()> {
+    let (len, mut writer) = (from.metadata()?.len(), BufWriter::new(File::create(to)?));
+    writer.write_all(&header(version))?;
+    for offset in (HEADER_BYTES..len).step_by(SECTOR_BYTES) {
+        let sector = &mut [0; SECTOR_BYTES][..SECTOR_BYTES.min((len - offset) as usize)];
+        match from.read_exact_at(sector, offset) {
+            Err(error) if error.raw_os_error() == Some(EIO) => sector.fill(0),
+            read => read?,
+        }
+        writer.write_all(sector)?;
+    }
+    writer.into_inner()?.sync_all()
+}
+
 fn read_header(path: &Path) -> io::Result<Vec<u8>> {
     let mut header = Vec::new();
     File::open(path)?.take(HEADER_BYTES).read_to_end(&mut header).map(|_| header)
 }
 
-fn read_through(path: &Path) -> io::Result<()> {
-    let (file, mut buffer, mut offset) = (File::open(path)?, vec![0; 1 << 20], 0);
+fn read_from(path: &Path, mut offset: u64) -> io::Result<()> {
+    let (file, mut buffer) = (File::open(path)?, vec![0; 1 << 20]);
     while let len @ 1.. = file.read_at(&mut buffer, offset)? {
         offset += len as u64;
     }

@@ -330,6 +330,24 @@ fn a_file_that_cannot_be_deleted_does_not_pass_for_gone() {
 }
 
 #[test]
+fn a_transcript_that_finds_no_room_leaves_no_draft() {
+    let root = tempfile::tempdir().unwrap();
+    let quarantine = Folder::at(root.path()).quarantine();
+    let config = runtime::Config::new().with_storage_directory(root.path());
+    runtime::Runner::new(config).start(async |disk| {
+        let (aside, copy) = (root.path().join(COPIES.name), [A, &[0; 16]].concat());
+        fs::create_dir(&aside).unwrap();
+        fs::write(root.path().join(COPIES.path(&copy)), [7; 5000]).unwrap();
+        let transcript = root.path().join(COPIES.path(&[&copy[..], b"~"].concat()));
+        std::os::unix::fs::symlink("/dev/full", transcript.with_extension("new")).unwrap();
+        for opened in [0, 1] {
+            assert_eq!(quarantine.open_copies(&disk, LOG, A).await.unwrap().len(), opened);
+            assert_eq!(fs::read_dir(&aside).unwrap().count(), 1);
+        }
+    });
+}
+
+#[test]
 fn another_version_in_any_partition_is_refused() {
     for &partition in Partition::ALL {
         Runner::default().start(async |disk| {

@@ -2,6 +2,8 @@
 
 use std::{fs, os::unix::fs::MetadataExt, process::Command};
 
+use harbormint_protocol::EpochRules;
+
 use crate::{
     folder::{self, HEADER_BYTES},
     stage::{SHORT_EPOCHS, Stage, node, play},
@@ -20,6 +22,15 @@ fn a_guardian_starts_although_a_files_header_cannot_be_read() {
 fn a_guardian_starts_although_its_watermarks_and_its_peers_votes_cannot_be_read() {
     play(4, SHORT_EPOCHS, |stage| {
         assert_serves_without(stage, &["ordering-synced", "ordering-peers"], 2 * HEADER_BYTES);
+    });
+}
+
+#[test]
+fn an_unreadable_log_without_header_or_watermark_is_not_taken_for_a_torn_write() {
+    play(4, EpochRules::default(), |stage| {
+        let kinds = ["ordering-log", "ordering-synced", "ordering-peers"];
+        assert_serves_without(stage, &kinds, u32::MAX.into());
+        assert!(stage.log(3).contains("its blocks will be fetched again"));
     });
 }
 

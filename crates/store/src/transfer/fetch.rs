@@ -121,7 +121,14 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         let part = |chunk| Part { file: wanted.hash, chunk };
         let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
         let known = match file.chunk_hashes() {
-            None => self.files.hashes_set_aside(wanted).await?,
+            None => {
+                let turn = turn.clone();
+                let find = |files: Files<E>| async move {
+                    let _turn = turn;
+                    files.hashes_set_aside(wanted).await
+                };
+                self.files.offload(find).await?
+            }
             known => known,
         };
         let hashes = &match known {
