@@ -22,6 +22,7 @@ mod images;
 mod keeper;
 mod line;
 mod link;
+mod lost_block;
 mod muting;
 mod notes;
 mod notices;
