@@ -57,7 +57,8 @@ fn assert_serves_without(stage: &mut Stage, kinds: &[&str], bytes: u64) {
         ("BAD_BYTES", bytes.to_string().into()),
     ]);
     stage.start(&[3]);
-    assert!(!stage.status(3).unwrap().lost_disk);
+    let loses_records = kinds.contains(&"ordering-log") && bytes > HEADER_BYTES;
+    assert_eq!(stage.status(3).unwrap().lost_disk, loses_records);
     assert_eq!(folder::files(&data.join("damaged-ordering-peers")).len(), 2);
     stage.rely_on(3);
 }
