@@ -323,6 +323,11 @@ impl<E: Runtime> Files<E> {
         self.offload(|files| async move { files.check(&file, |_| ()).await }).await
     }
 
+    /// Whether the quarantine has a copy of this file.
+    pub(crate) async fn is_set_aside(&self, hash: Hash) -> Result<bool, Error> {
+        Ok(self.0.quarantine.entries(&self.0.context).await?.iter().any(|it| it.name == hash))
+    }
+
     /// The file's chunk hashes, if a copy in the quarantine has them. A repair that was cut short
     /// may have left them nowhere else.
     pub(crate) async fn hashes_set_aside(

@@ -121,7 +121,7 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         let part = |chunk| Part { file: wanted.hash, chunk };
         let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
         let known = match file.chunk_hashes() {
-            None => {
+            None if self.files.is_set_aside(wanted.hash).await? => {
                 let turn = turn.clone();
                 let find = |files: Files<E>| async move {
                     let _turn = turn;
