@@ -43,6 +43,11 @@ export function refuseUnlessDue(purse: Purse, { terms }: PaymentRequest): void {
   const names = [NAME.paid(digestOf(terms)), NAME.locked(terms.payee, terms.amount)];
   const first = operationsNamed(purse, names).find(Boolean);
   if (first) throw new AlreadyPaid(first);
+  if (purse.hasMetOther && !terms.deliverTo)
+    throw new Problem(
+      Code.mustRestore,
+      "Another device with your 12 words may have paid this request. Nothing was paid now. Pay it from there, or restore this wallet first.",
+    );
   if (isExpired(terms))
     throw new Problem(
       Code.expired,

@@ -5,6 +5,7 @@ import type { Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import type { PaymentRequest, Refusal, Terms } from "../protocol/payments.ts";
+import type { Request } from "../protocol/request.ts";
 import type { Receipt } from "../protocol/statements.ts";
 import type { Draft } from "./drafts.ts";
 import type { Held } from "./purse.ts";
@@ -58,7 +59,11 @@ interface Kinds {
   receiveLocked: Receiving;
   redeem: {
     /** With no account, each of its requests pays a fresh one of the member's own. */
-    subject: { payout: { account: Hex | null; amount: bigint } };
+    subject: {
+      payout: { account: Hex | null; amount: bigint };
+      /** Its accepted requests by their ids, until the reserve has paid them. */
+      unpaid?: Record<Hex, Request>;
+    };
     state: AtMint<"spending"> | Step<"delivering"> | Ended<"done"> | Stopped<"failed">;
   };
   change: {
@@ -83,7 +88,8 @@ interface Kinds {
     state:
       | (Step<"searching"> & { search: Search })
       | (Ended<"offered"> & { payees: Payee[]; found: Pick<Held, "serial" | "denomination">[] })
-      | Ended<"done">
+      /** An offer `hasLapsed` if all of its money was spent first. */
+      | (Ended<"done"> & { hasLapsed?: boolean })
       | AtMint<"reissuing">
       | Stopped<"failed">;
   };
@@ -207,6 +213,7 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   found: true,
   refused: true,
   isAllBack: true,
+  hasLapsed: true,
   unanswered: true,
   claimed: true,
   token: true,

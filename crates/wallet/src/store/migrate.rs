@@ -12,7 +12,7 @@ use harbormint_reserve::{Refusal, SignedTransfer};
 use super::{SCHEMA, Store, Suspicion, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
-    operation::InFlight,
+    counters::Counters, operation::InFlight,
 };
 
 const FROM_2_TO_5: &str = "
@@ -36,6 +36,12 @@ const FROM_6_TO_7: &str = "
     ALTER TABLE wallet ADD COLUMN leaps INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE wallet ADD COLUMN others_notice BLOB;
     ALTER TABLE wallet ADD COLUMN checksum BLOB NOT NULL DEFAULT x'';
+";
+const FROM_7_TO_8: &str = "
+    ALTER TABLE wallet ADD COLUMN met_other_device INTEGER NOT NULL DEFAULT 0;
+    CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;
+    CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
+    CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 ";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
@@ -88,10 +94,22 @@ enum Status5 {
 impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
         match version {
-            6 => self.connection.execute_batch(FROM_6_TO_7)?,
+            6 => self.connection.execute_batch(&[FROM_6_TO_7, FROM_7_TO_8].concat())?,
+            7 => self.connection.execute_batch(FROM_7_TO_8)?,
             _ => self.rebuild(version)?,
         }
-        self.write_checksum()?;
+        // Release `c2d3a44` left a copy in its original's series.
+        if version == 6 && self.is_marked_copy()? {
+            self.count(Counters::leave_series)?;
+        }
+        let history = self.history(u32::MAX)?;
+        let mut since_restore =
+            history.iter().take_while(|op| !matches!(op.kind, Kind::Restore(_)));
+        self.set_met_other_device(since_restore.any(|op| op.kind == Kind::Overtaken))?;
+        // One that is there already must go on showing any damage.
+        if version < 7 {
+            self.write_checksum()?;
+        }
         Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
     }
 

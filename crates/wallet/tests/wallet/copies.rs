@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path, sync::Arc};
 
-use harbormint_protocol::Amount;
-use harbormint_wallet::{Kind, Status, Wallet};
+use harbormint_protocol::{Amount, PaymentRequest};
+use harbormint_wallet::{Kind, Order, Status, Wallet};
 
 use crate::{
     Member,
@@ -240,6 +240,56 @@ async fn nor_one_that_was_recovered_at_the_present_address() {
     assert_eq!(till.payee().unwrap(), paid.payee);
     copy_files(backup.path(), till.folder.path());
     assert_eq!(till.restart().accept_offline(&paid).unwrap_err().code(), 718);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_image_of_a_known_copy_does_not_take_a_locked_token_again() {
+    let world = World::new(1);
+    let (network, mut payer) = (world.honest(), Member::funded(&world, 100).await);
+    let mut till = Member::new(&world).plain_copy();
+    let request = till.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+    let (payees, mut image) = ([till.payee().unwrap(), request.terms().payee], till.copy());
+    for device in [&mut till, &mut image] {
+        device.restore(&network, None).await.unwrap();
+    }
+    for payee in payees {
+        let (_, paid) = payer.lock(&network, Amount(8), payee).await.unwrap();
+        till.accept(&network, &paid).await.unwrap();
+        assert_eq!(image.accept_offline(&paid).unwrap_err().code(), 718);
+        assert_eq!(image.accept(&network, &paid).await.unwrap_err().code(), 726);
+    }
+    assert_ne!(till.payee().unwrap(), image.payee().unwrap());
+}
+
+/// Has `payer` pay a request online, with a note that no earlier copy has.
+pub async fn pays_with_new_money(world: &Arc<World>, payer: &mut Member) -> PaymentRequest {
+    let request =
+        Member::new(world).request(Order { amount: Amount(64), ..Order::default() }).unwrap();
+    payer.receive(&world.honest(), &token(world, &[6])).await.unwrap();
+    assert_eq!(payer.pay_in_person(&world.honest(), &request).await.unwrap().code(), None);
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_does_not_pay_again_however_it_hears_of_its_original() {
+    for way in ["by this payment", "by a used tag", "by a restore"] {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        let mut image = alice.copy();
+        if way == "by a restore" {
+            alice.restore(&network, None).await.unwrap();
+            image.read_notices(&network).await.unwrap();
+        }
+        let request = pays_with_new_money(&world, &mut alice).await;
+        if way != "by this payment" {
+            image.receive(&network, &token(&world, &[6])).await.unwrap();
+        }
+        let again = image.pay_in_person(&network, &request).await;
+        assert_eq!(again.err().map(|it| it.code()), Some(727), "{way}");
+        image.restore(&network, None).await.unwrap();
+        assert_eq!(image.pay_in_person(&network, &request).await.unwrap_err().code(), 731);
+        pays_with_new_money(&world, &mut image).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
