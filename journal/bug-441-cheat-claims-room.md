@@ -7,6 +7,13 @@ A short guardian of `c2d3a44` has the same effect. The honest guardians' own `/r
 
 **The cause.** One guardian with room serves the whole mint, so a gateway takes one guardian's word for it. To ask for f + 1 would bring bug 440 back.
 
-**What could mend it.** A gateway could stop believing a guardian whose submissions come to nothing. It was not built, for lack of time.
+**The attempt.** [This patch](bug-441-doubt-claims.patch) stops believing a guardian's claim for 30 s once a request has come to nothing there, if the gateway has seen nothing newly accepted for 3 s.
+Its tests passed. A separate review found two faults by reading, and it was taken out.
+
+- A cheat can switch it off. It hangs up, which makes the gateway forget the highest position, and has an old request collected, which then counts as new. To forget only after f+1 sessions have ended
+  is not enough: a gateway that has just started knows no position, and the cheat can show it old requests in rising order.
+- It closed gateways that could serve. One busy answer from the only honest guardian with room was enough, and so were a stranger's damaged requests. A load balancer then sends nothing that could end the doubt.
+
+**What no gateway can tell.** Until somebody sends a request, an honest guardian with room and a cheat that would drop everything send the same bytes. After a request has been dropped, a fix is possible.
 
 **The test.** gateway: `a_cheat_that_claims_room_does_not_keep_a_gateway_ready`, which is expected to fail.

@@ -18,7 +18,7 @@ use crate::{
     event::{Call, Event},
     event_loop,
     limits::RETRY_AFTER,
-    link::Ready,
+    readiness::Ready,
     throttle::Throttle,
 };
 
@@ -116,8 +116,10 @@ impl Quorum {
     }
 
     /// How many of them say that they are ready, given [`Config::asks_ready`]. The mint needs t.
+    ///
+    /// It leaves out those for want of whose shares the client's own requests get no notes.
     pub fn ready(&self) -> usize {
-        self.0.ready.borrow().signing.len()
+        self.0.ready.borrow().signers()
     }
 
     /// How many of those also take new requests. The mint needs one.

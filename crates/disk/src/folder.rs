@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{self, BufWriter, Read, Write},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
@@ -17,6 +17,9 @@ const HEADER_BYTES: u64 = 4096;
 
 /// How much of that is fields. The rest is zeros.
 const HEADER_FIELDS_BYTES: usize = 12;
+
+/// The most that one bad sector makes unreadable.
+const SECTOR_BYTES: usize = 4096;
 
 /// What the system says of a sector that the disk cannot read.
 const EIO: i32 = 5;
@@ -74,7 +77,8 @@ impl Folder {
         Ok(())
     }
 
-    /// Readies the files of a folder that has been accepted: makes them durable, and repairs headers.
+    /// Readies the files of a folder that has been accepted: makes them durable, and repairs headers
+    /// and the small files whose readers take no error for damage.
     pub async fn prepare(&self, disk: &impl Storage) -> Result<(), Error> {
         let Some(root) = &self.root else { return Ok(()) };
         for &partition in Partition::ALL {
@@ -85,6 +89,20 @@ impl Folder {
                     let is_elsewhere = fs::metadata(path)?.dev() != fs::metadata(root)?.dev();
                     if is_elsewhere { File::open(path)?.sync_all() } else { Ok(()) }
                 })?;
+                let file = partition.path(&name);
+                let is_suspect = matches!(partition, Partition::WATERMARK | Partition::PEERS)
+                    || self.at_path(&file, read_header).is_err();
+                if is_suspect && self.has_bad_sector(&file) {
+                    // Zeros at a log's end could pass for a torn write, so its reader must meet the error.
+                    if partition == Partition::LOG
+                        && self.at_path(&file, |path| read_from(path, HEADER_BYTES)).is_err()
+                    {
+                        continue;
+                    }
+                    tracing::warn!("{file} has a bad sector: writing the file anew");
+                    self.quarantine().keep_unread(disk, partition, &name).await?;
+                    self.transcribe(&file, &file, partition.version)?;
+                }
                 self.repair_header(disk, partition, &name).await?;
             }
         }
@@ -120,7 +138,7 @@ impl Folder {
             // The runtime passes over a file with such a name.
             let trial = path.with_added_extension("trial");
             fs::write(&trial, [0; 2 * HEADER_BYTES as usize])?;
-            let read = read_through(&trial);
+            let read = read_from(&trial, 0);
             fs::remove_file(trial).and(read)
         };
         self.at_path(file, try_one).is_ok()
@@ -128,15 +146,16 @@ impl Folder {
 
     /// Whether reading `file` fails again as it does on a bad sector, on a disk that works otherwise.
     pub(crate) fn has_bad_sector(&self, file: &str) -> bool {
-        let read = self.root.as_ref().map(|root| read_through(&root.join(file)));
+        let read = self.root.as_ref().map(|root| read_from(&root.join(file), 0));
         matches!(read, Some(Err(error)) if error.raw_os_error() == Some(EIO))
             && self.reads_beside(file)
     }
 
-    /// Durably renames `file` to what `name_for` makes of its length and its inode's number.
+    /// Durably gives `file` the name that `name_for` makes of its length and its inode's number.
     pub(crate) fn rename(
         &self,
         file: &str,
+        give: fn(&Path, &Path) -> io::Result<()>,
         name_for: impl FnOnce(u64, u64) -> String,
     ) -> Result<String, Error> {
         let (from, found) =
@@ -144,11 +163,26 @@ impl Folder {
         let name = name_for(found.len(), found.ino());
         self.at_path(&name, |to| {
             to.parent().map_or(Ok(()), fs::create_dir_all)?;
-            fs::rename(&from, to)?;
+            give(&from, to)?;
             let mut folders = to.ancestors().skip(1).take(2).chain(from.parent());
             folders.try_for_each(|path| File::open(path)?.sync_all())
         })?;
         Ok(name)
+    }
+
+    /// Makes `copy`, at one stroke, a sound header and the contents of `file`, which it may replace.
+    ///
+    /// A sector that cannot be read becomes zeros, which the file's reader finds like any other rot.
+    pub(crate) fn transcribe(&self, file: &str, copy: &str, version: u16) -> Result<(), Error> {
+        let from = self.at_path(file, |path| File::open(path))?;
+        self.at_path(copy, |to| {
+            // The runtime passes over a file with such a name.
+            let draft = to.with_added_extension("new");
+            write_transcript(&from, &draft, version)
+                .and_then(|()| fs::rename(&draft, to))
+                .inspect_err(|_| drop(fs::remove_file(&draft)))?;
+            to.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        })
     }
 
     /// The length and hash of all of `file`, its header included.
@@ -185,8 +219,10 @@ impl Folder {
     /// its layout twice, by a letter and by a number, and no flipped bit changes both.
     fn has_header(&self, file: String) -> Result<bool, Error> {
         let Some(root) = &self.root else { return Ok(true) };
-        let header =
-            read_header(&root.join(&file)).map_err(|cause| Error::unreadable(&file, cause))?;
+        let header = match read_header(&root.join(&file)) {
+            Err(_) if self.has_bad_sector(&file) => return Ok(false),
+            header => header.map_err(|cause| Error::unreadable(&file, cause))?,
+        };
         match header[..] {
             [b'C', b'W', b'I', letter, 0, 2..=255, ..] if letter != b'K' => {
                 Err(Error::Layout { file })
@@ -214,13 +250,27 @@ fn header(version: u16) -> Vec<u8> {
     header
 }
 
+fn write_transcript(from: &File, to: &Path, version: u16) -> io::Result<()> {
+    let (len, mut writer) = (from.metadata()?.len(), BufWriter::new(File::create(to)?));
+    writer.write_all(&header(version))?;
+    for offset in (HEADER_BYTES..len).step_by(SECTOR_BYTES) {
+        let sector = &mut [0; SECTOR_BYTES][..SECTOR_BYTES.min((len - offset) as usize)];
+        match from.read_exact_at(sector, offset) {
+            Err(error) if error.raw_os_error() == Some(EIO) => sector.fill(0),
+            read => read?,
+        }
+        writer.write_all(sector)?;
+    }
+    writer.into_inner()?.sync_all()
+}
+
 fn read_header(path: &Path) -> io::Result<Vec<u8>> {
     let mut header = Vec::new();
     File::open(path)?.take(HEADER_BYTES).read_to_end(&mut header).map(|_| header)
 }
 
-fn read_through(path: &Path) -> io::Result<()> {
-    let (file, mut buffer, mut offset) = (File::open(path)?, vec![0; 1 << 20], HEADER_BYTES);
+fn read_from(path: &Path, mut offset: u64) -> io::Result<()> {
+    let (file, mut buffer) = (File::open(path)?, vec![0; 1 << 20]);
     while let len @ 1.. = file.read_at(&mut buffer, offset)? {
         offset += len as u64;
     }
