@@ -100,6 +100,28 @@ fn a_false_vote_or_batch_mutes_its_sender() {
     }
 }
 
+/// A guardian that has missed a restart can verify nothing of the others' engines, nor they of its.
+#[test]
+fn nobody_is_named_while_a_guardian_may_be_in_another_era() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        let is_its = |packet: &Packet| [packet.from, packet.to].contains(&CHEAT);
+        world.network.links().tamper = Box::new(move |packet| !is_its(packet));
+        world.wait(5000).await;
+        world.network.links().tamper = Box::new(move |packet| {
+            if is_its(packet) && packet.channel < BULK {
+                packet.bytes = spoil(&packet.bytes);
+            }
+            true
+        });
+        world.wait(4000).await;
+        assert!(sum(world, "peer_discarded_total") > 0, "nothing false was read");
+        assert_eq!(world.muted(), BTreeSet::new());
+        // By now a sound one has learnt of the era.
+        world.wait_until(10, "it is named", |world| world.muted().contains(&CHEAT)).await;
+    });
+}
+
 #[test]
 fn a_leader_cannot_have_those_muted_who_pass_on_its_false_proposal() {
     simulate(0, 4, async |world| {

@@ -264,6 +264,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn receive(&mut self, context: &mut E, peer: u8, message: Control) {
+        if let Control::Report(report) = &message {
+            let key = &self.roster.keys[usize::from(peer)];
+            self.absentees.suspects.hear((peer, key), report, self.replica.head().height);
+        }
         match message {
             Control::Probe(nonce) => {
                 let (votes, milestone) = self.last_signed.of(peer);

@@ -16,9 +16,9 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::{NZUsize, channel::ring, ordered::Set, sync::Mutex};
-use harbormint_transport::policer::Muter;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use super::suspects::Suspects;
 use crate::{
     Digest, Evidence,
     simplex::votes::{Finalization, Vote, term_of},
@@ -211,8 +211,7 @@ impl Reporter for Bridge {
 /// certificate that it lacks, and would otherwise wait out a timeout for every dead one that it picks.
 #[derive(Clone)]
 pub(crate) struct Absentees {
-    /// For the engine's three channels. It does not say on which a peer has offended.
-    muters: [Muter; 3],
+    pub suspects: Suspects,
     roll: Arc<Mutex<Roll>>,
 }
 
@@ -223,14 +222,8 @@ struct Roll {
 }
 
 impl Absentees {
-    pub fn new(muters: [Muter; 3]) -> Self {
-        Self { muters, roll: Arc::default() }
-    }
-
-    /// Whether the engine hears neither proposals nor votes of `guardian` for now.
-    pub fn is_muted(&self, guardian: u8) -> bool {
-        let [votes, ..] = &self.muters;
-        votes.is_muted(guardian.into())
+    pub fn new(suspects: Suspects) -> Self {
+        Self { suspects, roll: Arc::default() }
     }
 
     pub fn set(&self, absent: Set<PublicKey>) {
@@ -248,11 +241,9 @@ impl Blocker for Absentees {
     type PublicKey = PublicKey;
 
     /// The engine takes a vote only from its signer, and passes on only certificates that it has
-    /// verified. So the peer that it blames is the one at fault.
+    /// verified. So the peer that it blames is at fault, unless it is in another era.
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        for muter in &self.muters {
-            muter.mute(&peer, "a false or contradictory vote or certificate");
-        }
+        self.suspects.charge_for_engine(peer);
         Feedback::Ok
     }
 

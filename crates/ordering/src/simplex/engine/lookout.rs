@@ -18,18 +18,17 @@ use harbormint_transport::policer::Inbox;
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::watch;
 
-use super::bridge::Progress;
+use super::{bridge::Progress, suspects::Suspects};
 use crate::{
     limits::{ENGINE_LAG_VIEWS_MAX, OPTIMISTIC_VIEWS},
     simplex::votes::Finalization,
 };
 
-pub(crate) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
-
 /// The certificate channel, with a lookout on it.
 pub(crate) struct Lookout {
     pub receiver: Inbox,
     pub scheme: Scheme,
+    pub suspects: Suspects,
     pub progress: watch::Sender<Progress>,
     pub rng: ChaCha20Rng,
 }
@@ -47,7 +46,7 @@ impl Receiver for Lookout {
                 && self.is_far_ahead(&finalization)
             {
                 if !finalization.verify(&mut self.rng, &self.scheme, &Sequential) {
-                    self.receiver.muter().mute(&peer, FALSE_FINALIZATION);
+                    self.suspects.charge_for_finalization(peer);
                     continue;
                 }
                 self.progress.send_modify(|progress| {

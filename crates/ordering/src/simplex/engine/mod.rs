@@ -7,6 +7,7 @@ pub(super) mod lookout;
 pub(super) mod questions;
 pub(super) mod reminder;
 pub(super) mod slowed;
+pub(super) mod suspects;
 
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
     leap::Leaping,
-    lookout::{FALSE_FINALIZATION, Lookout},
+    lookout::Lookout,
     slowed::Slowed,
 };
 use crate::{
@@ -82,6 +83,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         let lookout = Lookout {
             receiver: self.certificates.1,
             scheme: self.scheme.clone(),
+            suspects: self.absentees.suspects.clone(),
             progress: self.bridge.progress.clone(),
             rng: ChaCha20Rng::from_rng(&mut context),
         };
@@ -140,7 +142,8 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             if finalization.verify(context, &self.scheme, &Sequential) {
                 self.bridge.finalized(finalization);
             } else {
-                self.certificates.1.muter().mute(&peer, FALSE_FINALIZATION);
+                // It may be true, in an era that this guardian has yet to learn of.
+                self.certificates.1.muter().ignore(&peer);
             }
         }
     }

@@ -95,6 +95,19 @@ impl Policer {
         self.0.muted_until.subscribe()
     }
 
+    /// Tells the operator that `peer` is muted for `offence`.
+    pub fn blame(&self, peer: &PeerKey, offence: &str) {
+        let Some(guardian) = self.number(peer) else { return };
+        let Shared { now, counters, muted_until, .. } = &*self.0;
+        let now = now();
+        // One offence may close several channels, and is told once.
+        if muted_until.borrow()[guardian] <= now {
+            muted_until.send_modify(|all| all[guardian] = now + MUTE_DURATION);
+            counters[guardian].mutes.inc();
+            warn!(guardian, "muting a guardian for {MUTE_DURATION:?}: it sent {offence}");
+        }
+    }
+
     fn number(&self, peer: &PeerKey) -> Option<usize> {
         self.0.roster.iter().position(|listed| listed == peer)
     }
@@ -106,16 +119,15 @@ impl Muter {
     /// The `offence` must be one that only the sender can be blamed for. Signed data that honest
     /// guardians pass on unchecked is not, or a cheat could have them muted.
     pub fn mute(&self, peer: &PeerKey, offence: &str) {
-        let Some(guardian) = self.policer.number(peer) else { return };
-        let Shared { now, counters, muted_until: anywhere, .. } = &*self.policer.0;
-        let now = now();
-        self.muted_until.lock()[guardian] = now + MUTE_DURATION;
-        // One offence may close several channels, and is told once.
-        if anywhere.borrow()[guardian] <= now {
-            anywhere.send_modify(|all| all[guardian] = now + MUTE_DURATION);
-            counters[guardian].mutes.inc();
-            warn!(guardian, "muting a guardian for {MUTE_DURATION:?}: it sent {offence}");
-        }
+        self.ignore(peer);
+        self.policer.blame(peer, offence);
+    }
+
+    /// Like [`Self::mute`], but blames nobody. Returns whether `peer` was heard until now.
+    pub fn ignore(&self, peer: &PeerKey) -> bool {
+        let Some(guardian) = self.policer.number(peer) else { return false };
+        let now = (self.policer.0.now)();
+        std::mem::replace(&mut self.muted_until.lock()[guardian], now + MUTE_DURATION) <= now
     }
 
     /// Whether the guardian at this place in the roster is muted on this channel.
