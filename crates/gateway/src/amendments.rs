@@ -10,21 +10,21 @@ use harbormint_client::amendments::{follow, follow_mint};
 use harbormint_protocol::{Chain, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{
-    task::spawn_blocking,
-    time::{interval, timeout},
+    task::{JoinError, spawn_blocking},
+    time::{interval, sleep, timeout},
 };
 
-use crate::{limits::AMENDMENTS_INTERVAL, receipt_file};
+use crate::{
+    limits::{AMENDMENTS_INTERVAL, RECEIPT_SAVE_GAP},
+    receipt_file,
+};
 
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.
 pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>) {
-    let file = receipt_file.map(|file| file.with_added_extension("amendments"));
-    if let Some(file) = file.clone() {
-        let federation = federation.clone();
-        // A hung disk must not keep the guardians from being asked.
-        spawn_blocking(move || load(&file, &federation));
+    if let Some(file) = receipt_file {
+        tokio::spawn(keep(file.with_added_extension("amendments"), federation.clone()));
     }
-    let (mut turns, mut saved, mut heard) = (interval(AMENDMENTS_INTERVAL), 0, true);
+    let (mut turns, mut heard) = (interval(AMENDMENTS_INTERVAL), true);
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     for guardian in (0..federation.n()).cycle() {
         turns.tick().await;
@@ -36,15 +36,29 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
         if mem::replace(&mut heard, hears) && !hears {
             tracing::warn!("cannot ask for amendments, at the guardians' pages or at the reserve");
         }
+    }
+}
+
+/// Reads the file, and then saves each longer chain until that succeeds. One step follows another,
+/// so a slow disk never puts a shorter chain over a longer one.
+async fn keep(file: PathBuf, federation: Arc<Federation>) -> Result<(), JoinError> {
+    let (path, followed) = (file.clone(), federation.clone());
+    spawn_blocking(move || load(&path, &followed)).await?;
+    let mut saved = 0;
+    loop {
         let chain = federation.amendments();
-        if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
-            saved = chain.0.len();
-            spawn_blocking(move || {
-                if let Err(error) = receipt_file::replace(&file, &encode(&*chain)) {
+        let length = chain.0.len();
+        if length > saved {
+            let path = file.clone();
+            match spawn_blocking(move || receipt_file::replace(&path, &encode(&*chain))).await? {
+                Ok(()) => saved = length,
+                Err(error) => {
                     tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
+                    sleep(AMENDMENTS_INTERVAL).await;
                 }
-            });
+            }
         }
+        sleep(RECEIPT_SAVE_GAP).await;
     }
 }
 
