@@ -1,9 +1,9 @@
 //! Asks the guardians for their books. Only what verifies gets past this file.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use harbormint_checkpoint::{
     Certified, Credits, Inventory, Redemptions, RedemptionsQuery, Report, SignedInventory, Totals,
 };
@@ -13,13 +13,13 @@ use harbormint_protocol::{
 };
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
-use tokio::time::sleep;
 
 use crate::{
     Error,
+    hearing::hear_enough,
     limits::{
         CHECKPOINT_BYTES_MAX, CREDITS_BYTES_MAX, INVENTORY_BYTES_MAX, REDEMPTIONS_BYTES_MAX,
-        REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT,
+        REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT, UNNEEDED_TIMEOUT,
     },
 };
 
@@ -48,19 +48,16 @@ pub async fn ask(http: &Client, federation: &Federation) -> Result<Vec<Answer>, 
         let answer = ask_one(http, federation, guardian, &url, nonce).await;
         answer.map_err(|failure| format!("guardian {guardian}: {}", root_cause(&*failure)))
     };
-    let mut calls: FuturesUnordered<_> = federation.guardian_ids().zip(urls).map(call).collect();
-    let (mut answers, mut failures) = (Vec::new(), Vec::new());
-    while answers.len() < federation.t() {
-        match calls.next().await {
-            Some(Ok(answer)) => answers.push(answer),
-            Some(Err(failure)) => failures.push(failure),
-            None => return Err(Error::TooFewGuardians(failures)),
-        }
-    }
+    let is_quorum =
+        |all: &[Option<Result<_, _>>]| all.iter().flatten().flatten().count() >= federation.t();
     // The first t may be f liars and a guardian that lags, who would outvote the rest.
-    let stragglers = calls.take_until(sleep(STRAGGLERS_TIMEOUT)).collect::<Vec<_>>().await;
-    answers.extend(stragglers.into_iter().flatten());
-    Ok(answers)
+    let calls = federation.guardian_ids().zip(urls).map(call);
+    let outcomes = hear_enough(calls, STRAGGLERS_TIMEOUT, is_quorum).await;
+    if !is_quorum(&outcomes) {
+        let failures = outcomes.into_iter().flatten().filter_map(Result::err);
+        return Err(Error::TooFewGuardians(failures.collect()));
+    }
+    Ok(outcomes.into_iter().flatten().flatten().collect())
 }
 
 /// Each guardian's own word on this range of the credited deposits, as they come in.
@@ -97,17 +94,37 @@ pub fn redemptions(
 }
 
 /// Each guardian's fresh word on what it holds, or why there is none, in roster order.
+///
+/// Once those that have come are enough, the others get only a moment.
 pub async fn inventories(
     federation: &Federation,
     timeout: Duration,
+    is_enough: impl Fn(BTreeMap<GuardianId, Inventory>) -> bool,
 ) -> Result<Vec<Result<Inventory, String>>, Error> {
-    let (http, nonce) = (&client(federation, timeout)?, Nonce(rand::random()));
-    let call = |(guardian, url)| async move {
-        let signed = get(http, format!("{url}/inventory/{nonce}"), INVENTORY_BYTES_MAX).await;
-        let signed: SignedInventory = signed.map_err(|failure| root_cause(&*failure))?;
-        signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
+    let http = &client(federation, timeout)?;
+    let call = |(guardian, url): (_, String)| async move {
+        inventory(http, federation, guardian, &url).await
     };
-    Ok(join_all(federation.guardian_ids().zip(urls(federation)).map(call)).await)
+    let calls = federation.guardian_ids().zip(urls(federation)).map(call);
+    let outcomes = hear_enough(calls, UNNEEDED_TIMEOUT, |all: &[Option<Result<_, String>>]| {
+        let all = federation.guardian_ids().zip(all.iter().cloned());
+        is_enough(all.filter_map(|(id, it)| Some((id, it?.ok()?))).collect())
+    });
+    let or_late = |it: Option<_>| it.unwrap_or_else(|| Err("it was not waited for".into()));
+    Ok(outcomes.await.into_iter().map(or_late).collect())
+}
+
+/// The fresh word of the guardian at `url` on what it holds, or why there is none.
+pub async fn inventory(
+    http: &Client,
+    federation: &Federation,
+    guardian: GuardianId,
+    url: &str,
+) -> Result<Inventory, String> {
+    let nonce = Nonce(rand::random());
+    let signed = get(http, format!("{url}/inventory/{nonce}"), INVENTORY_BYTES_MAX).await;
+    let signed: SignedInventory = signed.map_err(|failure| root_cause(&*failure))?;
+    signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
 }
 
 fn urls(federation: &Federation) -> impl Iterator<Item = String> + Clone {

@@ -6,6 +6,7 @@
 mod credits;
 mod divergence;
 mod guardians;
+mod hearing;
 mod journal;
 mod limits;
 #[cfg(test)]
@@ -31,7 +32,8 @@ use crate::{
     limits::{ROUND_INTERVAL, ROUNDS_MAX},
 };
 pub use divergence::{Divergence, Objection};
-pub use guardians::inventories;
+pub use guardians::{inventories, inventory};
+pub use hearing::hear_enough;
 pub use reckoning::Reckoning;
 
 /// What an audit found.

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// How long the other guardians are waited for, once t have answered.
 pub const STRAGGLERS_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long a guardian is waited for whose inventory is not needed.
+pub const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A guardian's report. It has at most 282 bytes.
 pub const REPORT_BYTES_MAX: usize = 1 << 10;
 

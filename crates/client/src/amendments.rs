@@ -1,9 +1,9 @@
 //! Following a mint's amendments. Guardians, gateways and the reserve serve them, and none is trusted.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use harbormint_protocol::{Federation, Guardian, Link, decode, limits::AMENDMENT_BYTES_MAX};
+use futures::{StreamExt, stream::FuturesUnordered};
+use harbormint_protocol::{Federation, Link, decode, limits::AMENDMENT_BYTES_MAX};
 use harbormint_transport::{proxy::Proxy, read_body};
 use reqwest::StatusCode;
 use tokio::time::timeout;
@@ -40,13 +40,23 @@ pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: 
 
 /// Returns whether t guardians have answered.
 async fn follow_quorum(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
-    let ask = async |it: Guardian| timeout(patience, follow(federation, &it.url, proxy)).await;
-    // One round may learn where the guardians are that did not answer.
+    let ask = async |(guardian, url): (usize, String)| {
+        matches!(timeout(patience, follow(federation, &url, proxy)).await, Ok(Ok(())))
+            .then_some(guardian)
+    };
+    // A round may run out of patience in the middle of a long chain.
     loop {
         let known = federation.amendments().0.len();
-        let calls: FuturesUnordered<_> = federation.roster().into_iter().map(ask).collect();
-        let answers = calls.filter(|it| ready(matches!(it, Ok(Ok(())))));
-        let is_quorum = answers.take(federation.t()).count().await == federation.t();
+        let (mut asked, mut answered) = (BTreeSet::new(), BTreeSet::new());
+        let mut calls = FuturesUnordered::new();
+        while answered.len() < federation.t() {
+            // Each answer may say where the guardians are that have not answered.
+            let roster = federation.roster().into_iter().map(|it| it.url).enumerate();
+            calls.extend(roster.filter(|it| asked.insert(it.clone())).map(ask));
+            let Some(answer) = calls.next().await else { break };
+            answered.extend(answer);
+        }
+        let is_quorum = answered.len() >= federation.t();
         if is_quorum || federation.amendments().0.len() == known {
             return is_quorum;
         }

@@ -1,18 +1,24 @@
 //! Reads the pages that guardians and gateways serve, with or without TLS.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_transport::{read_body, tls};
 use reqwest::Url;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::operator::PATIENCE;
 
 /// A page's server said no, with this status.
 #[derive(Debug, thiserror::Error)]
 #[error("HTTP status {0}")]
 pub struct Refused(pub u16);
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+/// For a whole page.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// After this long, the operator is told what the command waits for.
+const SLOW: Duration = Duration::from_secs(3);
 const PAGE_BYTES_MAX: usize = 256 << 20;
 
 /// Reads a server's address as people type it: `localhost:7402` is plain HTTP.
@@ -23,19 +29,33 @@ pub fn parse_url(text: &str) -> Result<Url> {
         .context("expected an address such as http://localhost:7402")
 }
 
-/// The JSON at `path` of the server at `url`.
+/// [`ask`], for a command that has no runtime and asks one server. It soon says if that is silent.
 pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
-    let url = String::from(parse_url(url)?);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let http = tls::client_for([&*url]).timeout(TIMEOUT).build()?;
-        let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
-        if password.is_some() {
-            request = request.basic_auth("", password);
+        let mut page = pin!(ask(url, path, password, PATIENCE));
+        if let Ok(page) = timeout(SLOW, &mut page).await {
+            return page;
         }
-        let mut response = request.send().await?;
-        ensure!(response.status().is_success(), Refused(response.status().as_u16()));
-        let page =
-            read_body(&mut response, PAGE_BYTES_MAX).await?.context("the page is too large")?;
-        Ok(serde_json::from_slice(&page)?)
+        eprintln!("{url} has not answered in {SLOW:?}. It is paused, overloaded or out of reach.");
+        page.await
     })
+}
+
+/// The JSON at `path` of the server at `url`, which may be silent for `patience` at a time.
+pub async fn ask<T: DeserializeOwned>(
+    url: &str,
+    path: &str,
+    password: Option<&str>,
+    patience: Duration,
+) -> Result<T> {
+    let url = String::from(parse_url(url)?);
+    let http = tls::client_for([&*url]).timeout(TIMEOUT).read_timeout(patience).build()?;
+    let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
+    if password.is_some() {
+        request = request.basic_auth("", password);
+    }
+    let mut response = request.send().await?;
+    ensure!(response.status().is_success(), Refused(response.status().as_u16()));
+    let page = read_body(&mut response, PAGE_BYTES_MAX).await?.context("the page is too large")?;
+    Ok(serde_json::from_slice(&page)?)
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use harbormint_audit::hear_enough;
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_guardian::{Phase, Status};
 use harbormint_protocol::{Federation, Nonce, Receipt, Serial, Statement, decode};
@@ -46,14 +47,24 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
         was_shown
     })?;
 
-    let mut past = 0;
-    for (id, guardian) in federation.guardian_ids().zip(federation.roster()) {
-        let state = match pages::get::<Status>(&guardian.url, "/status", None) {
-            Ok(Status { phase, mark, .. }) => {
-                past += usize::from(phase == Phase::Live && mark.position >= fact.position);
+    let roster = federation.roster();
+    let is_past = |it: &&Status| it.phase == Phase::Live && it.mark.position >= fact.position;
+    let past = |all: &[Option<Result<_>>]| all.iter().flatten().flatten().filter(is_past).count();
+    // A slow guardian is waited for as long as the verdict hangs on it.
+    let is_decided = |all: &[Option<Result<Status>>]| {
+        let open = all.iter().filter(|it| it.is_none()).count();
+        past(all) >= federation.t() || past(all) + open < federation.t()
+    };
+    let calls = roster.iter().map(|it| pages::ask(&it.url, "/status", None, pages::TIMEOUT));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let statuses = runtime.block_on(hear_enough(calls, PATIENCE, is_decided));
+    let past = past(&statuses);
+    for ((id, guardian), status) in federation.guardian_ids().zip(&roster).zip(statuses) {
+        let state = match status {
+            Some(Ok(Status { phase, mark, .. })) => {
                 format!("at position {}, {phase}", mark.position)
             }
-            Err(_) => "does not answer".into(),
+            _ => "does not answer".into(),
         };
         println!("Guardian {id} ({}): {state}", guardian.name.escape_debug());
     }

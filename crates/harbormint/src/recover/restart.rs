@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use harbormint_audit::{hear_enough, inventories, inventory};
 use harbormint_guardian::era::{Choices, Inventory, Objection, Provenance, Survey};
-use harbormint_protocol::{Eras, Federation, Motion, Restart, encode};
+use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Restart, encode};
 use harbormint_reserve::{Minutes, RowKeeper};
 use harbormint_transport::tls;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,7 @@ const POLL_GAP: Duration = Duration::from_millis(200);
 /// Fails if the next step would be refused.
 pub async fn show(operator: &Signatory) -> Result<()> {
     let minutes = operator.minutes().await?;
-    let (survey, era) = (survey(operator, &minutes).await?, number(&minutes.eras));
+    let (survey, era) = (survey(operator, &minutes, |_| false).await?, number(&minutes.eras));
     if minutes.eras.is_sealed() {
         let motion = survey.restart(operator.guardian, &Choices::default())?;
         say(&format!("`harbormint recover restart {era}` approves {}.", describe(&motion)))
@@ -39,7 +39,8 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     let is_done = |eras: &Eras| number(eras) > era || eras.is_sealed();
     let mut minutes = minutes_since(operator, era).await?;
     if !is_done(&minutes.eras) {
-        let motion = survey(operator, &minutes).await?.seal()?;
+        // No further answer could speak against a seal.
+        let motion = survey(operator, &minutes, |it| it.seal().is_ok()).await?.seal()?;
         minutes = operator.approve(Some(motion)).await?;
     }
     if !is_done(&minutes.eras) {
@@ -58,23 +59,26 @@ async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
     let urls = || roster.iter().map(|it| it.url.trim_end_matches('/'));
     let http = tls::client_for(urls()).timeout(TIMEOUT).build()?;
     let has_left =
-        |it: &&Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
+        |it: Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
     let deadline = Instant::now() + SEALING_PATIENCE;
-    loop {
-        join_all(urls().map(|url| http.post(format!("{url}/eras")).body(encode(eras)).send()))
-            .await;
+    let seal = encode(eras);
+    let hand_over = async |(guardian, url): (GuardianId, &str)| loop {
+        _ = http.post(format!("{url}/eras")).body(seal.clone()).send().await;
         sleep(POLL_GAP).await;
-        let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;
-        let (count, quorum) = (answers.iter().flatten().filter(has_left).count(), federation.t());
-        if count >= quorum {
-            return Ok(());
+        let has_it = inventory(&http, federation, guardian, url).await.is_ok_and(has_left);
+        if has_it || Instant::now() >= deadline {
+            break has_it;
         }
-        ensure!(
-            Instant::now() < deadline,
-            "the seal is signed and cannot be undone, but only {count} guardians say that they have \
-             it. Until {quorum} do, the era may still give receipts. Start them, and run this again"
-        );
-    }
+    };
+    let count = |all: &[Option<bool>]| all.iter().filter(|it| **it == Some(true)).count();
+    let (calls, quorum) = (federation.guardian_ids().zip(urls()).map(hand_over), federation.t());
+    let count = count(&hear_enough(calls, POLL_GAP, |all| count(all) >= quorum).await);
+    ensure!(
+        count >= quorum,
+        "the seal is signed and cannot be undone, but only {count} guardians say that they have \
+         it. Until {quorum} do, the era may still give receipts. Start them, and run this again"
+    );
+    Ok(())
 }
 
 pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Result<()> {
@@ -86,7 +90,9 @@ pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Res
     }
     let mut minutes = minutes_since(operator, era).await?;
     if number(&minutes.eras) == era {
-        let motion = survey(operator, &minutes).await?.restart(operator.guardian, choices)?;
+        let is_enough = |it: &Survey| it.needs_no_more(operator.guardian, choices);
+        let survey = survey(operator, &minutes, is_enough).await?;
+        let motion = survey.restart(operator.guardian, choices)?;
         ensure!(
             choices.accept_loss || !operator.reserve.is_copy().await.context(NO_RESERVE)?,
             "the reserve runs from a copy, so spent notes may be spent again. Have its keeper start \
@@ -107,16 +113,21 @@ async fn minutes_since(operator: &Signatory, era: usize) -> Result<Minutes> {
 }
 
 /// Asks the reserve and the guardians, and prints what they say.
-async fn survey(operator: &Signatory, minutes: &Minutes) -> Result<Survey> {
+async fn survey(
+    operator: &Signatory,
+    minutes: &Minutes,
+    is_enough: impl Fn(&Survey) -> bool,
+) -> Result<Survey> {
     let (federation, eras) = (&operator.federation, &minutes.eras);
     let rows = operator.reserve.rows().await.context(NO_RESERVE)?;
     let deadline = Instant::now() + LAG_PATIENCE;
+    let sum_up = |inventories| Survey::new(federation, eras.clone(), &rows, inventories);
     let (answers, survey) = loop {
         let is_last = Instant::now() >= deadline;
-        let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;
+        let answers = inventories(federation, TIMEOUT, |all| is_enough(&sum_up(all))).await?;
         let answers = Vec::from_iter(federation.guardian_ids().zip(answers));
         let inventories = answers.iter().filter_map(|(id, it)| Some((*id, it.clone().ok()?)));
-        let survey = Survey::new(federation, eras.clone(), &rows, inventories.collect());
+        let survey = sum_up(inventories.collect());
         if is_last || !matches!(survey.seal(), Err(Objection::HistoryGone { .. })) {
             break (answers, survey);
         }

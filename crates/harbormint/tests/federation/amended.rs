@@ -2,15 +2,17 @@
 
 use std::{fs, net::SocketAddr, ops::Range, process::Command};
 
+use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Refusal, Transfer};
 use harbormint_testkit::local::{Local, Node};
+use tokio::time::timeout;
 
 use crate::{
     audit::SHORT_EPOCHS,
-    backups::{empty, lose_gateway},
+    backups::{empty, log, lose_gateway},
     gate::{load, reboot, save, start, stop},
-    harness::{PROGRAM, guardian, random_key, with_federation, with_rules},
+    harness::{PATIENCE, PROGRAM, guardian, random_key, with_federation, with_rules},
     pin::funded,
     shell::{Shell, wait_until},
 };
@@ -197,6 +199,39 @@ fn a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has() {
             fs::write(shell.path("present"), file).unwrap();
             shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
         });
+    });
+}
+
+#[test]
+fn a_gateway_repeats_a_failed_save_of_its_amendments() {
+    with_federation(4, async |local, _| {
+        let (shell, gateway) = (Shell::new(), Node::Gateway(1));
+        let file = shell.path("receipt.amendments");
+        fs::create_dir(&file).unwrap();
+        set(local, gateway, "--receipt-file", shell.path("receipt").to_str().unwrap());
+        local.start(gateway).unwrap();
+        carry(local, "--wind-down Farewell");
+        wait_until(|| log(local, gateway).contains("cannot save the amendments"));
+
+        fs::remove_dir(&file).unwrap();
+        wait_until(|| file.exists());
+        assert_eq!(decode::<Chain>(&fs::read(&file).unwrap()).unwrap().0.len(), 1);
+    });
+}
+
+#[test]
+fn a_guardian_that_has_moved_is_found_without_waiting_for_one_that_is_paused() {
+    with_federation(4, async |local, _| {
+        let file = fs::read(local.layout().federation()).unwrap();
+        let founded: Federation = serde_json::from_slice(&file).unwrap();
+        let moved = format!("http://{}", amend_last(local)[2]);
+        for url in [local.url(guardian(1)), local.url(guardian(2)), moved] {
+            wait_until(|| get(&format!("{url}/ready")).is_some());
+            wait_until(|| get(&format!("{url}/amendments/1")).is_some());
+        }
+        local.pause(guardian(0)).and_then(|()| local.wait_until_paused(guardian(0))).unwrap();
+        assert!(timeout(PATIENCE, follow_mint(&founded, None, 2 * PATIENCE)).await.unwrap());
+        local.kill(guardian(0)).unwrap();
     });
 }
 

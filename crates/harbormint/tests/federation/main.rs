@@ -43,6 +43,7 @@ mod servers;
 mod setup;
 mod shell;
 mod shortfall;
+mod silent;
 mod strangers;
 mod theft;
 mod versions;

@@ -1,0 +1,37 @@
+//! The operators' commands, while a guardian takes connections and never answers.
+
+use std::fs;
+
+use harbormint_protocol::encode;
+
+use crate::{
+    harness::{guardian, with_federation},
+    restart::insist,
+    shell::Shell,
+};
+
+#[test]
+fn no_command_waits_out_a_paused_guardian_that_it_can_do_without() {
+    with_federation(4, async |local, member| {
+        let (shell, notes) = (Shell::new(), member.deposit(&[0]).await);
+        let receipt = member.accepted(&member.replacing(&notes).spend(&notes)).await.receipt;
+        fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
+        local.settled_status().unwrap();
+        local.pause(guardian(3)).and_then(|()| local.wait_until_paused(guardian(3))).unwrap();
+
+        let said = shell.fail(&format!("status {}", local.url(guardian(3))));
+        assert!(said.contains("has not answered in 3s"), "{said}");
+        let federation = local.layout().federation().display().to_string();
+        let said = shell.succeed(&format!("proof show receipt --federation {federation}"));
+        assert!(said.contains("does not answer"), "{said}");
+
+        insist(local, 0, "seal 0", "it was not waited for").unwrap();
+        insist(local, 1, "seal 0", "it was not waited for").unwrap();
+        insist(local, 2, "seal 0", "Era 0 is sealed").unwrap();
+        // Its ledger may be the longest.
+        let said = insist(local, 0, "restart 0", "guardian 3 does not answer").unwrap_err();
+        assert!(!said.contains("it was not waited for"), "{said}");
+        insist(local, 0, "restart 0 --without 3", "it was not waited for").unwrap();
+        local.kill(guardian(3)).unwrap();
+    });
+}
