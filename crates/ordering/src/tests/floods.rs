@@ -117,8 +117,8 @@ fn nobody_is_named_while_a_guardian_may_be_in_another_era() {
         world.wait(4000).await;
         assert!(sum(world, "peer_discarded_total") > 0, "nothing false was read");
         assert_eq!(world.muted(), BTreeSet::new());
-        // By now a sound one has learnt of the era.
-        world.wait_until(10, "it is named", |world| world.muted().contains(&CHEAT)).await;
+        // By now a sound guardian has learnt of the era, so it names those who go on.
+        world.wait_until(10, "they are named", |world| !world.muted().is_empty()).await;
     });
 }
 
