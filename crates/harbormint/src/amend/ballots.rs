@@ -78,6 +78,9 @@ impl<'a> Guardians<'a> {
                     {
                         return Ok(seen);
                     }
+                } else if pages.iter().any(|it| !it.handed_in.contains(&ballot)) {
+                    // Until it is ordered it is only in their memory, and a restart loses it.
+                    _ = self.ask_all(Method::POST, encode(&ballot)).await;
                 }
                 sleep(POLL_GAP).await;
             }

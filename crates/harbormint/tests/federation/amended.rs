@@ -1,12 +1,26 @@
 //! Every command and server finds a mint that has been amended.
 
-use std::{fs, net::SocketAddr, ops::Range, process::Command};
+use std::{
+    fs,
+    net::SocketAddr,
+    ops::Range,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
+use axum::{
+    Router,
+    body::Bytes,
+    http::{HeaderMap, Method, StatusCode, Uri},
+};
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Refusal, Transfer};
 use harbormint_testkit::local::{Local, Node};
-use tokio::time::timeout;
+use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
     audit::SHORT_EPOCHS,
@@ -199,6 +213,41 @@ fn a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has() {
             fs::write(shell.path("present"), file).unwrap();
             shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
         });
+    });
+}
+
+/// Stands before the guardian at `url`. It confirms the first ballot and loses it, as a restart does.
+fn forgetful(url: String) -> Router {
+    let has_lost = Arc::new(AtomicBool::new(false));
+    Router::new().fallback(async move |method: Method, path: Uri, body: Bytes| {
+        if method == Method::POST && !has_lost.swap(true, SeqCst) {
+            return (StatusCode::OK, HeaderMap::new(), Bytes::new());
+        }
+        let http = harbormint_transport::tls::client_for([url.as_str()]).build().unwrap();
+        let answer = http.request(method, format!("{url}{path}")).body(body).send().await.unwrap();
+        (answer.status(), answer.headers().clone(), answer.bytes().await.unwrap())
+    })
+}
+
+#[test]
+fn a_ballot_that_the_guardians_have_lost_is_sent_again() {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    with_federation(4, async |local, _| {
+        let (shell, mut file) = (Shell::new(), serde_json::to_value(local.federation()).unwrap());
+        for listed in file["charter"]["guardians"].as_array_mut().unwrap() {
+            let pages = forgetful(listed["url"].as_str().unwrap().trim_end_matches('/').into());
+            let listener = runtime.spawn(TcpListener::bind("127.0.0.1:0")).await.unwrap().unwrap();
+            listed["url"] = format!("http://{}", listener.local_addr().unwrap()).into();
+            runtime.spawn(axum::serve(listener, pages).into_future());
+        }
+        fs::write(shell.path("forgetful.json"), file.to_string()).unwrap();
+        let keys = local.layout().keys(guardian(0)).display().to_string();
+        shell.succeed(&format!(
+            "amend propose --wind-down Farewell --keys {keys} --federation forgetful.json"
+        ));
+        assert!(shell.succeed(&format!("amend list --keys {keys}")).contains("Farewell"));
     });
 }
 
