@@ -15,17 +15,16 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use harbormint_client::amendments::follow_guardians;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Bulletin, Chain, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
+    Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
 };
 use harbormint_reserve::{
     Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Terms,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, GUARDIAN_PATIENCE, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND,
-        INQUIRY_TRANSFERS_MAX, PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
+        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
     },
     wire::{
         Balance, Challenge, Deposited, Folder, Hex, Problem, Signed, Statement, Transfers, Verdict,
@@ -35,25 +34,24 @@ use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
     http::{self, CallProgress, Site},
-    proxy::Proxy,
 };
 use serde::Deserialize;
 use tokio::{
     net::TcpListener,
-    sync::{OnceCell, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     time::{Instant, sleep},
 };
 use tower_http::cors::CorsLayer;
 
 use crate::{
     book::{Book, Genuine},
-    copies::Anchorage,
+    catch_up::Asked,
+    copies::{Anchorage, COPY_ADVICE},
     endorsements::Delivery,
     excerpts::excerpt,
     folder,
     merit::Known,
     price,
-    rows::anchor::Spare,
     watermark::Watermark,
 };
 
@@ -92,26 +90,20 @@ pub async fn serve_on(
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
     if book.tables.is_copy().map_err(io::Error::other)? {
         tracing::error!(
-            "{} is a copy or a backup, and may lack what the original has answered. Transfers, \
-             deposits and redemptions wait. If there is no newer folder, stop the reserve and run \
-             `harbormint reserve confirm`: see \"Its folder\" in docs/reserve.md",
+            "{} is a copy or a backup, and may lack what the original has answered. {COPY_ADVICE}",
             folder.display()
         );
     }
+    if book.is_in_arrears().map_err(io::Error::other)? {
+        tracing::error!("{}: see \"Its folder\" in docs/reserve.md", Rejection::Arrears);
+    }
 
     let mints = Vec::from_iter(book.federations().cloned());
-    let asked = vec![OnceCell::new(); mints.len()];
+    let asked = vec![Asked::default(); mints.len()];
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
-    let (supplier, spares) = mpsc::channel(1);
-    let waker = calls.clone();
-    // If the line is full, the book is awake.
-    let supply = anchorage.rows.clone().supply(supplier, move || {
-        let nothing: Call = Box::new(|_| Ok(Box::new(|| ())));
-        _ = waker.try_send(nothing);
-    });
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, &anchorage, watermark, waiting, spares)
+        keep(book, &anchorage, watermark, waiting)
     });
     let run = Nonce(rand::random());
     let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
@@ -122,7 +114,7 @@ pub async fn serve_on(
         .route("/mints/{mint}/excerpts", post(excerpt))
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
-        .route("/terms", get(async move || Json(terms)))
+        .route("/terms", get(show_terms))
         .route("/folder", get(show_folder))
         .route("/adjustments", post(adjust::<false>))
         .route("/adjustments/replayed", post(adjust::<true>))
@@ -136,7 +128,7 @@ pub async fn serve_on(
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.
         .layer(CorsLayer::permissive().vary([]))
-        .with_state(desk);
+        .with_state(desk.clone());
     let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
     let capacity = http::Capacity {
         connections,
@@ -153,7 +145,7 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
-        failed = supply => failed.map(|never| match never {}),
+        never = desk.compare_pins() => match never {},
         kept = keeper => kept?,
     }
 }
@@ -164,11 +156,11 @@ pub(crate) struct Desk {
     /// See [`Holdings::run`].
     run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
-    mints: Vec<Federation>,
-    /// For each of them, whether its guardians have been asked for amendments.
-    asked: Vec<OnceCell<()>>,
+    pub mints: Vec<Federation>,
+    /// One for each of them.
+    pub asked: Vec<Asked>,
     calls: mpsc::Sender<Call>,
-    known: Known,
+    pub known: Known,
 }
 
 /// One connection's means of paying.
@@ -193,20 +185,13 @@ fn keep(
     anchorage: &Anchorage,
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
-    mut spares: mpsc::Receiver<Spare>,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
-        let work = |book: &mut Book| {
-            let tells: rusqlite::Result<Vec<_>> = calls.drain(..).map(|call| call(book)).collect();
-            Ok((tells?, book.take_spare(&mut spares)?))
-        };
-        let (tells, supplier) = anchorage.transact(&mut book, work)?;
+        let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
+        let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
         watermark.raise(book.commits().map_err(io::Error::other)?)?;
         tells.into_iter().for_each(|tell| tell());
-        if let Some(supplier) = supplier {
-            _ = supplier.send(());
-        }
     }
     Ok(())
 }
@@ -219,6 +204,15 @@ impl Desk {
         &self,
         payment: Payment,
         work: impl FnOnce(&mut Book) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.work(work, payment).await
+    }
+
+    /// [`Self::call`], for which the reserve itself need not pay.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Book) -> rusqlite::Result<T> + Send + 'static,
+        payment: impl Send + 'static,
     ) -> Result<T, Error> {
         let (caller, answered) = oneshot::channel();
         let call: Call = Box::new(|book| {
@@ -234,16 +228,6 @@ impl Desk {
 
     pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
         self.mints.iter().find(|federation| federation.id() == mint).ok_or(Rejection::UnknownMint)
-    }
-
-    /// If `account` is a mint's, its amendments. It may have wound down while the reserve was not
-    /// running, so the first deposit since the start waits until the guardians have been asked.
-    async fn amendments(&self, account: Account) -> Option<(FederationId, Arc<Chain>)> {
-        let mut mints = self.mints.iter().zip(&self.asked);
-        let (mint, asked) = mints.find(|(it, _)| it.account() == account)?;
-        let proxy = Proxy::default();
-        asked.get_or_init(|| follow_guardians(mint, &proxy, GUARDIAN_PATIENCE)).await;
-        Some((mint.id(), mint.amendments()))
     }
 
     /// How many signatures the largest movement has.
@@ -342,10 +326,15 @@ async fn transfer(
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
-    let amended = desk.amendments(transfer.transfer.to).await;
+    let (amended, ()) = tokio::join!(desk.amendments(transfer.transfer.to), desk.pins_compared());
     let payment = caller.book.pay(price::TRANSFER).await;
     let work = move |book: &mut Book| {
-        amended.map(|(mint, chain)| book.amend(mint, &chain.0)).transpose()?;
+        if let Some((mint, chain, is_heard)) = amended {
+            _ = book.amend(mint, &chain.0)?;
+            if !is_heard && book.needs_guardians(mint, &transfer.transfer)? {
+                return Ok(Err(Rejection::MintUnheard));
+            }
+        }
         book.transfer(transfer)
     };
     Ok(Json(desk.sign(desk.call(payment, work).await??)))
@@ -357,6 +346,7 @@ async fn adjust<const IS_REPLAY: bool>(
     body: Result<Json<Signed<Adjustment>>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(adjustment) = body.map_err(malformed)?;
+    desk.pins_compared().await;
     let payment = caller.book.pay(price::TRANSFER).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.adjust(adjustment, IS_REPLAY)).await??)))
 }
@@ -369,6 +359,14 @@ async fn balance(
     let Path(account) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::LOOK_UP).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
+}
+
+async fn show_terms(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<Terms> {
+    let payment = caller.book.pay(price::LOOK_UP).await;
+    Ok(Json(desk.call(payment, |book| Ok(book.fees.terms())).await?))
 }
 
 async fn show_folder(
@@ -432,8 +430,15 @@ impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let Self(error) = self;
         let (status, rejection) = match error {
-            Error::Rejected(passing @ (Rejection::Busy | Rejection::Copy)) => {
-                (StatusCode::SERVICE_UNAVAILABLE, Some(passing))
+            Error::Rejected(
+                passing @ (Rejection::Busy
+                | Rejection::Copy
+                | Rejection::Arrears
+                | Rejection::MintUnheard),
+            ) => (StatusCode::SERVICE_UNAVAILABLE, Some(passing)),
+            // An earlier release shows only the status of a rejection that it does not know.
+            Error::Rejected(old @ Rejection::OtherSeries) => {
+                (StatusCode::UPGRADE_REQUIRED, Some(old))
             }
             Error::Rejected(rejection) => (StatusCode::BAD_REQUEST, Some(rejection)),
             Error::Refused(_) | Error::Unknown(_) => (StatusCode::INTERNAL_SERVER_ERROR, None),

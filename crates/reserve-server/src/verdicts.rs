@@ -3,10 +3,7 @@
 use harbormint_protocol::{Amount, Nonce, TransferId};
 use harbormint_reserve::{
     Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
-    limits::{
-        FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, REFUSALS_PER_PAYER_MAX,
-        SUPPLY_MAX,
-    },
+    limits::{FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, SUPPLY_MAX},
     wire::{Signed, Verdict},
 };
 use rusqlite::Result;
@@ -19,7 +16,7 @@ impl Book {
         let Some(id) = signed.verify(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
-        let (transfer, fee) = (signed.transfer, self.terms.transfer_fee);
+        let (transfer, fee) = (signed.transfer, self.fees.terms().transfer_fee);
         let verdict = |refusal| Ok(Ok(Verdict { transfer: id, refusal }));
         if transfer.claim.is_some() && !self.is_mint(transfer.to) {
             return Ok(Err(Rejection::UnknownMint));
@@ -35,32 +32,25 @@ impl Book {
             return verdict(Some(refusal));
         }
         if let Some(payer) = transfer.from {
+            if self.is_in_arrears()? {
+                return Ok(Err(Rejection::Arrears));
+            }
             let balance = self.tables.balance(payer)?;
-            let is_short = !transfer
-                .amount
-                .try_add(fee)
-                .map_or(Ok(false), |cost| self.can_pay(payer, cost))?;
+            let is_short = !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance);
             // The fee would take the last place before the expiry. It may be dropped, so this
             // refusal needs a record.
-            let is_late =
-                fee > Amount::ZERO && transfer.expiry() == Some(self.tables.length()? + 1);
+            let is_late = fee > Amount::ZERO && transfer.expiry() == Some(self.tables.length() + 1);
             if is_short || is_late {
                 let refusal = if is_short { Refusal::InsufficientFunds } else { Refusal::Expired };
-                // Keys are free, so one that has never had money must not cost a row.
-                if balance == Amount::ZERO && !self.tables.has_paid(payer)?
-                    || self.tables.count_refusals(payer)? >= REFUSALS_PER_PAYER_MAX
-                {
-                    return Ok(Err(Rejection::NoFunds));
-                }
-                self.refuse(id, refusal)?;
-                self.tables.charge_refusal(payer, id.0, transfer.expiry())?;
-                return verdict(Some(refusal));
+                return self.refuse(id, &transfer, refusal);
             }
             if fee > Amount::ZERO {
                 let (direction, reference) = (Direction::Debit, Nonce(id.0));
                 let fee = Adjustment { account: payer, direction, amount: fee, reference };
                 self.make(&Movement::Adjustment(fee))?;
             }
+        } else if !self.faucet_gives(transfer.amount)? {
+            return self.refuse(id, &transfer, Refusal::FaucetLimit);
         }
         self.make(&Movement::Transfer(signed))?;
         verdict(None)
@@ -83,30 +73,43 @@ impl Book {
             return Ok(Err(Rejection::NoFunds));
         }
         // The member may have spent the money at the original, and would now be handed it again.
-        if direction == Direction::Debit && !is_replay && self.tables.is_copy()? {
-            return Ok(Err(Rejection::Copy));
+        if direction == Direction::Debit && !is_replay {
+            if self.tables.is_copy()? {
+                return Ok(Err(Rejection::Copy));
+            } else if self.is_in_arrears()? {
+                return Ok(Err(Rejection::Arrears));
+            }
         }
         let refusal = match direction {
             _ if amount == Amount::ZERO => Some(Refusal::NoAmount),
             Direction::Credit => (!self.fits(amount, SUPPLY_MAX)?).then_some(Refusal::SupplyLimit),
             Direction::Debit if self.is_mint(account) => Some(Refusal::MintAccount),
-            Direction::Debit => (!is_replay && !self.can_pay(account, amount)?)
-                .then_some(Refusal::InsufficientFunds),
+            Direction::Debit => {
+                let lack = amount.try_sub(self.tables.balance(account)?).unwrap_or_default();
+                // One that no credit could cover would wait for ever.
+                let may_wait = is_replay && self.fits(lack, SUPPLY_MAX)?;
+                (lack > Amount::ZERO && !may_wait).then_some(Refusal::InsufficientFunds)
+            }
         };
         match refusal {
-            Some(refusal) => self.refuse(id, refusal)?,
+            Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
             None if is_replay && direction == Direction::Debit => self.owe(adjustment)?,
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
         Ok(Ok(Verdict { transfer: id, refusal }))
     }
 
-    fn refuse(&mut self, id: TransferId, refusal: Refusal) -> Result<()> {
-        self.has_news = true;
-        self.tables.add_refusal(id.0, refusal)
+    /// Refuses for a reason that may pass. Without room for a record, it gives no verdict.
+    fn refuse(&self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
+        let Some(room) = self.tables.room_for_refusal(transfer.from)? else {
+            return Ok(Err(Rejection::NoFunds));
+        };
+        self.tables.add_refusal(id.0, refusal)?;
+        self.tables.charge_refusal(room, id.0, transfer.expiry())?;
+        Ok(Ok(Verdict { transfer: id, refusal: Some(refusal) }))
     }
 
-    fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
+    pub fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
         let refusal = self.tables.refusal(id.0)?;
         let is_recorded = refusal.is_some() || self.tables.number(id.0)?.is_some();
         Ok(is_recorded.then_some(Verdict { transfer: id, refusal }))
@@ -123,19 +126,17 @@ impl Book {
             Some(Refusal::NoClaimKey)
         } else if self.is_winding_down(to) {
             Some(Refusal::WindingDown)
-        } else if let Some(expiry) = transfer.expiry()
-            && expiry <= self.tables.length()?
-        {
-            Some(Refusal::Expired)
         } else {
-            (from.is_none() && !self.faucet_gives(amount)?).then_some(Refusal::FaucetLimit)
+            transfer.expiry().filter(|it| *it <= self.tables.length()).map(|_| Refusal::Expired)
         })
     }
 
     fn faucet_gives(&self, amount: Amount) -> Result<bool> {
         let supply_max =
             if amount > FAUCET_LOW_AMOUNT_MAX { FAUCET_LOW_SUPPLY } else { SUPPLY_MAX };
-        Ok(self.terms.faucet && amount <= FAUCET_AMOUNT_MAX && self.fits(amount, supply_max)?)
+        Ok(self.fees.chosen.faucet
+            && amount <= FAUCET_AMOUNT_MAX
+            && self.fits(amount, supply_max)?)
     }
 
     fn fits(&self, amount: Amount, supply_max: Amount) -> Result<bool> {

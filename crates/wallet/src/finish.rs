@@ -20,7 +20,7 @@ use crate::{
     locked,
     network::at_once,
     operation::InFlight,
-    plan::{padding, restock},
+    plan::padding,
     store::State,
 };
 
@@ -94,12 +94,19 @@ impl Wallet {
             Kind::Redeem(to, RedeemStep::Spending) => {
                 self.commit(operation, |op| self.draft_first_part(op, to))
             }
-            Kind::Redeem(_, RedeemStep::Delivering) => {
+            Kind::Redeem(to, RedeemStep::Delivering) => {
+                if self.ask_again_if_lost(network, operation, to).await? {
+                    return Ok(());
+                }
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
                 for receipt in &operation.receipts {
                     network.deliver(receipt).await?;
                 }
-                self.end(operation, Status::Done)
+                self.commit(operation, |op| {
+                    op.status = Status::Done;
+                    let mut ids = op.receipts.iter().map(|receipt| receipt.fact.id);
+                    Ok(ids.try_for_each(|id| self.store.forget_unpaid_request(id))?)
+                })
             }
             Kind::Change | Kind::Overtaken | Kind::Gone => self.end(operation, Status::Done),
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
@@ -136,7 +143,10 @@ impl Wallet {
         if kind == Kind::Accept && is_first {
             network.ping().await?;
             let padding = self.padding_for(&notes)?;
-            if !padding.is_empty() {
+            let mut kept = self.store.notes(State::Held)?;
+            kept.retain(|note| !padding.contains(note));
+            let padded = Inputs::Notes([&notes[..], &padding].concat());
+            if !padding.is_empty() && self.notes_within_quote(operation, &padded, &kept)?.1 {
                 return self.commit(operation, |op| self.pad(op, notes, padding));
             }
         }
@@ -174,6 +184,10 @@ impl Wallet {
     /// Stores the notes of an accepted request.
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
         operation.is_shared |= self.meet_leap(issued.receipt.fact.position)?;
+        // A receipt that comes from before a known loss has outlasted it.
+        if matches!(operation.kind, Kind::Redeem(..)) && !self.is_before_loss(&issued.receipt)? {
+            self.store.keep_unpaid_request(issued.receipt.fact.id, &sent)?;
+        }
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
         if let Some(notice) = sent.request.restore_notice() {
             self.store.add_own_notice(notice.id)?;
@@ -218,7 +232,7 @@ impl Wallet {
     /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
-        self.store.count(|counters| counters.mark_recorded(counter))?;
+        self.meet_used_tag(counter)?;
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
@@ -270,6 +284,9 @@ impl Wallet {
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
             operation.status = Status::Failed(Cause::Spent);
+            if !operation.is_shared {
+                self.store.set_met_other_device(true)?;
+            }
         }
         // If another device has spent this padding, it has probably spent the next as well.
         let locked = self.store.notes_of(operation.number, State::Locked)?;
@@ -311,7 +328,8 @@ impl Wallet {
     /// If they are too little to buy one, they are paid out. That is free, and the fee would take them all.
     fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
         let budget = surplus(&inputs, Amount::ZERO, self.fee())?;
-        let notes = restock(budget, &self.store.notes(State::Held)?, self.fee());
+        let (notes, _) =
+            self.notes_within_quote(operation, &inputs, &self.store.notes(State::Held)?)?;
         let wanted = if notes.is_empty() { Wanted::cash(budget) } else { Wanted::notes(notes) };
         self.draft(operation, inputs, wanted)
     }

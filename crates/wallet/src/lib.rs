@@ -35,6 +35,7 @@ mod pasted;
 mod pay;
 mod plan;
 mod progress;
+mod quotes;
 mod receive;
 mod redeem;
 mod requests;

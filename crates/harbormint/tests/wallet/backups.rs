@@ -12,7 +12,7 @@ impl Member {
     }
 
     /// Copies the files into the folder `name`, over any that are there.
-    fn copy_to(&self, name: &str) -> Self {
+    pub fn copy_to(&self, name: &str) -> Self {
         let copy = Self(self.0.with_file_name(name));
         let status = Command::new("cp").arg("-a").args([&self.0.join("."), &copy.0]).status();
         assert!(status.unwrap().success());
@@ -30,6 +30,25 @@ pub fn alice_and_bob(folder: &Path) -> (Local, Member, Member) {
     let local = federation(folder);
     let (alice, bob) = (Member::funded(&local, folder), Member::join(&local, folder.join("bob")));
     (local, alice, bob)
+}
+
+#[test]
+fn an_overtaken_device_does_not_give_its_accounts_as_all() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, old, _) = alice_and_bob(folder.path());
+    let (new, _) = Member(old.0.clone()).restore(&local, "--direct");
+    assert_eq!(
+        [old, new].map(|it| it.when_answered("account")["is_partial"].clone()),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_copy_that_takes_a_token_says_why_it_cannot_spend_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let said = bob.copy_to("copy").says(&format!("receive {}", alice.token("send 5")));
+    assert!(said.contains("Received 5.") && said.contains("These files are a copy"), "{said}");
 }
 
 #[test]

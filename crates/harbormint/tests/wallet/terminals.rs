@@ -161,7 +161,31 @@ fn ctrl_c_stops_the_script_after_a_wrong_paste_too() {
     shell.shows(PASTE);
     shell.types("\x03");
     let shown = shell.ends();
-    harbormint_known_bug::fails(469, "went on", || assert!(!shown.contains("went on"), "{shown}"));
+    assert!(!shown.contains("went on"), "{shown}");
+}
+
+#[test]
+fn a_prompt_that_began_in_the_background_hears_enter() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, _, bob) = alice_and_bob(folder.path());
+    let mut shell = Shell::open(&bob);
+    // A shell that edits lines sets this mode while it has the terminal. `wait` ends once the job is stopped.
+    shell.types(&format!(
+        "stty -icrnl; env --default-signal '{PROGRAM}' wallet words --confirm & wait $!; stty icrnl; fg\n"
+    ));
+    shell.shows("Your 12 words: ");
+    shell.types(&format!("{}\r", bob.succeeds("words")["words"].as_str().unwrap()));
+    shell.shows("the right words");
+}
+
+#[test]
+fn ctrl_c_at_a_prompt_prints_its_error_as_json() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut shell = Shell::open(&Member(folder.path().join("bob")));
+    shell.types(&format!("env --default-signal '{PROGRAM}' wallet --json receive\n"));
+    shell.shows(PASTE);
+    shell.types("\x03");
+    shell.shows(r#""code":725"#);
 }
 
 #[test]

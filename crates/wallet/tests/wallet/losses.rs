@@ -7,7 +7,9 @@ use harbormint_wallet::{Cause, Status};
 
 use crate::{
     Member,
+    copies::pays_with_new_money,
     fake::{Call, World},
+    fees::{NOTES, holding},
     restores::restored,
     token,
 };
@@ -129,4 +131,74 @@ async fn a_deposit_that_the_mint_cannot_find_holds_up_no_other() {
     world.state().stuck.clear();
     alice.resume(&network).await.unwrap();
     assert_eq!(alice.holds().spendable, Amount(5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_that_was_lost_unpaid_is_made_again_or_fails() {
+    for is_restored in [false, true] {
+        let world = World::with_fee(1, 1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        let (address, fee) = (alice.address(), alice.quote_redeem(Amount(30)).unwrap());
+        world.state().holds_payouts = true;
+        lose(&world, alice.redeem(&network, Amount(30), address)).await.unwrap_err();
+        world.state().holds_payouts = false;
+        let (number, left) = (alice.last_number().unwrap(), alice.holds().spendable);
+        if is_restored {
+            restored(&world, alice.seed(), None).await;
+        }
+        let mut alice = alice.restart();
+        alice.read_notices(&network).await.unwrap();
+        let (ended, paid) =
+            (alice.operation(number).unwrap().unwrap(), alice.at_reserve(&world).await);
+        if is_restored {
+            assert_eq!(
+                (ended.status, ended.paid_out().0, paid),
+                (Status::Failed(Cause::Spent), 0, 0)
+            );
+        } else {
+            assert_eq!((ended.status, ended.fee, paid), (Status::Done, fee, 30));
+            let reissue = alice.history(1).unwrap().remove(0);
+            alice.prove(&world, left.0 - reissue.fee.0).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_whose_parts_were_all_lost_is_paid_whole_or_said_not_to_be() {
+    for is_spent in [false, true] {
+        let world = World::with_fee(1, 1);
+        Member::funded(&world, 1 << 16).await;
+        let mut shop = holding(&world, &[7; NOTES as usize]);
+        let (network, address, amount) = (world.honest(), shop.address(), Amount(128 * NOTES));
+        let (_, all) = shop.copy().send(amount).unwrap();
+        world.state().holds_payouts = true;
+        lose(&world, shop.redeem(&network, amount, address)).await.unwrap_err();
+        world.state().holds_payouts = false;
+        let spent = all.notes.iter().filter(|_| is_spent).map(|it| it.note.serial.ledger_key());
+        world.state().spent.extend(spent);
+        shop.read_notices(&network).await.unwrap();
+        let said = shop.operation(1).unwrap().unwrap().paid_out().0;
+        assert_eq!([said, shop.at_reserve(&world).await], [if is_spent { 0 } else { amount.0 }; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_hears_of_a_loss_by_a_receipt_goes_on_paying_requests() {
+    let world = World::new(1);
+    let first = Member::funded(&world, 100).await;
+    restored(&world, first.seed(), None).await;
+    let mut alice = restored(&world, first.seed(), None).await;
+    lose(&world, async {}).await;
+    alice.receive(&world.honest(), &token(&world, &[3])).await.unwrap();
+    alice.resume(&world.honest()).await.unwrap();
+    alice.read_notices(&world.honest()).await.unwrap();
+    pays_with_new_money(&world, &mut alice).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_finds_only_the_first_tag_of_its_series_used_goes_on_paying_requests() {
+    let world = World::new(1);
+    let mut alice = restored(&world, Member::new(&world).seed(), None).await;
+    alice.copy().receive(&world.honest(), &token(&world, &[3])).await.unwrap();
+    pays_with_new_money(&world, &mut alice).await;
 }
