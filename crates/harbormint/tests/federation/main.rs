@@ -44,6 +44,7 @@ mod servers;
 mod setup;
 mod shell;
 mod shortfall;
+mod silent;
 mod strangers;
 mod theft;
 mod versions;
