@@ -6,6 +6,6 @@
 
 **The cause.** Nothing used to rest on that answer.
 
-**The fix.** Such a row is rejected with `closed_era`, and the guardian goes on as it does while the reserve is down. It costs nothing otherwise. A reserve of `c2d3a44` still acknowledges it.
+**The fix.** Such a row is rejected with `closed_era`, and the guardian goes on as it does while the reserve is down. It costs nothing otherwise. A reserve of `c2d3a44` still acknowledges it, and [is not believed](bug-433-unsigned-success-of-a-row.md).
 
 **The test.** reserve-server: `a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them`.

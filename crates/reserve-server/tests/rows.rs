@@ -4,7 +4,7 @@ mod common;
 
 use std::{ops::Range, path::Path};
 
-use axum::Router;
+use axum::{Router, http::Uri, routing::get};
 use common::Cast;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
@@ -12,7 +12,7 @@ use harbormint_protocol::{
     encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
+    Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, Terms, wire::Hex,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
 use rusqlite::Connection;
@@ -125,12 +125,39 @@ fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature()
 
 #[test]
 fn an_unsigned_success_does_not_pass_for_a_stored_row() {
-    harbormint_known_bug::fails(433, "it was believed", || {
-        let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-        run(&cast, folder.path(), async |_, _| {
-            let said = impostor(&cast, "null".into()).await.put_row(row(&cast, 0, 5, 0)).await;
-            assert!(said.is_err(), "it was believed");
-        });
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, url| {
+        let said = impostor(&cast, "null".into()).await.put_row(row(&cast, 0, 5, 0)).await;
+        assert!(said.is_err(), "it was believed");
+
+        // It drops each row, and answers as a reserve of an earlier release does.
+        let (listener, proxy) = listen().await;
+        let pass_on = async move |uri: Uri| {
+            reqwest::get(format!("{url}{uri}")).await.unwrap().text().await.unwrap()
+        };
+        let routes = Router::new().fallback(get(pass_on).post(async || "null"));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let proxy = HttpReserve::new(&cast.dealt.federation, Some(&proxy));
+        for (guardian, height, is_stored) in [(0, 4, false), (1, 5, false), (0, 5, true)] {
+            reserve.put_row(row(&cast, guardian, height, 0)).await.unwrap();
+            assert_eq!(proxy.put_row(row(&cast, 0, 5, 0)).await.is_ok(), is_stored);
+        }
+    });
+}
+
+#[test]
+fn a_rows_success_is_signed_only_for_a_nonce_and_its_recording_is_not_believed() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |_, url| {
+        let post = async |query: &str| {
+            let url = format!("{url}/mints/{}/rows{query}", cast.dealt.federation.id());
+            let call = reqwest::Client::new().post(url).json(&Hex(row(&cast, 0, 5, 0)));
+            call.send().await.unwrap().error_for_status().unwrap().text().await.unwrap()
+        };
+        assert_eq!(post("").await, "null");
+        let recording = post(&format!("?nonce={}", Nonce([0; 32]))).await;
+        assert!(recording.contains("signature"), "{recording}");
+        assert!(impostor(&cast, recording).await.put_row(row(&cast, 0, 5, 0)).await.is_err());
     });
 }
 

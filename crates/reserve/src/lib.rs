@@ -33,7 +33,7 @@ pub use journal::{Movement, MovementId, Page, payout_id, redemption};
 pub use keeper::{Adjustment, Direction, Terms};
 pub use pass::{Holder, PASS_HEADER, Pass};
 #[cfg(feature = "rows")]
-pub use rows::{FreshRows, Row, RowKeeper, Rows};
+pub use rows::{FreshRows, Row, RowKeeper, Rows, StoredRow};
 pub use transfer::{SignedTransfer, Transfer};
 
 /// What one federation's guardians need from the reserve. Every call is safe to repeat or to drop.

@@ -12,7 +12,7 @@ use axum::{
 };
 use harbormint_protocol::FederationId;
 use harbormint_reserve::{
-    FreshRows, Row,
+    FreshRows, Row, StoredRow,
     wire::{Challenge, Hex, Signed},
 };
 
@@ -30,13 +30,16 @@ async fn put_row(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
     path: Result<Path<FederationId>, PathRejection>,
+    query: Result<Query<Challenge>, QueryRejection>,
     body: Result<Json<Hex<Row>>, JsonRejection>,
-) -> Reply<()> {
+) -> Reply<Option<Signed<StoredRow>>> {
     let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
-    let row = ValidRow::verify(federation, row)?;
-    Ok(Json(desk.call(payment, move |book| book.put_row(mint, row)).await??))
+    let (signature, row) = (row.signature, ValidRow::verify(federation, row)?);
+    desk.call(payment, move |book| book.put_row(mint, row)).await??;
+    // A guardian of an earlier release sends no nonce, and takes only `null`.
+    Ok(Json(query.ok().map(|it| desk.sign(StoredRow { mint, nonce: it.nonce, signature }))))
 }
 
 async fn rows(

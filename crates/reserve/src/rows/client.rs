@@ -2,12 +2,22 @@
 
 use harbormint_protocol::Nonce;
 
-use super::{FreshRows, Row, RowKeeper, Rows};
-use crate::{Error, HttpReserve, wire::Hex};
+use super::{FreshRows, Row, RowKeeper, Rows, StoredRow};
+use crate::{Error, HttpReserve, client::forged, wire::Hex};
 
 impl RowKeeper for HttpReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
-        self.post(&format!("/mints/{}/rows", self.federation.id()), &Hex(row)).await
+        let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
+        let path = format!("/mints/{mint}/rows?nonce={nonce}");
+        if let Some(signed) = self.post(&path, &Hex(row.clone())).await? {
+            let stored = StoredRow { mint, nonce, signature: row.signature };
+            return self.open(signed, |said: &StoredRow| *said == stored).map(drop);
+        }
+        // A reserve of an earlier release says `null`, as anyone on the way could.
+        let rows = self.rows().await?;
+        let is_stored =
+            rows.era == row.block.era && rows.height_of(row.guardian) >= row.block.height();
+        is_stored.then_some(()).ok_or_else(forged)
     }
 
     async fn rows(&self) -> Result<Rows, Error> {

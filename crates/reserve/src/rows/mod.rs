@@ -22,7 +22,7 @@ use crate::{
 pub trait RowKeeper: Clone + Send + Sync + 'static {
     /// Stores a guardian's row durably, unless the one that it has is at least as high.
     ///
-    /// `Ok` is not signed, and the reserve may go back to a backup. So put it again now and then.
+    /// `Ok` is the reserve's own word, but it may go back to a backup. So put it again now and then.
     fn put_row(&self, row: Row) -> impl Future<Output = Result<(), Error>> + Send;
 
     /// The reserve's own word on all the rows, which is no older than this call.
@@ -71,6 +71,28 @@ pub struct FreshRows {
 
 impl Statement for FreshRows {
     const DOMAIN: &str = "harbormint/1/reserve/rows";
+}
+
+/// What the reserve signs once it has stored a row, or has a higher one of that guardian.
+#[derive(PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+pub struct StoredRow {
+    /// Whose guardian it is.
+    pub mint: FederationId,
+    /// The caller's.
+    pub nonce: Nonce,
+    /// The row's, which covers all of it.
+    pub signature: Signature,
+}
+
+impl Statement for StoredRow {
+    const DOMAIN: &str = "harbormint/1/reserve/stored-row";
+}
+
+impl Rows {
+    /// The height of `guardian`'s row, or 0 if it has none.
+    pub fn height_of(&self, guardian: GuardianId) -> u64 {
+        self.rows.iter().find(|row| row.guardian == guardian).map_or(0, |row| row.block.height())
+    }
 }
 
 impl Row {
