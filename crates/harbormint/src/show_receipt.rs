@@ -21,7 +21,7 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
     let receipt = hex::decode(hex.trim_ascii()).ok().and_then(|bytes| decode(&bytes).ok());
     let receipt: Receipt = receipt.context("the file holds no receipt in hex")?;
     ensure!(receipt.verify(&federation), "this federation's guardians did not sign the receipt");
-    follow_amendments(&federation)?;
+    follow_amendments(&federation, None)?;
     let (fact, federation) = (receipt.fact, Arc::new(federation));
 
     let config =

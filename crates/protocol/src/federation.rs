@@ -11,7 +11,7 @@ use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Chain, Digest, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
+    Account, Chain, Digest, Invite, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
     limits::{
         EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
         SEGMENT_ENTRIES_MAX,
@@ -185,8 +185,13 @@ impl Federation {
 
     /// The file with this fingerprint, if it is this one or this one before some moves.
     pub fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
-        self.file = self.file.pinned_by(fingerprint)?;
+        self.file = self.file.pinned_by(fingerprint, &[])?;
         Some(self)
+    }
+
+    /// The URLs of the moves by amendment that the file has set aside.
+    pub(crate) fn overridden_urls(&self) -> impl Iterator<Item = String> {
+        overridden_urls(&self.file.former).cloned()
     }
 
     /// The name that every request and statement is bound to.
@@ -376,8 +381,11 @@ impl Default for EpochRules {
 
 impl UncheckedFederation {
     /// [`Federation::pinned_by`]. The keys, which take seconds in a large file, are checked last.
-    pub fn pinned_by(self, fingerprint: Digest) -> Option<Result<Federation, FederationError>> {
-        self.0.pinned_by(fingerprint).map(Federation::try_from)
+    ///
+    /// It sets aside the amendments that both the file and `invite` say are overridden.
+    pub fn pinned_by(self, invite: &Invite) -> Option<Result<Federation, FederationError>> {
+        let overridden = invite.guardians.get(self.0.charter.guardians.len()..).unwrap_or_default();
+        self.0.pinned_by(invite.fingerprint, overridden).map(Federation::try_from)
     }
 }
 
@@ -386,10 +394,15 @@ impl File {
         hash("harbormint/1/federation-file", self)
     }
 
-    fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
+    fn pinned_by(mut self, fingerprint: Digest, overridden: &[String]) -> Option<Self> {
         let mut former = mem::take(&mut self.former).into_iter().take(MOVES_MAX);
         while self.fingerprint() != fingerprint {
             self.relist(former.next()?)?;
+        }
+        // No hash covers these, so whoever serves the file could void any move with them.
+        let earlier = Vec::from_iter(former);
+        if !overridden.is_empty() && overridden_urls(&earlier).eq(overridden) {
+            self.former = earlier;
         }
         Some(self)
     }
@@ -409,6 +422,10 @@ impl File {
         let entry = self.charter.guardians.iter_mut().find(is_it)?;
         Some(mem::replace(entry, guardian))
     }
+}
+
+fn overridden_urls(former: &[Guardian]) -> impl Iterator<Item = &String> {
+    former.chunk_by(Guardian::eq).filter_map(|same| Some(&same.get(1)?.url))
 }
 
 /// The version comes first in the file, so it is refused before any field that it may have changed.

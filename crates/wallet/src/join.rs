@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
+use harbormint_protocol::{Federation, Invite, UncheckedFederation};
 use harbormint_transport::{proxy::Proxy, read_body};
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
@@ -13,11 +13,20 @@ pub async fn fetch_federation(
     proxy: &Proxy,
     timeout: Duration,
 ) -> Result<Federation, Error> {
-    let urls = Routes::new(Party::Mint, invite.urls().collect());
-    urls.ask(timeout, |url| fetch(url, proxy, invite.fingerprint)).await
+    fetch_federation_at(invite.urls().collect(), invite, proxy, timeout).await
 }
 
-async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {
+/// [`fetch_federation`], which asks only at `urls`.
+pub async fn fetch_federation_at(
+    urls: Vec<&str>,
+    invite: &Invite,
+    proxy: &Proxy,
+    timeout: Duration,
+) -> Result<Federation, Error> {
+    Routes::new(Party::Mint, urls).ask(timeout, |url| fetch(url, proxy, invite)).await
+}
+
+async fn fetch(url: &str, proxy: &Proxy, invite: &Invite) -> Result<Federation, Miss> {
     let http = proxy.client_for(url).build()?;
     let url = format!("{}/federation", url.trim_end_matches('/'));
     let mut response = http.get(url).send().await?.error_for_status()?;
@@ -25,5 +34,5 @@ async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federati
     let file = file.ok_or_else(|| Miss::new("the federation file is too large"))?;
     let federation: UncheckedFederation = serde_json::from_slice(&file)?;
     let other = || Miss::new("the federation file is not the one that the invite names");
-    Ok(federation.pinned_by(fingerprint).ok_or_else(other)??)
+    Ok(federation.pinned_by(invite).ok_or_else(other)??)
 }

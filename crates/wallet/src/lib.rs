@@ -50,7 +50,7 @@ mod wallet;
 
 pub use delivery::ShopRefusal;
 pub use error::{Error, Party};
-pub use join::fetch_federation;
+pub use join::{fetch_federation, fetch_federation_at};
 pub use network::Network;
 pub use operation::{
     Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status, now_s,

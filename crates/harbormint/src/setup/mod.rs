@@ -78,6 +78,10 @@ pub struct FederationFile {
     #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
     #[arg(default_value = "federation.json")]
     federation: PathBuf,
+
+    /// Where to ask the reserve for amendments, if it has moved and no guardian answers.
+    #[arg(long, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
+    reserve_url: Option<String>,
 }
 
 impl Command {
@@ -94,7 +98,7 @@ impl Command {
             Self::Run(founder) => founder.run()?,
             Self::Invite { gateways, file } => {
                 let federation = file.read()?;
-                follow_amendments(&federation)?;
+                follow_amendments(&federation, file.reserve_url.as_deref())?;
                 println!("{}", Invite::new(&federation, gateways));
             }
             Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
@@ -137,7 +141,7 @@ impl FederationFile {
         let guardian = old.charter().guardians.iter().find(|guardian| guardian.name == name);
         let guardian = guardian.with_context(|| format!("no guardian is called {name}"))?;
         let moved = site.guardian(name, guardian.identity);
-        let is_informed = follow_amendments(&old)?;
+        let is_informed = follow_amendments(&old, self.reserve_url.as_deref())?;
         let new = old.after_move(moved).expect("it is on the roster");
         files::write_json(&self.federation, &new)?;
 
@@ -147,7 +151,8 @@ impl FederationFile {
         if !is_informed {
             eprintln!(
                 "\nNeither a quorum nor the reserve has answered. If an amendment has moved {name} \
-                 before, start the reserve and run this again, or that amendment may still count."
+                 before, start the reserve and run this again, or that amendment may still count. \
+                 If the reserve has moved too, add `--reserve-url`."
             );
         }
         Ok(())

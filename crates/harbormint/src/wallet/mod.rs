@@ -27,7 +27,7 @@ use harbormint_transport::{
     proxy::Proxy,
 };
 use harbormint_wallet::{
-    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation,
+    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_at,
 };
 use input::{read_backup, read_request, read_token};
 use output::{News, print, tell};
@@ -194,11 +194,10 @@ impl Command {
         let kept = if self.gateway.is_empty() { &invite.gateways } else { &self.gateway }.clone();
         invite.gateways = self.gateways(&kept).to_vec();
         invite.gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
-        if !invite.gateways.is_empty() {
-            // They would see the member's address.
-            invite.guardians.clear();
-        }
-        let federation = Arc::new(fetch_federation(&invite, proxy, self.timeout()).await?);
+        // The guardians would see the member's address.
+        let urls = if invite.gateways.is_empty() { &invite.guardians } else { &invite.gateways };
+        let urls = urls.iter().map(String::as_str).collect();
+        let federation = Arc::new(fetch_federation_at(urls, &invite, proxy, self.timeout()).await?);
         let Some(seed) = words else {
             let seed = Seed::random(&mut rand::rng());
             return self.in_turn(|| Wallet::join(folder, &federation, &kept, &seed)).await;

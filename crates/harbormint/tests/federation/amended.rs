@@ -66,6 +66,16 @@ fn amend_last(local: &mut Local) -> [SocketAddr; 3] {
     move_guardian(local, 3, 4)
 }
 
+/// Returns its new URL.
+fn move_reserve(local: &mut Local) -> String {
+    let address = local.ports().guardian(GuardianId(5))[0];
+    carry(local, &format!("--reserve-url http://{address}"));
+    set(local, Node::Reserve, "--listen", &address.to_string());
+    local.restart(Node::Reserve).unwrap();
+    wait_until(|| get(&format!("http://{address}/ready")).is_some());
+    format!("http://{address}")
+}
+
 fn restart_empty(local: &mut Local, numbers: Range<u8>) {
     for node in numbers.clone().map(guardian) {
         local.kill(node).and_then(|()| local.clear_memory(node)).unwrap();
@@ -156,15 +166,34 @@ fn a_move_in_the_file_beats_an_older_amendment() {
 }
 
 #[test]
+fn a_move_in_the_file_learns_of_older_amendments_from_a_reserve_that_has_moved() {
+    with_federation(4, async |local, _| {
+        let amended = amend_last(local)[2];
+        let (reserve, mint) = (move_reserve(local), local.federation().id());
+        wait_until(|| get(&format!("{reserve}/mints/{mint}/amendments/1")).is_some());
+        local.guardians().for_each(|node| local.kill(node).unwrap());
+        let (file, site) = (local.layout().federation(), local.ports().guardian(GuardianId(6))[0]);
+        let setup =
+            |step| Shell::new().succeed(&format!("setup {step} --federation {}", file.display()));
+        setup(format!("move --name {} --address {site} --reserve-url {reserve}", last_name(local)));
+        let invite: Invite = setup("invite".into()).parse().unwrap();
+        assert_eq!(invite.guardians[4..], [format!("http://{amended}")]);
+    });
+}
+
+#[test]
 fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[0]).await;
         let site = amend_last(local);
         wait_until(|| get(&format!("http://{}/ready", site[2])).is_some());
         restart_empty(local, 0..3);
-        for page in ["/amendments/1", "/ballots"] {
-            assert!(local.get(guardian(0), page).unwrap_err().to_string().contains("503"));
-        }
+        let is_unsure =
+            |page| local.get(guardian(0), page).is_err_and(|it| it.to_string().contains("503"));
+        let link = |url: String| get(&(url + "/amendments/1"));
+        let true_link = link(format!("http://{}", site[2])).unwrap();
+        assert!(is_unsure("/ballots"));
+        assert!(is_unsure("/amendments/1") || link(local.url(guardian(0))) == Some(true_link));
         let recover = |operator, step: &str| {
             let mut command = Command::new(PROGRAM);
             command
@@ -181,22 +210,17 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
 
 #[test]
 fn a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has() {
-    harbormint_known_bug::fails(443, "nothing can be recovered without the reserve", || {
-        with_federation(4, async |local, _| {
-            let site = amend_last(local);
-            let address = local.ports().guardian(GuardianId(5))[0];
-            carry(local, &format!("--reserve-url http://{address}"));
-            set(local, Node::Reserve, "--listen", &address.to_string());
-            local.restart(Node::Reserve).unwrap();
-            wait_until(|| get(&format!("http://{address}/ready")).is_some());
-            wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
-            restart_empty(local, 0..3);
+    with_federation(4, async |local, _| {
+        let site = amend_last(local);
+        move_reserve(local);
+        wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
+        restart_empty(local, 0..3);
+        wait_until(|| (0..3).all(|it| get(&(local.url(guardian(it)) + "/amendments/2")).is_some()));
 
-            let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
-            let file = get(&format!("http://{}/federation", site[2])).unwrap();
-            fs::write(shell.path("present"), file).unwrap();
-            shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
-        });
+        let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
+        let file = get(&format!("http://{}/federation", site[2])).unwrap();
+        fs::write(shell.path("present"), file).unwrap();
+        shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
     });
 }
 

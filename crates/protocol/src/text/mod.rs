@@ -26,7 +26,8 @@ pub struct Invite {
     pub fingerprint: Digest,
     /// URLs of gateways. Each serves `GET /federation` and the members' API.
     pub gateways: Vec<String>,
-    /// URLs of guardians. Each serves `GET /federation`.
+    /// URLs of guardians. Each serves `GET /federation`. Any beyond the roster's are of moves by
+    /// amendment that the file has overridden.
     pub guardians: Vec<String>,
 }
 
@@ -59,7 +60,8 @@ impl Invite {
     ///
     /// It names every guardian too, so that it works for as long as any has not moved.
     pub fn new(federation: &Federation, gateways: Vec<String>) -> Self {
-        let guardians = federation.roster().into_iter().map(|guardian| guardian.url).collect();
+        let roster = federation.roster().into_iter().map(|guardian| guardian.url);
+        let guardians = roster.chain(federation.overridden_urls()).collect();
         Self { fingerprint: federation.fingerprint(), gateways, guardians }
     }
 

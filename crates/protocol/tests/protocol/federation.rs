@@ -155,11 +155,29 @@ fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
 
 #[test]
 fn a_new_invite_knows_that_a_move_in_the_file_is_the_latest() {
-    harbormint_known_bug::fails(356, "the amendment counts", || {
-        let served = after_moves("Ab");
-        let joined = served.clone().pinned_by(served.fingerprint()).unwrap();
-        assert_eq!(joined.roster()[0].url, "b", "the amendment counts");
-    });
+    let join = |served: &Federation, invite: &Invite| {
+        let file: UncheckedFederation = serde_json::from_value(json!(served)).unwrap();
+        let joined = file.pinned_by(invite).unwrap().unwrap();
+        let stored: Federation = serde_json::from_value(json!(joined)).unwrap();
+        stored.follow(&served.amendments().0);
+        stored
+    };
+    for places in ["Ab", "AbC", "AbA", "AbCd", "AbAc"] {
+        let served = after_moves(places);
+        let invite = Invite::new(&served, Vec::new());
+        let joined = join(&served, &invite);
+        assert_eq!(joined.roster(), served.roster(), "{places}");
+        assert_eq!(Invite::new(&joined, Vec::new()).guardians, invite.guardians);
+    }
+
+    // The file alone voids no amendment.
+    let served = after_moves("Ab");
+    let mut invite = Invite::new(&served, Vec::new());
+    invite.guardians[4] = "another".into();
+    for count in [5, 4] {
+        invite.guardians.truncate(count);
+        assert_eq!(join(&served, &invite).roster()[0].url, "a");
+    }
 }
 
 /// Moves guardian 0 to each of `places`, and checks that it is found there.

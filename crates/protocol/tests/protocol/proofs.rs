@@ -2,7 +2,7 @@
 //!
 //! In each attempt at framing, guardian 0 is honest, and guardians 5 and 6 sign whatever helps.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use harbormint_crypto::bls::{self, BlindedMessage, Divisor, EncodedPoint};
 use harbormint_protocol::{limits::*, *};
@@ -304,10 +304,47 @@ fn what_was_true_in_one_era_convicts_nobody_in_another() {
     }
 }
 
+/// The answers of `signers`, who are in the era `number`, to the challenge of `lie`.
+fn challenge(lie: &Attested, number: u32, signers: Range<u8>) -> Certificate<OpenEra> {
+    MINT.certify(OpenEra { nonce: lie.challenge(), number }, signers)
+}
+
 #[test]
 fn a_lie_that_names_an_era_which_never_began_convicts() {
-    harbormint_known_bug::fails(239, "left: None", || {
-        proofs_across(LIAR, 1, [0; 7]).into_iter().for_each(assert_convicts);
+    for (named, open) in [(1, 0), (2, 1), (u32::MAX, 0)] {
+        for proof in proofs_across(LIAR, named, [open; 7]) {
+            let lie = proof.lie().clone();
+            assert_convicts(Proof::FalseEra { truth: challenge(&lie, open, 0..5), lie });
+        }
+    }
+}
+
+#[test]
+fn an_era_that_has_begun_cannot_be_made_to_look_false() {
+    let say = |position, era| {
+        let read = Statement::Checked(reading(position, Vec::new()));
+        MINT.say_at(HONEST, mark(9, "true").stamped(era), read)
+    };
+    let said = say(9, 1);
+    let mut forged = say(9, 0);
+    forged.attestation.header = said.attestation.header;
+    assert_fails(Proof::FalseEra { truth: challenge(&forged, 0, 2..7), lie: forged });
+    for truth in [
+        challenge(&said, 1, 2..7),
+        challenge(&said, 2, 2..7),
+        // The cheats, and two that have not heard of the seal.
+        challenge(&said, 0, 3..7),
+        // Gathered before the restart, by cheats who foresaw the header.
+        challenge(&say(8, 1), 0, 2..7),
+    ] {
+        assert_fails(Proof::FalseEra { lie: said.clone(), truth });
+    }
+}
+
+#[test]
+fn a_lie_that_names_an_era_which_has_ended_convicts() {
+    harbormint_known_bug::fails(580, "left: None", || {
+        proofs_across(LIAR, 0, [1; 7]).into_iter().for_each(assert_convicts);
     });
 }
 
