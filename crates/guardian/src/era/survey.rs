@@ -85,6 +85,12 @@ pub enum Objection {
          --confirm-copy`. If only backups are left, add `--accept-loss`"
     )]
     Copies { guardian: GuardianId, originals: usize, needed: usize },
+    #[error(
+        "no guardian that counts runs on the data folder that it last served from, so the ledger may \
+         lack the last receipts, and spent notes may be spent again. Put back such a folder. If only \
+         backups are left, add `--accept-loss`"
+    )]
+    NoOriginal,
 }
 
 impl Survey {
@@ -155,12 +161,19 @@ impl Survey {
         self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
     }
 
-    /// Objects if some folders are copies, and too few others can vouch for the longest ledger.
+    /// Objects if the ledger may have come from a copy, and too few other folders can vouch for it.
+    ///
+    /// Emptied folders fetch their ledger from any other. So it does not help that the copy is left
+    /// out, or has been stopped or emptied since.
     fn copies(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
-        let all = |kind| self.heeded(without).filter(move |(_, it)| it.provenance == kind);
-        let (guardian, _) = all(Provenance::Copy).next()?;
-        let (originals, needed) = (all(Provenance::Original).count(), self.originals_min);
-        (originals < needed).then_some(Objection::Copies { guardian, originals, needed })
+        let originals = self.heeded(without).filter(|it| it.1.provenance == Provenance::Original);
+        let (originals, needed) = (originals.count(), self.originals_min);
+        match self.inventories.iter().find(|(_, it)| it.provenance == Provenance::Copy) {
+            Some((&guardian, _)) if originals < needed => {
+                Some(Objection::Copies { guardian, originals, needed })
+            }
+            _ => (originals == 0).then_some(Objection::NoOriginal),
+        }
     }
 
     /// Who has the longest ledger, and its height.
@@ -300,9 +313,13 @@ mod tests {
         };
         let copies = Objection::Copies { guardian: GuardianId(3), originals: 1, needed: 2 };
         let one = of([Original, Blank, Blank, Copy]);
-        assert_eq!(restart(&one, false, &[]), Err(copies));
+        assert_eq!(restart(&one, false, &[]), Err(copies.clone()));
         assert_eq!(restart(&one, true, &[]), Ok(6));
-        assert_eq!(restart(&one, false, &[3]), Ok(6));
+        assert_eq!(restart(&one, false, &[3]), Err(copies));
+        assert_eq!(restart(&of([Blank; 4]), false, &[]), Err(Objection::NoOriginal));
+        let survivor = of([Blank, Blank, Blank, Original]);
+        assert_eq!(restart(&survivor, false, &[]), Ok(6));
+        assert_eq!(restart(&survivor, false, &[3]), Err(Objection::NoOriginal));
         assert_eq!(restart(&of([Copy, Copy, Original, Original]), false, &[]), Ok(6));
     }
 
