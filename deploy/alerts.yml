@@ -105,6 +105,13 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Deposits and payouts wait for the reserve." }
 
+      # A reserve that is only slow brings the gauge back to 0 between payments.
+      - alert: ReceiptsUnsecured
+        expr: max_over_time(harbormint_unsecured_blocks[1m]) > 0 and on (instance) harbormint_live == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} gives receipts that the reserve has no row for." }
+
       - alert: PayoutsPilingUp
         expr: harbormint_health_unpaid > 5000
         for: 2m

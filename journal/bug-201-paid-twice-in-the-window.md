@@ -56,8 +56,7 @@ Timed in turn against `c2d3a44`, at `1ec6b1f`, on one otherwise idle machine of 
 The host was busy in the first pair. An earlier set of runs began its ramp at 8,000, which overloaded both: they served at most 4,900; 5,400; 5,200 and 5,000; 5,800; 5,000.
 With 200 ms added to the reserve's answers, a separate test saw a median of 0.72 s, against 0.12 to 0.34 s without. That machine was overloaded, so it needs measuring again.
 
-[Disk images](bug-203-images-without-rows.md), [backups without `state/`](bug-432-backup-without-state.md) and [a row's unsigned success](bug-433-unsigned-success-of-a-row.md) are what is left.
-After one failed call, a reserve that always takes over a quarter second is never waited for again.
+It left [disk images](bug-203-images-without-rows.md), [backups without `state/`](bug-432-backup-without-state.md), [a row's unsigned success](bug-433-unsigned-success-of-a-row.md) and [a slow reserve](bug-500-slow-reserve-never-waited-for.md).
 
 **The tests.** federation: `copies::`. simulator: `backups_answer_nobody_though_no_pause_and_no_reserve_came_before_them`. The probe: `all_from_backups_in_an_outage`.
 

@@ -1,19 +1,26 @@
-# Bug 206: a guardian cannot check a row whose block it has jumped over
+# Bug 206: a guardian could not check a row whose block it had jumped over
 
-**Open.** It was found when [the gate](the-gate.md#a-row-whose-block-is-pruned) was designed, and has not been shown on real processes.
+**Found** when [the gate](the-gate.md#a-row-whose-block-is-pruned) was designed. A test has since shown it on real processes.
 
-**How it shows.** The mint has forked, and the reserve has rows of the shorter history only. t guardians of the longer one have each jumped by checkpoint over the height of every row. They reboot, and open.
+**How it showed.** The mint had forked, and the reserve had rows of the shorter history only. t guardians of the longer one had each jumped by checkpoint over the height of every row. They rebooted, and opened.
 
-**The cause.** A checkpoint names no earlier block, so `lineage/` has a gap there, and a row in a gap passes.
+**The cause.** A checkpoint names no earlier block, so `lineage/` has a gap there, and a row in a gap passed.
 
-It takes a fork first, which since [bug 201](bug-201-paid-twice-in-the-window.md) takes [disk images](bug-203-images-without-rows.md) or a wrong confirmation. Any receipt of the other history [halts the mint](bug-202-late-receipt.md) when it is shown.
+**The fix.** The rows open nobody while one is in a gap, unless it is below the guardian's own row. The guardian asks its peers which of those blocks their ledgers contain (`lifecycle/gaps.rs`).
+An answer counts if it also has a later block of the asker's, and f+1 fill the gap. The t guardians that certified the checkpoint have applied its blocks, so a power cut still heals with f away.
+It uses the pace and the channel of the inquiries.
 
-These were weighed on paper, and none was built:
-
-| option | what it would take |
+| option | why not |
 |---|---|
-| A row in a gap holds the gate | A dead guardian's row would close every cold start, once more than f have been refilled. |
-| Only the highest row must be outside a gap | So would a reserve from an old backup. |
-| Checkpoints certify a hash of the lineage, and a jump fetches it | It is the cure. It changes what guardians sign, so it needs an agreed upgrade, and it fills no gap that all have already. |
+| Every row in a gap holds the gate | A dead guardian's row would close every cold start, once most disks have been replaced. |
+| Only the highest row must be outside a gap | A cheat puts a row of the longer history. |
+| Checkpoints certify a hash of the lineage, and a jump fetches it | It changes what guardians sign, costs 20 bytes for each block ever made, and fills no gap that all have already. |
 
-**The test.** guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it` is expected to fail.
+**What it costs.** Such a start waits a quarter second for the answers. Peers of `c2d3a44` give none, so beside those it needs a fresh block or its run file.
+If all but f disks are replaced within one outage of the reserve, and the power then fails before any row is stored, it takes a signed restart. So may the loss of `lineage/` everywhere.
+
+**What remains.** A row below the guardian's own passes in a gap: it has then served its own history past that row, and told the reserve. So does any, for a guardian with a run file.
+A signed restart does not object to rows in a gap, since emptied folders jump to a lone survivor's checkpoint.
+
+**The tests.** federation: `the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another`, `peers_vouch_for_the_rows_that_a_needed_guardian_has_jumped_over`.
+guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it`, `a_gap_is_filled_only_by_more_than_f_peers_of_the_same_history`.

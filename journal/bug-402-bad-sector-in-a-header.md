@@ -1,15 +1,16 @@
-# Bug 402: a bad sector in a file's header stops a guardian
+# Bug 402: a bad sector in a file's header stopped a guardian
 
-**Open.** It is what [bug 57](bug-57-unreadable-and-stray-files.md) left. Nothing is lost, and the other guardians serve.
+**Mended.** It is what [bug 57](bug-57-unreadable-and-stray-files.md) left. Nothing was lost.
 
-## How it shows
+**How it showed.** If the disk gave an error for a file's header, a watermark or `ordering-peers/`, the guardian stopped at each start and named the file.
 
-If the disk gives an error for a file's header, the guardian stops at each start and names the file. By bug 57 the same holds for the contents of a watermark or of `ordering-peers/`.
+**The cause.** The test for a bad sector began to read after the header, and the readers of those small files never made it.
 
-## The cause
+**The fix.** The test reads the whole file. At a start, such a file gets a second name in the quarantine, and is replaced at one stroke by a transcript: a new header, and every sector that can be read.
+Any other becomes zeros, which the file's reader treats as it does all rot. To move the file aside would have cost the whole log, or all votes, for a header that holds nothing.
+An error that passes, or that a new file meets too, still stops the guardian and changes nothing.
 
-There a failed read is taken for a disk that is unreadable for now, and not for damage. No fix was tried.
+**The cost.** Room for one copy of the file. A header that cannot be read tells no version, so the other files speak for it.
+A header that goes bad while the guardian runs may still stop it once, and the next start mends it.
 
-## The test
-
-recovery: `a_guardian_starts_although_a_files_header_cannot_be_read` is expected to fail.
+**The tests.** recovery: `a_guardian_starts_although_a_files_header_cannot_be_read`, now for every file at once, and `a_guardian_starts_although_its_watermarks_and_its_peers_votes_cannot_be_read`.

@@ -1,11 +1,22 @@
-# Bug 442: guardians are ready while withheld shares halt the mint
+# Bug 442: the mint was called open while withheld shares halted it
 
-**Open.** Known since [bug 10](bug-10-status-says-open.md).
+**Mended at gateways. Guardians cannot know.** Known since [bug 10](bug-10-status-says-open.md).
 
-**How it shows.** One of seven guardians is down, and two vote but withhold their shares, which makes more than f faults. No note is issued, and each honest guardian says that the mint is open.
+**How it showed.** One of seven guardians was down, and two voted but withheld their shares, which makes more than f faults. No note was issued, and every guardian and gateway said that the mint was open.
 
-**The cause.** Shares go to clients, so no guardian sees another's. Ordering, which it does see, goes on.
+**The cause.** Shares go to clients, so no guardian sees another's. A gateway sees them, but only counted the guardians' word.
 
-**What could mend it.** Each guardian could collect its peers' shares of a recent request, as a client does, though a cheat could answer only those calls. Gateways could report missing shares, but anybody can run one and raise a false alarm. Neither was built.
+**The fix.** `client/src/readiness.rs`. If an accepted request lacks sound shares for 3 s, and no other gets them meanwhile, a gateway stops counting those that owe them.
+It goes on asking for that one request's shares after its member has left, so it notices the end of the outage with no traffic. It forgets the request once more than f sessions have ended, since a signed restart may have voided it.
 
-**The test.** testkit's cheats: `guardians_notice_that_withheld_shares_halt_the_mint`, which is expected to fail.
+**The cost.** A few comparisons for each request whose spares are asked, and two questions a second in such an outage.
+
+**What no guardian can tell.** In both of these histories one guardian is down, and a gateway complains that two others give it no shares.
+
+1. The two are cheats. They give shares to any guardian that asks, and none to gateways.
+2. The two are honest, and the mint serves. The gateway is a stranger's, and lies.
+
+An honest guardian hears the same in both. To believe the gateway would let anybody raise a false alarm.
+
+**The tests.** client: `missing_or_bad_shares_close_the_mint_until_they_come_though_nobody_asks_any_more`. cheats: `a_gateway_notices_that_withheld_shares_halt_the_mint_and_that_it_is_back`.
+`guardians_notice_that_withheld_shares_halt_the_mint` is expected to fail.

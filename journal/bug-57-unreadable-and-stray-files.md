@@ -33,6 +33,6 @@ Our first form said `cannot read` of a failed write in opening the vote journal,
 
 ## What is left
 
-A bad sector in a file's header, in a watermark or in `ordering-peers/` stops the guardian with that message.
+A bad sector in a file's header, in a watermark or in `ordering-peers/` stopped the guardian with that message, until [bug 402](bug-402-bad-sector-in-a-header.md) was mended.
 
 A file with the very form of name that its folder uses, such as 16 hex digits in `ordering-votes/`, is taken for a damaged one of ours. Nothing could tell the two apart.

@@ -22,6 +22,7 @@ use crate::{
     caller::{Caller, tell_all},
     context::Context,
     doubt::{Doubt, resolve},
+    eras::Eras,
     event::{Call, Event},
     evidence::{Evidence, Said},
     heads::Heads,
@@ -29,12 +30,13 @@ use crate::{
         BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
         RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
-    link::{Link, News, Ready},
+    link::{Link, News},
     metrics::Metrics,
     owed::Owed,
     pace::Pace,
     pending_requests::PendingRequests,
     poll::{self, Poll},
+    readiness::{Ready, Service},
     receipts::Receipts,
     sessions::{Sessions, State},
     shares::{self, Combination, Lies},
@@ -59,6 +61,7 @@ struct EventLoop<E> {
     requests: PendingRequests,
     polls: BTreeMap<Digest, Poll>,
     heads: Heads,
+    eras: Eras,
     throttle: Arc<Mutex<Throttle>>,
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
@@ -118,6 +121,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             sessions: Sessions::new(n),
             owed: Owed::new(n),
             pace: Pace::new(n, runtime.next_u32() as usize),
+            service: Service::new(ready),
             signers: Signers::new(n, t),
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::new(shown.map(|shown| *shown)),
@@ -132,6 +136,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             requests: PendingRequests::default(),
             polls: BTreeMap::new(),
             heads: Heads::new(n),
+            eras: Eras::new(n),
             throttle,
             finishers: Vec::new(),
             lingering_max: calls_max,
@@ -188,7 +193,10 @@ impl<E: Runtime> EventLoop<E> {
     }
 
     fn is_idle(&self) -> bool {
-        self.requests.is_empty() && self.polls.is_empty() && self.context.cross_checks.is_idle()
+        self.requests.is_empty()
+            && self.polls.is_empty()
+            && self.context.cross_checks.is_idle()
+            && !self.eras.is_waiting(&self.context)
     }
 
     fn wake_at(&self) -> Option<SystemTime> {
@@ -245,11 +253,13 @@ impl<E: Runtime> EventLoop<E> {
                 for proof in context.evidence.proofs() {
                     context.sessions.send(guardian, Query::Accuse(Box::new(proof)));
                 }
+                self.eras.ask(guardian, context);
                 self.requests.wake_all(|_| ());
                 self.sweep_at = context.now;
             }
             News::Disconnected => {
                 context.sessions.set(guardian, State::Dialling);
+                context.service.lost_session(guardian, context.federation.f());
                 self.requests.wake_all(|e| e.lost_session(guardian, context.now));
                 self.polls.values_mut().for_each(|poll| poll.lost_session(guardian));
                 self.sweep_at = context.now;
@@ -261,6 +271,7 @@ impl<E: Runtime> EventLoop<E> {
                 }
             }
             News::Statements(statements, _permit) => {
+                self.eras.note(&statements[0], context);
                 let proofs = self.heads.note(&statements, context.now, context.federation.f());
                 self.convict(proofs);
                 self.hear(statements);
@@ -283,6 +294,8 @@ impl<E: Runtime> EventLoop<E> {
                         pending.hear(said, context);
                     }
                 });
+            } else if let Statement::Open(open) = *said.statement() {
+                self.eras.hear(open, said.attested.attestation, &mut self.context);
             } else if let Some(key) = poll::key_of(said.statement()) {
                 if let Statement::Deposited(deposit) = said.statement() {
                     self.context.owed.hear(said.guardian(), deposit.transfer);
@@ -324,7 +337,7 @@ impl<E: Runtime> EventLoop<E> {
                 self.context.owed.hear(guardian, transfer);
             }
             // The link has noted it.
-            Notice::Ready(_) | Notice::OnlySigns => {}
+            Notice::Ready(_) | Notice::OnlySigns => self.context.service.review(self.context.now),
         }
     }
 
@@ -335,7 +348,7 @@ impl<E: Runtime> EventLoop<E> {
         self.convict(lies.proofs);
         for (id, combination) in combinations {
             self.requests.update(id, &mut self.context, |pending, context| {
-                pending.combined(combination, lies.liars, context.now)
+                pending.combined(combination, lies.liars, context)
             });
         }
     }

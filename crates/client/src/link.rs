@@ -25,6 +25,7 @@ use crate::{
         WRITE_QUERIES_MAX,
     },
     price,
+    readiness::Ready,
     sessions::Set,
 };
 
@@ -39,14 +40,6 @@ pub struct Link {
     pub events: mpsc::UnboundedSender<Event>,
     /// The guardians that say that they are ready, if we ask. Each link keeps its own guardian's part.
     pub ready: Option<watch::Sender<Ready>>,
-}
-
-/// The guardians that are ready, by their own word.
-#[derive(Default)]
-pub struct Ready {
-    pub signing: Set,
-    /// Those of them that take new requests.
-    pub admitting: Set,
 }
 
 /// What a link tells the event loop.
@@ -189,7 +182,6 @@ impl Link {
             }
         };
         if self.ready.is_some() {
-            // In a frame of its own, since a guardian that does not know it ignores the whole frame.
             self.send(&mut sender, &[Query::ExplainReadiness]).await?;
         }
         let mut ask_ready = Box::pin(ready_timer(Duration::ZERO));
@@ -223,7 +215,9 @@ impl Link {
 
     async fn send(&self, sender: &mut Sender<impl Sink>, queries: &[Query]) -> Result<(), End> {
         let mut frames = Vec::new();
-        pack(queries, &mut frames);
+        for together in queries.chunk_by(|a, b| !a.needs_own_frame() && !b.needs_own_frame()) {
+            pack(together, &mut frames);
+        }
         for frame in frames {
             self.show(Direction::Sent, &frame);
             sender.send(frame).await?;
@@ -273,7 +267,7 @@ impl Link {
 
     fn set_ready(&self, said: Notice) {
         let Some(ready) = &self.ready else { return };
-        ready.send_modify(|Ready { signing, admitting }| {
+        ready.send_modify(|Ready { signing, admitting, .. }| {
             let put = |set: &mut Set, is_in| match is_in {
                 true => _ = set.insert(self.guardian),
                 false => set.remove(self.guardian),

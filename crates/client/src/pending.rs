@@ -15,7 +15,7 @@ use crate::{
     caller::{Caller, dismiss, tell_all},
     context::Context,
     evidence::Said,
-    limits::{CROSS_CHECK_DELAY, CROWD_CALLERS, RENEWAL_INTERVAL, REPEAT_INTERVAL},
+    limits::{CROSS_CHECK_DELAY, CROWD_CALLERS, READY_INTERVAL, RENEWAL_INTERVAL, REPEAT_INTERVAL},
     pace::since,
     price,
     sessions::Set,
@@ -108,13 +108,19 @@ impl PendingRequest {
         for (guardian, notice) in mem::take(&mut self.unread) {
             self.heed(guardian, notice, context);
         }
-        dismiss(
-            &mut self.submissions,
-            |submission| submission.failure(context),
-            |submission| submission.caller,
-        );
+        let fails = |submission: &mut Submission| {
+            let failure = submission.failure(context);
+            if self.decided_at.is_none() {
+                submission.report_drop(failure.as_ref(), context);
+            }
+            failure
+        };
+        dismiss(&mut self.submissions, fails, |submission| submission.caller);
         dismiss(&mut self.collectors, |caller| caller.lost_hope(context), |caller| caller);
-        if self.submissions.is_empty() && self.collectors.is_empty() {
+        if self.submissions.is_empty()
+            && self.collectors.is_empty()
+            && !context.service.is_stalled(self.id)
+        {
             return false;
         }
 
@@ -139,6 +145,7 @@ impl PendingRequest {
             context.combinations.push(self.id, self.summary.terms.outputs.len(), context.now);
         }
         self.review_signers(context);
+        self.report_stall(context);
         for guardian in self.awaited(context).iter() {
             if context.now >= self.ask_at[guardian.index()] {
                 self.ask(guardian, context);
@@ -201,6 +208,7 @@ impl PendingRequest {
             }
             (Some(Outcome::Accepted(receipt)), Stage::Asking) => {
                 self.stage = Stage::Gathering(context.now);
+                context.service.accepted(receipt.fact.position, context.now);
                 if let Some(submission) = self.submissions.first() {
                     context.receipts.insert(&submission.request, receipt);
                     // An old request is answered without being ordered, which says nothing of pace.
@@ -283,7 +291,8 @@ impl PendingRequest {
         Some(self.snapshot())
     }
 
-    pub fn combined(&mut self, combination: Combination, liars: Set, now: SystemTime) {
+    pub fn combined(&mut self, combination: Combination, liars: Set, context: &mut Context) {
+        let now = context.now;
         let (Stage::Combining(since), Some(Outcome::Accepted(receipt))) =
             (self.stage, &self.tally.outcome)
         else {
@@ -293,6 +302,7 @@ impl PendingRequest {
             Combination::Signed(signatures) => {
                 let issued = Issued { receipt: receipt.clone(), signatures };
                 self.answer(Ok(Answer::Issued(issued)), now);
+                context.service.issued(now);
             }
             Combination::Lacking => {
                 self.tally.discard(liars);
@@ -350,6 +360,18 @@ impl PendingRequest {
                 self.submissions.iter().find_map(Submission::holder).unwrap_or(GuardianId(0));
             let (connected, banned) = (context.sessions.connected(), context.banned());
             self.signers = context.signers.top_up(signers, first, connected, banned);
+        }
+    }
+
+    /// Tells readiness if too few have answered an accepted request, and keeps asking them if it heeds that.
+    fn report_stall(&mut self, context: &mut Context) {
+        let Some(decided_at) = self.decided_at.filter(|_| self.signers.is_none()) else { return };
+        let awaited = self.tally.awaited(context.federation.guardian_ids().collect());
+        if context.federation.committee().includes_honest(awaited.len()) {
+            context.service.lacks_shares(self.id, awaited, decided_at, context.now);
+        }
+        if context.service.is_stalled(self.id) {
+            self.ask_at.iter_mut().for_each(|at| *at = (*at).min(context.now + READY_INTERVAL));
         }
     }
 

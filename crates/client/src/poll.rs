@@ -61,7 +61,8 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
         Statement::Accepted(_)
         | Statement::Refused(_)
         | Statement::Shares(_)
-        | Statement::Divided(_) => return None,
+        | Statement::Divided(_)
+        | Statement::Open(_) => return None,
     };
     Some(key(&query))
 }

@@ -18,7 +18,7 @@ use crate::{
     event::{Call, Event},
     event_loop,
     limits::RETRY_AFTER,
-    link::Ready,
+    readiness::Ready,
     throttle::Throttle,
 };
 
@@ -116,13 +116,15 @@ impl Quorum {
     }
 
     /// How many of them say that they are ready, given [`Config::asks_ready`]. The mint needs t.
+    ///
+    /// This count and the next leave out those whose word the client's own requests have disproved.
     pub fn ready(&self) -> usize {
-        self.0.ready.borrow().signing.len()
+        self.0.ready.borrow().signers()
     }
 
     /// How many of those also take new requests. The mint needs one.
     pub fn admitting(&self) -> usize {
-        self.0.ready.borrow().admitting.len()
+        self.0.ready.borrow().admitters(self.federation().f())
     }
 
     /// Waits until there are sessions with `count` guardians.

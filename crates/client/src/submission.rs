@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
+use harbormint_protocol::{GuardianId, Inputs, Query, Rejection, Request, RequestId};
 
 use crate::{
     Answer, Error, Route,
@@ -17,7 +17,8 @@ use crate::{
     context::Context,
     doubt::Doubt,
     limits::{
-        HOLD_RELEASE_SPEED, PATIENCE_MAX, PAYOUTS_RETRY_AFTER, REST_MAX, RETRY_AFTER, SESSION_WAIT,
+        HOLD_RELEASE_SPEED, PATIENCE_MAX, PAYOUTS_RETRY_AFTER, READY_SILENCE_MAX, REST_MAX,
+        RETRY_AFTER, SESSION_WAIT,
     },
     pace::since,
     sessions::Set,
@@ -36,6 +37,9 @@ pub struct Submission {
     held_at: Option<SystemTime>,
     /// The first holder and when it began, unless it dropped the request.
     timed: Option<(GuardianId, SystemTime)>,
+    began_at: SystemTime,
+    /// The guardians that claimed room as they were handed it, and have not blamed the reserve.
+    claimants: Set,
     tried: Set,
     busy: Set,
     /// The guardians that had no room for its payout.
@@ -73,6 +77,8 @@ impl Submission {
             held_until: context.now + context.hold,
             held_at: None,
             timed: None,
+            began_at: context.now,
+            claimants: Set::default(),
             tried: Set::default(),
             busy: Set::default(),
             full: Set::default(),
@@ -113,6 +119,14 @@ impl Submission {
             return Some(Error::Busy { retry_after: RETRY_AFTER });
         }
         self.caller.lost_hope(context)
+    }
+
+    /// Tells readiness if the request, which nobody has accepted, is turned away or overdue.
+    pub fn report_drop(&self, failure: Option<&Error>, context: &mut Context) {
+        let is_overdue = since(self.began_at, context.now) >= READY_SILENCE_MAX;
+        if failure.map_or(is_overdue, |it| matches!(it, Error::Busy { .. })) {
+            context.service.dropped_by(self.claimants, context.now);
+        }
     }
 
     /// Whether no guardian has the request, because all are busy.
@@ -163,6 +177,9 @@ impl Submission {
             context.metrics.handed_on.inc();
         }
         self.tried.insert(guardian);
+        if context.service.claims_room(guardian) {
+            self.claimants.insert(guardian);
+        }
         (self.holder, self.handed_at) = (Some(guardian), context.now);
         context.sessions.send(guardian, Query::Submit(self.request.clone()));
         Some(guardian)
@@ -189,6 +206,7 @@ impl Submission {
         let was_holder = self.dropped_by(guardian);
         if was_holder && self.request.terms.payout.is_some() {
             self.full.insert(guardian);
+            self.claimants.remove(guardian);
         }
         was_holder
     }
@@ -196,6 +214,10 @@ impl Submission {
     /// Like [`Self::dropped_by`], for a guardian that takes no deposit or redemption for now.
     pub fn paused_by(&mut self, guardian: GuardianId) -> bool {
         self.paused.insert(guardian);
+        if self.request.terms.payout.is_some() || matches!(self.request.inputs, Inputs::Deposit(_))
+        {
+            self.claimants.remove(guardian);
+        }
         self.dropped_by(guardian)
     }
 

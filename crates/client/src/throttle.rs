@@ -33,6 +33,8 @@ pub struct Throttle {
     period: Period,
     /// Calls served in each of the last few periods.
     served: VecDeque<usize>,
+    /// The most that were served in a period under the present limit.
+    served_most: usize,
     /// The limit is at least what the mint serves in this time.
     work_min: Duration,
     /// In a row.
@@ -67,6 +69,7 @@ impl Throttle {
             firsts_in_a_row: 0,
             period: Period::new(now),
             served: VecDeque::from([0; CALM_PERIODS]),
+            served_most: 0,
             work_min: LIMIT_WORK_MIN,
             strained_periods: 0,
             rises: 0,
@@ -106,10 +109,15 @@ impl Throttle {
     ///
     /// Guardians bound their own queues, so at the mint's limit some are always busy. To cut below
     /// what is under way at them would leave them idle, and the next cut would follow from that.
-    /// Only the latency from before the limit counts, since a high limit raises it.
+    /// A high limit raises the latency. So it counts only before there is a limit, and once the cuts
+    /// have cost a quarter of what was served.
     pub fn expect(&mut self, latency: Duration) {
+        let work = (latency * 5 / 4).clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
+        self.served_most = self.served_most.max(self.served_of_late());
         if self.first.calls.is_none() {
-            self.work_min = (latency * 5 / 4).clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
+            (self.work_min, self.served_most) = (work, 0);
+        } else if self.served_of_late() < self.served_most * 3 / 4 {
+            self.work_min = self.work_min.max(work);
         }
     }
 
@@ -178,8 +186,11 @@ impl Throttle {
 
     /// What the mint serves in `time`, at its best of late.
     fn calls_in(&self, time: Duration) -> usize {
-        let best = self.served.iter().copied().max().unwrap_or(0);
-        scale(best, time, THROTTLE_PERIOD).max(LIMIT_CALLS_MIN)
+        scale(self.served_of_late(), time, THROTTLE_PERIOD).max(LIMIT_CALLS_MIN)
+    }
+
+    fn served_of_late(&self) -> usize {
+        self.served.iter().copied().max().unwrap_or(0)
     }
 }
 
@@ -312,6 +323,20 @@ mod tests {
         model.throttle.expect(Duration::from_millis(700));
         model.run(10_000, 36, 0, 0..0);
         assert_eq!(model.run(10_000, 36, 0, 0..0).served, 10_000 * CAPACITY_PER_MS);
+    }
+
+    /// With f dead, one busy guardian is strain. And a cold gateway has only guessed the latency.
+    #[test]
+    fn a_mint_that_is_slower_than_was_known_when_the_limit_came_is_not_starved() {
+        let mut model = Model { delay_ms: 700, is_always_strained: true, ..Model::warm() };
+        model.run(1_000, 0, 0, 0..0);
+        model.throttle = Throttle::new(SystemTime::UNIX_EPOCH);
+        model.run(1_200, 15, 0, 0..1_200);
+        for _ in 0..200 {
+            model.throttle.expect(Duration::from_millis(700));
+            model.run(100, 15, 0, 0..0);
+        }
+        assert_eq!(model.run(10_000, 15, 0, 0..0).served, 10_000 * 15);
     }
 
     #[test]

@@ -24,13 +24,17 @@ pub struct Anchoring<T> {
 enum Identity {
     Anchor(Anchor),
     Simulated(u64),
+    /// The folder has had no anchor yet.
+    Unanchored,
+    /// The folder has come without its record.
+    Lost,
 }
 
 /// What the anchor says of a data folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin<T> {
-    /// It has never had one.
-    Unanchored,
+    /// It has never had one, and was first opened with this note.
+    Unanchored(T),
     /// These very files were anchored, with this note.
     Original(T),
     /// Other files were, or nobody can tell any more.
@@ -38,18 +42,29 @@ pub enum Origin<T> {
 }
 
 impl<T: Clone + BorshSerialize + BorshDeserialize> Anchoring<T> {
-    /// Reads what the folder says of its anchor.
-    pub async fn open(disk: &impl Storage, folder: &Folder) -> Result<Self, Error> {
+    /// Reads what the folder says of its anchor. If it is opened for the first time, it keeps `note`.
+    pub async fn open(disk: &impl Storage, folder: &Folder, note: T) -> Result<Self, Error> {
         let quarantine = folder.quarantine();
-        let register = Register::open(disk, &quarantine, Partition::STATE, "anchor").await?;
+        let mut register = Register::open(disk, &quarantine, Partition::STATE, "anchor").await?;
+        // A backup may leave out any subfolder. One without this partition counts as a lost disk.
+        let mut has_record =
+            Register::<()>::open(disk, &quarantine, Partition::STANDING, "recorded").await?;
+        if matches!(register.get(), Ok(None)) {
+            let is_first = has_record.get() == Ok(None);
+            let identity = if is_first { Identity::Unanchored } else { Identity::Lost };
+            register.set(disk, (identity, note)).await?;
+        }
+        if has_record.get() != Ok(Some(&())) {
+            has_record.set(disk, ()).await?;
+        }
         Ok(Self { folder: folder.clone(), register })
     }
 
     /// Whether the folder is the one that was last anchored.
     pub fn origin(&self) -> Result<Origin<T>, Error> {
-        let Ok(saved) = self.register.get() else { return Ok(Origin::Copy) };
-        let Some((identity, note)) = saved else { return Ok(Origin::Unanchored) };
+        let Ok(Some((identity, note))) = self.register.get() else { return Ok(Origin::Copy) };
         let is_original = match (identity, self.folder.path()) {
+            (Identity::Unanchored, _) => return Ok(Origin::Unanchored(note.clone())),
             (Identity::Anchor(anchor), Some(root)) => {
                 anchor.is_in(&root.join(FOLDER)).map_err(|it| Error::unreadable(FOLDER, it))?
             }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{self, BufWriter, Read, Write},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
@@ -17,6 +17,9 @@ const HEADER_BYTES: u64 = 4096;
 
 /// How much of that is fields. The rest is zeros.
 const HEADER_FIELDS_BYTES: usize = 12;
+
+/// The most that one bad sector makes unreadable.
+const SECTOR_BYTES: usize = 4096;
 
 /// What the system says of a sector that the disk cannot read.
 const EIO: i32 = 5;
@@ -74,7 +77,8 @@ impl Folder {
         Ok(())
     }
 
-    /// Readies the files of a folder that has been accepted: makes them durable, and repairs headers.
+    /// Readies the files of a folder that has been accepted: makes them durable, and repairs headers
+    /// and the small files whose readers take no error for damage.
     pub async fn prepare(&self, disk: &impl Storage) -> Result<(), Error> {
         let Some(root) = &self.root else { return Ok(()) };
         for &partition in Partition::ALL {
@@ -85,6 +89,14 @@ impl Folder {
                     let is_elsewhere = fs::metadata(path)?.dev() != fs::metadata(root)?.dev();
                     if is_elsewhere { File::open(path)?.sync_all() } else { Ok(()) }
                 })?;
+                let file = partition.path(&name);
+                let is_suspect = matches!(partition, Partition::WATERMARK | Partition::PEERS)
+                    || self.at_path(&file, read_header).is_err();
+                if is_suspect && self.has_bad_sector(&file) {
+                    tracing::warn!("{file} has a bad sector: writing the file anew");
+                    self.quarantine().keep_unread(disk, partition, &name).await?;
+                    self.transcribe(&file, &file, partition.version)?;
+                }
                 self.repair_header(disk, partition, &name).await?;
             }
         }
@@ -133,10 +145,11 @@ impl Folder {
             && self.reads_beside(file)
     }
 
-    /// Durably renames `file` to what `name_for` makes of its length and its inode's number.
+    /// Durably gives `file` the name that `name_for` makes of its length and its inode's number.
     pub(crate) fn rename(
         &self,
         file: &str,
+        give: fn(&Path, &Path) -> io::Result<()>,
         name_for: impl FnOnce(u64, u64) -> String,
     ) -> Result<String, Error> {
         let (from, found) =
@@ -144,11 +157,35 @@ impl Folder {
         let name = name_for(found.len(), found.ino());
         self.at_path(&name, |to| {
             to.parent().map_or(Ok(()), fs::create_dir_all)?;
-            fs::rename(&from, to)?;
+            give(&from, to)?;
             let mut folders = to.ancestors().skip(1).take(2).chain(from.parent());
             folders.try_for_each(|path| File::open(path)?.sync_all())
         })?;
         Ok(name)
+    }
+
+    /// Makes `copy`, at one stroke, a sound header and the contents of `file`, which it may replace.
+    ///
+    /// A sector that cannot be read becomes zeros, which the file's reader finds like any other rot.
+    pub(crate) fn transcribe(&self, file: &str, copy: &str, version: u16) -> Result<(), Error> {
+        let from = self.at_path(file, |path| File::open(path))?;
+        self.at_path(copy, |to| {
+            // The runtime passes over a file with such a name.
+            let (draft, len) = (to.with_added_extension("new"), from.metadata()?.len());
+            let mut writer = BufWriter::new(File::create(&draft)?);
+            writer.write_all(&header(version))?;
+            for offset in (HEADER_BYTES..len).step_by(SECTOR_BYTES) {
+                let sector = &mut [0; SECTOR_BYTES][..SECTOR_BYTES.min((len - offset) as usize)];
+                match from.read_exact_at(sector, offset) {
+                    Err(error) if error.raw_os_error() == Some(EIO) => sector.fill(0),
+                    read => read?,
+                }
+                writer.write_all(sector)?;
+            }
+            writer.into_inner()?.sync_all()?;
+            fs::rename(draft, to)?;
+            to.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        })
     }
 
     /// The length and hash of all of `file`, its header included.
@@ -185,8 +222,10 @@ impl Folder {
     /// its layout twice, by a letter and by a number, and no flipped bit changes both.
     fn has_header(&self, file: String) -> Result<bool, Error> {
         let Some(root) = &self.root else { return Ok(true) };
-        let header =
-            read_header(&root.join(&file)).map_err(|cause| Error::unreadable(&file, cause))?;
+        let header = match read_header(&root.join(&file)) {
+            Err(_) if self.has_bad_sector(&file) => return Ok(false),
+            header => header.map_err(|cause| Error::unreadable(&file, cause))?,
+        };
         match header[..] {
             [b'C', b'W', b'I', letter, 0, 2..=255, ..] if letter != b'K' => {
                 Err(Error::Layout { file })
@@ -220,7 +259,7 @@ fn read_header(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn read_through(path: &Path) -> io::Result<()> {
-    let (file, mut buffer, mut offset) = (File::open(path)?, vec![0; 1 << 20], HEADER_BYTES);
+    let (file, mut buffer, mut offset) = (File::open(path)?, vec![0; 1 << 20], 0);
     while let len @ 1.. = file.read_at(&mut buffer, offset)? {
         offset += len as u64;
     }

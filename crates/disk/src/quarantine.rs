@@ -5,7 +5,7 @@
 //! file's, followed by its length and hash. So a move that was cut short is done again in the same
 //! place, and no copy is ever written over by other bytes.
 
-use std::fmt;
+use std::{fmt, fs, io, path::Path};
 
 use commonware_runtime::{Blob, Storage, WriteOptions};
 
@@ -100,12 +100,34 @@ impl Quarantine {
 
     /// Moves aside a file that cannot be copied, since it cannot be read. It may be open.
     pub fn take_unread(&self, partition: Partition<'_>, name: &[u8]) -> Result<(), Error> {
+        self.name_unread(partition, name, |from, to| fs::rename(from, to))
+    }
+
+    /// Keeps such a file under a second name, so that no crash finds it missing while it is replaced.
+    pub(crate) async fn keep_unread(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        self.check_room(partition.path(name), &self.counted_with(disk, partition).await?)?;
+        self.name_unread(partition, name, |from, to| {
+            if to.exists() { Ok(()) } else { fs::hard_link(from, to) }
+        })
+    }
+
+    fn name_unread(
+        &self,
+        partition: Partition<'_>,
+        name: &[u8],
+        give: fn(&Path, &Path) -> io::Result<()>,
+    ) -> Result<(), Error> {
         let (file, copies) =
             (partition.path(name), Partition { name: &aside(partition), ..partition });
         let name_for = |len: u64, inode: u64| {
             copies.path(&[name, &len.to_be_bytes(), &inode.to_be_bytes()].concat())
         };
-        self.folder.rename(&file, name_for).map(|copy| report(&file, &copy))
+        self.folder.rename(&file, give, name_for).map(|copy| report(&file, &copy))
     }
 
     /// Opens a file that its user can do without. If its header is damaged, an empty one replaces it.
@@ -115,7 +137,7 @@ impl Quarantine {
         partition: Partition<'_>,
         name: &[u8],
     ) -> Result<(E::Blob, u64), Error> {
-        match partition.open(disk, name).await {
+        match partition.open(disk, name).await.map_err(|error| self.judge(error)) {
             Err(Error::Damaged { .. }) => self.take(disk, partition, name).await?,
             opened => return opened,
         }
@@ -205,7 +227,9 @@ impl Quarantine {
         Ok(entries)
     }
 
-    /// Opens the copies of the file `name`, with their lengths. One that will not open is left out.
+    /// Opens the copies of the file `name`, with their lengths.
+    ///
+    /// One with a ruined header stays as it is, and is read through a transcript that has no name.
     pub async fn open_copies<E: Storage>(
         &self,
         disk: &E,
@@ -215,7 +239,18 @@ impl Quarantine {
         let (copies, mut opened) = (Partition { name: &aside(partition), ..partition }, Vec::new());
         for copy in copies.names(disk).await? {
             if copy.strip_prefix(name).is_some_and(|suffix| suffix.len() == SUFFIX_BYTES) {
-                opened.extend(copies.open(disk, &copy).await.ok());
+                let (mut blob, transcript) =
+                    (copies.open(disk, &copy).await, [&copy[..], b"~"].concat());
+                if let Err(Error::Damaged { file, .. } | Error::Unreadable { file, .. }) = &blob
+                    && self
+                        .folder
+                        .transcribe(file, &copies.path(&transcript), partition.version)
+                        .is_ok()
+                {
+                    blob = copies.open(disk, &transcript).await;
+                    copies.remove(disk, &transcript).await?;
+                }
+                opened.extend(blob.ok());
             }
         }
         Ok(opened)
@@ -279,6 +314,9 @@ impl Quarantine {
                 }
                 copied => copied,
             },
+            Err(Error::Unreadable { file, .. }) if self.folder.has_bad_sector(&file) => {
+                self.take_unread(partition, name)
+            }
             Err(Error::Damaged { file, .. }) => {
                 let (len, hash) = self.folder.hash(&file)?;
                 let copies = Partition { name: &aside(partition), ..partition };

@@ -302,6 +302,19 @@ fn a_gateway_with_all_its_sessions_is_not_ready_while_the_mint_is_stalled_or_sil
 }
 
 #[test]
+fn a_cheat_that_claims_room_and_drops_a_request_does_not_keep_a_gateway_ready() {
+    run(async |scene| {
+        (1..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::OnlySigns));
+        scene.fakes.set(0, Conduct::Censors);
+        tokio::select! {
+            () = until(async || scene.gateway.submit(request(0)).await.is_ok()) => panic!("served"),
+            () = until(async || scene.get("/ready").await.contains("turns requests away")) => {}
+        }
+    });
+}
+
+/// Nobody has sent a request yet.
+#[test]
 fn a_cheat_that_claims_room_does_not_keep_a_gateway_ready() {
     harbormint_known_bug::fails(441, "it believes the cheat", || {
         run(async |scene| {

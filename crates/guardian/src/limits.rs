@@ -76,7 +76,7 @@ pub const DEPOSIT_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How soon a guardian that starts asks the reserve again, if no answer came.
 pub const RESERVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a block waits for its row, before the guardian answers without the reserve.
+/// How long the reserve may take to store a row, before the guardian answers without it.
 pub const ROW_PATIENCE: Duration = Duration::from_millis(500);
 /// How soon a row is put again that was not stored, or not in time.
 pub const ROW_RETRY_INTERVAL: Duration = Duration::from_millis(200);

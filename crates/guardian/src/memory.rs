@@ -38,6 +38,12 @@ impl Memory {
         Ok(Self { index_bytes: bytes - rest_bytes, rest_bytes })
     }
 
+    /// How much of it this process has yet to take.
+    pub fn spare_bytes(&self) -> u64 {
+        let used = field_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
+        (self.index_bytes + self.rest_bytes).saturating_sub(used)
+    }
+
     /// The bound of a queue that may have one part in `parts` of the rest, and has no use for more than `most`.
     pub fn part(&self, parts: u64, most: usize) -> usize {
         (self.rest_bytes / parts).min(most as u64) as usize
@@ -117,6 +123,17 @@ mod tests {
         assert_eq!(limit(old, &[("memory/docker/1f/memory.limit_in_bytes", "400")]), Some(400));
         assert_eq!(limit(old, &[("memory/memory.limit_in_bytes", "300")]), Some(300));
         assert_eq!(limit(old, &[("memory/other/memory.limit_in_bytes", "200")]), None);
+    }
+
+    #[test]
+    fn the_lanes_of_the_largest_federation_fit_in_the_least_setting() {
+        harbormint_known_bug::fails(583, "do not fit", || {
+            let lanes = harbormint_protocol::limits::GUARDIANS_MAX;
+            let windows = lanes * harbormint_ordering::limits::LANE_WINDOW_BYTES;
+            // Sessions and the queues that follow the setting are promised more than the other half.
+            let room = Memory::of(Some(MEMORY_MB_MIN)).unwrap().part(2, usize::MAX);
+            assert!(windows <= room, "{windows} bytes do not fit in {room}");
+        });
     }
 
     #[test]

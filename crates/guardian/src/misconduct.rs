@@ -55,6 +55,7 @@ impl Misconduct {
                 Proof::FalseOutcome { .. } => "signed an outcome other than the certified one",
                 Proof::FalseAbsence { .. } => "signed a read that leaves out an accepted request",
                 Proof::Outvoted { .. } => "signed what more than f other guardians contradict",
+                Proof::FalseEra { .. } => "signed in the name of an era that had not begun",
             },
             Self::Ordering(Evidence::ForkedLane(_)) => "signed two batches for one place",
             Self::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..)) => {

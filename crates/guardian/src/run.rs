@@ -44,7 +44,7 @@ use crate::{
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
-    lifecycle::{lineage::Lineage, rows, securing::Securing},
+    lifecycle::{gaps::Gaps, lineage::Lineage, rows, securing::Securing},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         SHARED_QUEUE_REQUESTS_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
@@ -251,12 +251,13 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
+    let lineage = Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?);
     let shelf = Shelf {
         kept,
         files: files.clone(),
         ordering: ordering.clone(),
         offers,
-        lineage: Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?),
+        lineage: lineage.clone(),
         quarantine: quarantine.clone(),
     };
     let shelf = Arc::new(AsyncMutex::new(shelf));
@@ -265,9 +266,16 @@ pub async fn run_on<E: Runtime>(
     let (show_eras, shown_eras) = mpsc::channel(1);
     let answered_height = era_file.answered_height;
     let eras = era_file.follow(guardian.clone(), reserve.clone(), ordering.status(), shown_eras);
-    let gossip =
-        Gossip { guardian: guardian.clone(), ordering: ordering.clone(), later: show_eras };
-    let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
+    let gossip = Gossip {
+        guardian: guardian.clone(),
+        ordering: ordering.clone(),
+        later: show_eras,
+        gathered: guardian.eras.clone(),
+        told: 0,
+    };
+    let gaps = Arc::new(Gaps::new(lineage, &federation));
+    let inquiries =
+        lost_history::peers::run(rng, gossip, gaps.clone(), roster.clone(), channels.receipts);
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
@@ -284,12 +292,17 @@ pub async fn run_on<E: Runtime>(
         context.child("securing"),
         &setup.folder,
         (era, setup.run_file.read(era)?.map_or(0, |block| block.height)),
-        ordering.status(),
+        &ordering,
         guardian.metrics.clone(),
     );
     let securing = Arc::new(securing.await?);
-    let witnesses =
-        Witnesses { securing: securing.clone(), run_file: setup.run_file, answered_height, rows };
+    let witnesses = Witnesses {
+        securing: securing.clone(),
+        run_file: setup.run_file,
+        answered_height,
+        rows,
+        gaps,
+    };
     let rows = rows::run(
         guardian.clone(),
         reserve.clone(),

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbormint_guardian::{Config, confirm_copy, serve};
+use harbormint::allocator;
+use harbormint_guardian::{Config, Memory, confirm_copy, serve};
 use toml::{Table, Value};
 
 use crate::files;
@@ -35,6 +36,8 @@ impl Command {
             println!("The copy is confirmed. Now start the guardian, without this option.");
             return Ok(());
         }
+        let memory = Memory::of(self.config.memory_mb)?;
+        allocator::give_back_freed_memory(move || memory.spare_bytes());
         let Err(failure) = serve(self.config);
         Err(failure.into())
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::Signed;
 
-use crate::{Acceptance, Attestation, Deposit, Federation, Refusal, RequestId, Statement};
+use crate::{Acceptance, Attestation, Deposit, Federation, OpenEra, Refusal, RequestId, Statement};
 
 /// Promise 2: with this in hand, a request is saved and its outputs can always be issued.
 pub type Receipt = Certificate<Acceptance>;
@@ -67,6 +67,17 @@ impl Fact for Deposit {
 
     fn statement(self) -> Statement {
         Statement::Deposited(self)
+    }
+}
+
+impl Fact for OpenEra {
+    /// Any t guardians that have sealed the era include an honest one of these.
+    fn quorum(federation: &Federation) -> usize {
+        federation.t()
+    }
+
+    fn statement(self) -> Statement {
+        Statement::Open(self)
     }
 }
 

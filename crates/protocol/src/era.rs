@@ -11,6 +11,9 @@ use crate::{Carried, Digest, Federation, FederationId, LedgerHead, Motion, Posit
 /// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
 const WRITTEN_OFF_POSITIONS: u64 = 1_000_000_000_000;
 
+/// So many steps of the largest federation fit a message between guardians, with a final block.
+const PART_STEPS: usize = 20;
+
 impl Position {
     /// How many restarts before it have written off lost receipts.
     pub fn leaps(self) -> u64 {
@@ -94,6 +97,14 @@ impl Restart {
     /// The era that it begins.
     pub fn era(&self) -> Era {
         Era(hash("harbormint/1/era", self).0)
+    }
+}
+
+impl Resolution {
+    fn is_signed(&self, federation: &Federation) -> bool {
+        let message = message(federation.id(), &self.carried.motion);
+        federation.charter().reserve.identity.verify(&message, &self.countersignature)
+            && self.carried.verify(federation)
     }
 }
 
@@ -181,13 +192,31 @@ impl Eras {
 
     /// Whether each step follows the one before, and t operators and the reserve have signed it.
     pub fn verify(&self, federation: &Federation) -> bool {
-        let (reserve, mut earlier) = (federation.charter().reserve.identity, Self::default());
-        self.0.iter().all(|step @ Resolution { carried, countersignature }| {
-            let is_next = earlier.allows(&carried.motion);
+        let mut earlier = Self::default();
+        self.0.iter().all(|step| {
+            let is_next = earlier.allows(&step.carried.motion);
             earlier.0.push(step.clone());
-            is_next
-                && reserve.verify(&message(federation.id(), &carried.motion), countersignature)
-                && carried.verify(federation)
+            is_next && step.is_signed(federation)
+        })
+    }
+
+    /// The steps in parts that each fit a message. Only [`Self::gather`] can use any but the first.
+    pub fn parts(&self) -> impl ExactSizeIterator<Item = Self> {
+        self.0.chunks(PART_STEPS).map(|steps| Self(steps.to_vec()))
+    }
+
+    /// Adds the valid steps of `part` that come next. Returns whether these now go as far as it does.
+    pub fn gather(&mut self, part: &Self, federation: &Federation) -> bool {
+        for step in &part.0 {
+            if self.allows(&step.carried.motion) {
+                if !step.is_signed(federation) {
+                    return false;
+                }
+                self.0.push(step.clone());
+            }
+        }
+        part.0.last().is_some_and(|last| {
+            self.motions().any(|ours| *ours == last.carried.motion) && last.is_signed(federation)
         })
     }
 

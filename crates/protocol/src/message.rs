@@ -78,6 +78,15 @@ pub enum Query {
     DivideShares = 14,
     /// In this session, answer [`Query::Ready`] with [`Notice::OnlySigns`] where that is so. There is no answer.
     ExplainReadiness,
+    /// State which era is open, with this nonce.
+    Era(Nonce),
+}
+
+impl Query {
+    /// Whether some guardians of this version may not know it, and would ignore its whole frame.
+    pub fn needs_own_frame(&self) -> bool {
+        matches!(self, Self::Accuse(_) | Self::ExplainReadiness | Self::Era(_))
+    }
 }
 
 /// What a guardian sends to a client.

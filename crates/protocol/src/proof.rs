@@ -4,7 +4,8 @@
 //! guardian's own signature, set against mathematics or against f+1 others, one of them honest.
 //!
 //! A signed restart can void what honest guardians have said. So the others' word counts only
-//! against a statement of the same era, as the heads in their headers show it.
+//! against a statement of the same era, as the heads in their headers show it. To name an era
+//! that has not begun is an offence of its own.
 
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::BlindedMessage;
 
 use crate::{
-    Attested, Federation, GuardianId, Listing, Outcome, Position, Reading, Receipt, Request,
-    Statement, Summary,
+    Attested, Certificate, Federation, GuardianId, Listing, Nonce, OpenEra, Outcome, Position,
+    Reading, Receipt, Request, Statement, Summary, hash,
 };
 
 /// A signed statement, with what shows it to be false.
@@ -51,6 +52,16 @@ pub enum Proof {
         /// One contradiction by each, in ascending order of their numbers.
         others: Vec<Attested>,
     },
+    /// A header that names an era which had not begun.
+    ///
+    /// An era begins only once t guardians have sealed the one before. Any t that call it open
+    /// include an honest one of those, which spoke before it sealed, and after the lie was signed.
+    FalseEra {
+        /// Any statement under that header.
+        lie: Attested,
+        /// That an earlier era was open, with the lie's [`Attested::challenge`] as its nonce.
+        truth: Certificate<OpenEra>,
+    },
 }
 
 impl Proof {
@@ -76,6 +87,11 @@ impl Proof {
                         .is_sorted_by(|a, b| a.attestation.guardian() < b.attestation.guardian())
                     && others.iter().all(|o| o.contradicts(lie) && o.signer(federation).is_some())
             }
+            Self::FalseEra { lie, truth } => {
+                truth.fact.nonce == lie.challenge()
+                    && truth.fact.number < lie.attestation.header.mark.era_number()
+                    && truth.verify(federation)
+            }
         };
         holds.then_some(guardian)
     }
@@ -83,8 +99,8 @@ impl Proof {
     /// Whether an honest guardian is among those who signed the truth in the lie's era.
     fn is_of_one_era(&self, federation: &Federation) -> bool {
         let witnesses = match self {
-            // A share is the same in every era, and `contradicts` compares eras itself.
-            Self::BadShare { .. } | Self::Outvoted { .. } => return true,
+            // A share is the same in every era, and the other two compare eras themselves.
+            Self::BadShare { .. } | Self::Outvoted { .. } | Self::FalseEra { .. } => return true,
             Self::FalseOutcome { truth: Outcome::Refused(refusal), .. } => &refusal.attestations,
             Self::FalseOutcome { truth: Outcome::Accepted(receipt), .. }
             | Self::FalseAbsence { receipt, .. } => &receipt.attestations,
@@ -99,7 +115,8 @@ impl Proof {
         let (Self::BadShare { lie, .. }
         | Self::FalseOutcome { lie, .. }
         | Self::FalseAbsence { lie, .. }
-        | Self::Outvoted { lie, .. }) = self;
+        | Self::Outvoted { lie, .. }
+        | Self::FalseEra { lie, .. }) = self;
         lie
     }
 
@@ -110,11 +127,17 @@ impl Proof {
             Self::FalseOutcome { .. } => "false_outcome",
             Self::FalseAbsence { .. } => "false_absence",
             Self::Outvoted { .. } => "outvoted",
+            Self::FalseEra { .. } => "false_era",
         }
     }
 }
 
 impl Attested {
+    /// A nonce that nobody else could know before this was signed.
+    pub fn challenge(&self) -> Nonce {
+        Nonce(hash("harbormint/1/challenge", &self.attestation.signature).0)
+    }
+
     /// Whether the two cannot both be true.
     pub fn contradicts(&self, other: &Self) -> bool {
         let (ours, theirs) = (self.attestation.header.mark, other.attestation.header.mark);

@@ -34,6 +34,17 @@ pub enum Statement {
     Recalled(Reading<(Tag, Option<Memo>)>),
     /// The same as [`Self::Shares`], in the form [`ShareForm::Divided`].
     Divided(Shares),
+    /// I had not sealed this era when I was asked.
+    Open(OpenEra),
+}
+
+/// That an era had not ended when a nonce was known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenEra {
+    /// From the question.
+    pub nonce: Nonce,
+    /// How many restarts came before the era. The ledger's head may still have an earlier stamp.
+    pub number: u32,
 }
 
 /// Which key a guardian makes its shares with. Both forms combine to the same signatures.
@@ -180,7 +191,7 @@ impl Statement {
     /// is, or a liar could pad a lie until its proof fits in no frame.
     pub(crate) fn is_within_limits(&self) -> bool {
         match self {
-            Self::Accepted(_) | Self::Refused(_) | Self::Deposited(_) => true,
+            Self::Accepted(_) | Self::Refused(_) | Self::Deposited(_) | Self::Open(_) => true,
             Self::Shares(shares) | Self::Divided(shares) => shares.shares.len() <= OUTPUTS_MAX,
             Self::Checked(reading) => reading.items.len() <= READ_ITEMS_MAX,
             Self::Recalled(reading) => reading.items.len() <= READ_ITEMS_MAX,

@@ -160,6 +160,7 @@ fn assert_alerts_name_real_metrics(metrics: &str) {
     let words = expressions.flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && c != '_'));
     let others = [
         "histogram_quantile",
+        "max_over_time",
         "predict_linear",
         "node_filesystem_avail_bytes",
         "turned_away",

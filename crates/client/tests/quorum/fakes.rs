@@ -61,7 +61,7 @@ pub enum Conduct {
     PausesDeposits,
     /// Says that it is ready though the mint has stalled.
     AlwaysReady,
-    /// Says that it turns new requests away.
+    /// Turns new requests away, and says so.
     OnlySigns,
     /// Sends 100 KB of notices that nobody asked for with each block.
     Babbles,
@@ -77,6 +77,8 @@ pub struct State {
     pub conduct: [Conduct; 7],
     /// The era that each guardian's heads name.
     pub era: [u32; 7],
+    /// The era that each calls open. With none, it is of a release that cannot read the question.
+    pub open_era: [Option<u32>; 7],
     /// How long each guardian's replies take.
     pub delay: [Duration; 7],
     /// From a guardian's taking a request to the block that holds it.
@@ -104,6 +106,7 @@ impl Fakes {
         let fakes = Self(Arc::new(Mutex::new(State {
             conduct: [Conduct::Honest; 7],
             era: [0; 7],
+            open_era: [Some(0); 7],
             delay: [Duration::from_millis(40); 7],
             ordering: Duration::from_millis(190),
             stalled: false,
@@ -180,7 +183,12 @@ impl Fakes {
             while let Ok(frame) = receiver.recv().await {
                 let mut state = self.state();
                 state.now = context.current();
-                decode::<Vec<Query>>(&frame).unwrap().into_iter().for_each(|q| state.ask(me, q));
+                let queries: Vec<Query> = decode(&frame).unwrap();
+                if state.open_era[me].is_some()
+                    || !queries.iter().any(|q| matches!(q, Query::Era(_)))
+                {
+                    queries.into_iter().for_each(|q| state.ask(me, q));
+                }
                 state.flush(me);
             }
         };
@@ -251,6 +259,12 @@ impl State {
             | Query::DivideShares
             | Query::ExplainReadiness
             | Query::Recall { .. } => {}
+            Query::Era(nonce) => {
+                self.say(
+                    me,
+                    Statement::Open(OpenEra { nonce, number: self.open_era[me].unwrap() }),
+                );
+            }
             Query::Ready if conduct == Conduct::OnlySigns => self.notify(me, Notice::OnlySigns),
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
@@ -266,7 +280,9 @@ impl State {
         let rejected = |rejection| Notice::Rejected { id, rejection };
         match self.conduct[me] {
             Conduct::Dead | Conduct::Mute | Conduct::Censors => {}
-            Conduct::Busy => self.notify(me, Notice::Busy { id, retry_after_ms: 250 }),
+            Conduct::Busy | Conduct::OnlySigns => {
+                self.notify(me, Notice::Busy { id, retry_after_ms: 250 })
+            }
             Conduct::NoPayoutRoom if request.terms.payout.is_some() => {
                 self.notify(me, Notice::NoPayoutRoom(id));
             }

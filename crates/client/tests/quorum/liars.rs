@@ -122,9 +122,40 @@ fn a_false_era_hides_no_bad_share_and_saves_nobody_from_a_ban() {
         scene.fakes.set(4, Conduct::Refuses);
         scene.reissue(0, exactly(4)).await;
         scene.quorum.finish().await.unwrap();
-        assert_eq!(scene.convicted(), [(0, "bad_share")]);
+        assert_eq!(scene.convicted(), [(0, "bad_share"), (0, "false_era"), (4, "false_era")]);
         assert_eq!(scene.metric("quorum_banned"), 2);
     });
+}
+
+#[test]
+fn two_that_vouch_for_each_others_false_era_are_named_before_and_after_a_restart() {
+    for era in [0, 3] {
+        simulate(async |scene| {
+            let named = [1, 1, 0, 0, 0, 0, 0].map(|ahead| era + ahead);
+            scene.fakes.state().era = named;
+            scene.fakes.state().open_era = named.map(Some);
+            scene.reissue(0, Route::Any).await;
+            scene.quorum.finish().await.unwrap();
+            assert_eq!(scene.convicted(), [(0, "false_era"), (1, "false_era")]);
+            assert_eq!(accused_at(scene).len(), 14);
+        });
+    }
+}
+
+#[test]
+fn the_first_to_stamp_a_new_era_is_not_named_and_holds_up_nobody() {
+    let (new, cheat, old_release) = (Some(1), Some(0), None);
+    for others in [new, old_release] {
+        simulate(async |scene| {
+            scene.fakes.state().era[0] = 1;
+            scene.fakes.state().open_era = [new, new, others, others, others, cheat, cheat];
+            let took = scene.load(0..200, 2).await;
+            assert!(took.iter().all(|took| *took < ms(400)), "{took:?}");
+            scene.quorum.finish().await.unwrap();
+            assert_eq!((scene.convicted(), scene.metric("quorum_banned")), (vec![], 0));
+            assert!(scene.fakes.asked(|query| matches!(query, Query::Era(_))).len() <= 7);
+        });
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod handing_on;
 mod keys;
 mod liars;
 mod outcomes;
+mod readiness;
 mod reads;
 mod spares;
 

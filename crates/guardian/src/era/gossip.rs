@@ -14,8 +14,16 @@ use crate::{Runtime, checked::Checked, guardian::Guardian, limits::NEWS_INTERVAL
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct EraNews {
-    eras: Eras,
-    highest: Option<Arc<FinalBlock>>,
+    /// One of their [parts](Eras::parts).
+    pub(super) eras: Eras,
+    pub(super) highest: Option<Arc<FinalBlock>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Part {
+    /// No guardian starts again for it: a folder that has seen a seal votes anew in any later era.
+    Earlier,
+    Last,
 }
 
 pub(crate) struct Gossip<E: Runtime> {
@@ -23,12 +31,16 @@ pub(crate) struct Gossip<E: Runtime> {
     pub ordering: Handle<Checked>,
     /// Takes verified eras that extend this guardian's.
     pub later: mpsc::Sender<Eras>,
+    /// This guardian's eras, and the later steps that it has heard of so far.
+    pub gathered: Eras,
+    /// How many parts it has told.
+    pub told: usize,
 }
 
 impl<E: Runtime> Gossip<E> {
     /// What to tell, and the peers that may need it: those that are connected, and not ready. After
     /// a seal, a peer that is still ready needs it most.
-    pub fn tell(&self) -> Option<(EraNews, Vec<usize>)> {
+    pub fn tell(&mut self) -> Option<(EraNews, Part, Vec<usize>)> {
         let Guardian { context, eras, .. } = &*self.guardian;
         let may_need = |it: Heard| {
             (eras.is_sealed() || !it.ready) && context.current() < it.at + NEWS_INTERVAL
@@ -36,11 +48,14 @@ impl<E: Runtime> Gossip<E> {
         let heard = self.ordering.heard().borrow().clone();
         let peers = Vec::from_iter((0..heard.len()).filter(|it| heard[*it].is_some_and(may_need)));
         let highest = self.ordering.status().borrow().proof.clone();
-        (*eras != Eras::default() && !peers.is_empty())
-            .then(|| (EraNews { eras: eras.clone(), highest }, peers))
+        let mut parts = eras.parts();
+        let eras = parts.nth(self.told.checked_rem(parts.len()).filter(|_| !peers.is_empty())?)?;
+        let part = if parts.len() == 0 { Part::Last } else { Part::Earlier };
+        self.told += 1;
+        Some((EraNews { eras, highest }, part, peers))
     }
 
-    pub async fn hear(&self, EraNews { eras, highest }: EraNews) {
+    pub async fn hear(&mut self, EraNews { eras, highest }: EraNews, part: Part) {
         let (ours, federation) = (self.guardian.eras.clone(), self.guardian.federation.clone());
         let height = self.ordering.status().borrow().delivered_height;
         let is_wanted = |it: &Arc<FinalBlock>| it.era == ours.current() && it.height() > height;
@@ -48,15 +63,17 @@ impl<E: Runtime> Gossip<E> {
         if eras == ours && highest.is_none() {
             return;
         }
+        let mut gathered = self.gathered.clone();
         let verify = move |_: &mut _| {
-            let later = eras.extends(&ours, &federation).then_some(eras);
-            (later, highest.filter(|it| it.verify(&federation)))
+            let is_whole = gathered.gather(&eras, &federation) && part == Part::Last;
+            (gathered, is_whole, highest.filter(|it| it.verify(&federation)))
         };
-        let (later, highest) = self.guardian.pool.run(Stage::Chore, verify).await;
-        if let Some(later) = later {
+        let (gathered, is_whole, highest) = self.guardian.pool.run(Stage::Chore, verify).await;
+        if is_whole && gathered != ours {
             // If it is full, the guardian is about to start again.
-            let _ = self.later.try_send(later);
+            let _ = self.later.try_send(gathered.clone());
         }
+        self.gathered = gathered;
         if let Some(highest) = highest {
             self.ordering.reach(&highest);
         }

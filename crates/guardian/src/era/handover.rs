@@ -84,7 +84,9 @@ impl EraFile {
         ordering: watch::Receiver<ordering::Status>,
         mut shown: mpsc::Receiver<Eras>,
     ) -> Result<Infallible, Error> {
-        let mut handed_in = guardian.monitor.ballots.eras.subscribe();
+        let page = &guardian.monitor.ballots.eras;
+        page.send_modify(|known| _ = known.gather(&guardian.eras, &guardian.federation));
+        let mut handed_in = page.subscribe();
         let handed_in = async {
             let later = handed_in.wait_for(|it| it.extends(&guardian.eras, &guardian.federation));
             later.await.map(|it| it.clone()).map_err(|_| Error::Stopped)

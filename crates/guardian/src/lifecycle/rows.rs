@@ -1,6 +1,6 @@
 //! Reads the reserve's rows while the guardian waits at the gate, and then keeps its own up to date.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use commonware_macros::select;
 use futures::future::try_join;
@@ -41,7 +41,7 @@ async fn read<E: Runtime>(
                 // The era takes no more answers, and the operators choose what the next begins
                 // with. So no folder is more current than the one that they have started.
                 if rows.is_frozen && rows.era == guardian.eras.current() {
-                    securing.anchor_for_next_era().await?;
+                    securing.anchor_for_next_era(rows.height_of(guardian.me)).await?;
                 }
                 let federation = guardian.federation.clone();
                 let valid = guardian.pool.run(Stage::Chore, move |_| {
@@ -92,11 +92,17 @@ async fn write<E: Runtime>(
         }
         let began = context.current();
         let row = Row::sign(&keys.identity, federation.id(), *me, FinalBlock::clone(&cover));
-        if guardian.ask_reserve(reserve.put_row(row)).await.is_ok() {
-            // A block may have to wait for the call before its own.
-            securing.note_row(cover.height(), context.current() < began + ROW_PATIENCE / 2);
-            let is_late = securing.progress().is_late;
-            repeat_at = began + if is_late { ROW_RETRY_INTERVAL } else { ROW_REPEAT_INTERVAL };
+        let mut call = pin!(guardian.ask_reserve(reserve.put_row(row)));
+        let (answer, is_prompt) = select! {
+            answer = &mut call => (answer, true),
+            () = context.sleep(ROW_PATIENCE) => {
+                securing.note_lateness();
+                (call.await, false)
+            },
+        };
+        if answer.is_ok() {
+            securing.note_row(cover.height(), is_prompt);
+            repeat_at = began + if is_prompt { ROW_REPEAT_INTERVAL } else { ROW_RETRY_INTERVAL };
         } else {
             securing.note_lateness();
             context.sleep_until(began + ROW_RETRY_INTERVAL).await;

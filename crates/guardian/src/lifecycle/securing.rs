@@ -9,25 +9,39 @@ use std::{convert::Infallible, sync::Arc};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Anchoring, Folder, Origin};
-use harbormint_ordering::Status;
+use harbormint_ordering::{Handle, Status};
 use harbormint_protocol::Era;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
     Error, Runtime,
+    checked::Checked,
     era::Provenance,
     limits::{ANCHOR_INTERVAL, ROW_PATIENCE},
     metrics::{Metrics, show},
 };
 
 /// The era in which the folder was anchored, a height that its log had durably reached, and what it
-/// counts as until that era ends.
+/// counts as until that era ends. Until it is anchored, they are those of its first start.
 pub(crate) type Anchored = (Era, u64, Provenance);
 
 /// What a folder of this `origin` is, once its ledger has come to `height` in `era`.
-pub(crate) fn provenance(origin: Origin<Anchored>, era: Era, height: u64) -> Provenance {
+///
+/// `own_row` is how far the reserve says that this guardian has come, if it has answered.
+pub(crate) fn provenance(
+    origin: Origin<Anchored>,
+    (era, height): (Era, u64),
+    own_row: Option<u64>,
+) -> Provenance {
     match origin {
-        Origin::Unanchored => Provenance::Blank,
+        Origin::Unanchored((_, 0, _)) => Provenance::Blank,
+        // An earlier release wrote it. A first anchor comes with a row that is beyond every such
+        // backup, and what it has fetched since does not count.
+        Origin::Unanchored((its_era, brought, _)) => match own_row {
+            Some(row) if row > brought || row > 0 && its_era != era => Provenance::Copy,
+            Some(_) => Provenance::Original,
+            None => Provenance::Blank,
+        },
         Origin::Copy => Provenance::Copy,
         Origin::Original((its_era, ..)) if its_era != era => Provenance::Original,
         // Part of the folder may have been put back, without the anchor.
@@ -61,7 +75,7 @@ pub(super) struct Progress {
     pub stored: Option<u64>,
     /// The last block that it may have answered from.
     answered: u64,
-    /// The reserve has failed a call or kept a block waiting in vain, and has not been prompt since.
+    /// The reserve has failed a call or taken too long over one, and has not been prompt since.
     pub is_late: bool,
 }
 
@@ -71,10 +85,12 @@ impl<E: Runtime> Securing<E> {
         context: E,
         folder: &Folder,
         (era, answered): (Era, u64),
-        ordering: watch::Receiver<Status>,
+        ordering: &Handle<Checked>,
         metrics: Arc<Metrics>,
     ) -> Result<Self, Error> {
-        let anchor = Anchoring::<Anchored>::open(&context, folder).await?;
+        let brought = (era, ordering.recalled_height(), Provenance::Blank);
+        let (anchor, ordering) =
+            (Anchoring::open(&context, folder, brought).await?, ordering.status());
         let (origin, anchor) = (anchor.origin()?, AsyncMutex::new((anchor, None)));
         let answered = match origin {
             Origin::Original((its_era, height, _)) if its_era == era => height.max(answered),
@@ -89,14 +105,18 @@ impl<E: Runtime> Securing<E> {
 
     /// Returns once this guardian may answer from the block at `height`.
     pub async fn secure(&self, height: u64) -> Result<(), Error> {
-        let is_first = self.progress().wanted.is_none();
+        // Before its row, or a crash would leave the true folder looking like an unanchored backup.
+        if self.progress().wanted.is_none() {
+            self.anchor_at(height).await?;
+        }
         self.update(|it| it.wanted = Some(height));
         let is_stored = |it: &Progress| it.stored >= Some(height);
         select! {
             _ = self.until(|it| is_stored(it) || it.is_late) => {},
-            () = self.context.sleep(ROW_PATIENCE) => self.note_lateness(),
+            // It may have to wait for the call before its own.
+            () = self.context.sleep(2 * ROW_PATIENCE) => self.note_lateness(),
         }
-        if is_first || !is_stored(&self.progress()) {
+        if !is_stored(&self.progress()) {
             self.anchor_at(height).await?;
         }
         self.update(|it| it.answered = height);
@@ -114,11 +134,11 @@ impl<E: Runtime> Securing<E> {
     }
 
     /// Makes this folder the original of the next era. In this one it stays what it is.
-    pub(super) async fn anchor_for_next_era(&self) -> Result<(), Error> {
+    pub(super) async fn anchor_for_next_era(&self, own_row: u64) -> Result<(), Error> {
         let (anchor, _) = &mut *self.anchor.lock().await;
         let provenance = match anchor.origin()? {
             Origin::Original(_) => return Ok(()),
-            other => provenance(other, self.era, 0),
+            other => provenance(other, (self.era, 0), Some(own_row)),
         };
         Ok(anchor.renew(&self.context, (self.era, 0, provenance)).await?)
     }

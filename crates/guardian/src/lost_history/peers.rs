@@ -1,5 +1,5 @@
 //! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
-//! The dashboard's roll call and the news of eras go the same way.
+//! The dashboard's roll call, the news of eras and questions about gaps in the lineage go the same way.
 //!
 //! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
 
@@ -17,12 +17,13 @@ use rand_core::Rng;
 use super::{inquiry::Inquiry, roll_call::RollCall};
 use crate::{
     Error, Runtime,
-    era::gossip::{EraNews, Gossip},
+    era::gossip::{EraNews, Gossip, Part},
     guardian::Guardian,
+    lifecycle::{gaps::Gaps, lineage::BlockId},
     limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
 };
 
-/// What a peer may send on the channel. An honest one sends five messages in each interval.
+/// What a peer may send on the channel. An honest one sends up to six messages in each interval.
 pub(crate) const TARIFF: Tariff = Tariff {
     quota: Quota::per_second(NZU32!(24)).allow_burst(NZU32!(8)),
     message_bytes_max: SHOWN_BYTES_MAX,
@@ -40,11 +41,17 @@ enum Message {
     /// I have halted for this. The receiver judges it as it would a stranger's.
     Proof(Arc<ShownReceipt>),
     Era(EraNews),
+    /// Which of these blocks does your ledger contain?
+    AskBlocks(Vec<BlockId>),
+    /// It contains all of these.
+    Blocks(Vec<BlockId>),
+    EarlierEras(EraNews),
 }
 
 struct Inquirer<E: Runtime, S> {
     guardian: Arc<Guardian<E>>,
     gossip: Gossip<E>,
+    gaps: Arc<Gaps<E>>,
     roster: Vec<PeerKey>,
     sender: S,
     /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
@@ -55,32 +62,43 @@ struct Inquirer<E: Runtime, S> {
 pub(crate) async fn run<E: Runtime>(
     mut rng: E,
     gossip: Gossip<E>,
+    gaps: Arc<Gaps<E>>,
     roster: Vec<PeerKey>,
     (sender, mut receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
 ) -> Result<Infallible, Error> {
     let guardian = gossip.guardian.clone();
     let is_saved = guardian.lost_history.proof().is_some();
-    let mut inquirer =
-        Inquirer { guardian: guardian.clone(), gossip, roster, sender, inquiry: None, is_saved };
+    let mut inquirer = Inquirer {
+        guardian: guardian.clone(),
+        gossip,
+        gaps,
+        roster,
+        sender,
+        inquiry: None,
+        is_saved,
+    };
     let mut tick = pin!(guardian.context.sleep(NEWS_INTERVAL));
     loop {
         select! {
-                    () = &mut tick => {
-                        match guardian.lost_history.proof() {
-                            Some(proof) => inquirer.uphold(proof).await?,
-                            None => inquirer.inquire(&mut rng).await,
-                        }
-                        inquirer.call_the_roll();
-        inquirer.tell_era();
-                        tick.set(guardian.context.sleep(NEWS_INTERVAL));
-                    },
-                    received = receiver.recv() => {
-                        let (peer, bytes) = received.map_err(|_| Error::Stopped)?;
-                        if let Ok(message) = decode(bytes.as_ref()) {
-                            inquirer.receive(peer, message).await;
-                        }
-                    },
+            () = &mut tick => {
+                match guardian.lost_history.proof() {
+                    Some(proof) => inquirer.uphold(proof).await?,
+                    None => inquirer.inquire(&mut rng).await,
                 }
+                inquirer.call_the_roll();
+                inquirer.tell_era();
+                if let Some(question) = inquirer.gaps.question() {
+                    inquirer.send(Recipients::All, &Message::AskBlocks(question));
+                }
+                tick.set(guardian.context.sleep(NEWS_INTERVAL));
+            },
+            received = receiver.recv() => {
+                let (peer, bytes) = received.map_err(|_| Error::Stopped)?;
+                if let Ok(message) = decode(bytes.as_ref()) {
+                    inquirer.receive(peer, message).await?;
+                }
+            },
+        }
         if let Some(proof) = guardian.lost_history.proof().filter(|_| !inquirer.is_saved) {
             guardian.save_halt(&proof).await?;
             inquirer.is_saved = true;
@@ -125,9 +143,10 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     }
 
     fn tell_era(&mut self) {
-        if let Some((news, peers)) = self.gossip.tell() {
+        if let Some((news, part, peers)) = self.gossip.tell() {
             let peers = peers.into_iter().map(|peer| self.roster[peer].clone()).collect();
-            self.send(Recipients::Some(peers), &Message::Era(news));
+            let message = if part == Part::Last { Message::Era } else { Message::EarlierEras };
+            self.send(Recipients::Some(peers), &message(news));
         }
     }
 
@@ -138,7 +157,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
         }
     }
 
-    async fn receive(&mut self, peer: PeerKey, message: Message) {
+    async fn receive(&mut self, peer: PeerKey, message: Message) -> Result<(), Error> {
         match message {
             Message::Ask(nonce) => {
                 if let Some(position) = self.testimony() {
@@ -150,10 +169,21 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
                     self.count(peer, nonce, position);
                 }
             }
-            Message::Era(news) => self.gossip.hear(news).await,
+            Message::AskBlocks(question) => {
+                let answer = self.gaps.answer(question).await?;
+                self.send(Recipients::One(peer), &Message::Blocks(answer));
+            }
+            Message::Blocks(answer) => {
+                if let Ok(peer) = self.roster.binary_search(&peer) {
+                    self.gaps.hear(peer, answer).await?;
+                }
+            }
+            Message::Era(news) => self.gossip.hear(news, Part::Last).await,
+            Message::EarlierEras(news) => self.gossip.hear(news, Part::Earlier).await,
             Message::Proof(_) if self.guardian.lost_history.proof().is_some() => {}
             Message::Proof(shown) => _ = self.guardian.consider(shown).await,
         }
+        Ok(())
     }
 
     fn count(&mut self, guardian: usize, nonce: Nonce, position: Position) {

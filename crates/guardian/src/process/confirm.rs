@@ -18,7 +18,7 @@ pub fn confirm_copy(data: &Path) -> Result<(), Error> {
     let folder = Folder::at(data);
     runner(data, 1).start(|context| async move {
         folder.check_versions(&context).await?;
-        let mut anchor = Anchoring::<Anchored>::open(&context, &folder).await?;
-        Ok(anchor.renew(&context, (Era::FIRST, 0, Provenance::Original)).await?)
+        let note: Anchored = (Era::FIRST, 0, Provenance::Original);
+        Ok(Anchoring::open(&context, &folder, note).await?.renew(&context, note).await?)
     })
 }

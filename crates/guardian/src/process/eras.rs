@@ -18,13 +18,16 @@ pub(super) fn page(federation: Arc<Federation>, handed_in: watch::Sender<Eras>) 
     let take = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                            body: Bytes| {
         let _payment = allowance.pay(price::PAGE * (body.len() / SIGNATURE_BYTES) as u32).await;
-        let eras = decode::<Eras>(&body).ok().filter(|it| it.verify(&federation));
-        let eras = eras.ok_or(StatusCode::BAD_REQUEST)?;
+        let part = decode::<Eras>(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let mut eras = handed_in.borrow().clone();
+        if !eras.gather(&part, &federation) {
+            return Err(StatusCode::BAD_REQUEST);
+        }
         if eras.extends(&handed_in.borrow(), &federation) {
             handed_in.send_replace(eras);
         }
-        Ok::<_, StatusCode>(())
+        Ok(())
     };
-    // Guardians could not tell each other of a longer list.
+    // The last part is all that a guardian lacks, if it can still give receipts.
     Router::new().route("/eras", post(take).layer(DefaultBodyLimit::max(TARIFF.message_bytes_max)))
 }

@@ -249,9 +249,13 @@ impl PartialEq for Outbox {
 
 #[cfg(test)]
 impl Replies {
+    pub fn notices(&self) -> Vec<Notice> {
+        self.0.queue.lock().iter().flat_map(|queue| queue.notices.clone()).collect()
+    }
+
     /// Whether the client is to ask again about `topic`.
     pub fn holds(&self, topic: Topic) -> bool {
-        self.0.queue.lock().iter().any(|queue| queue.notices.contains(&Notice::AskAgain(topic)))
+        self.notices().contains(&Notice::AskAgain(topic))
     }
 }
 

@@ -10,7 +10,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use harbormint_protocol::{
-    Notice, Query, Rejection, Topic, decode,
+    Notice, OpenEra, Query, Rejection, Statement, Topic, decode,
     limits::{FRAME_BYTES_MAX, FRAME_QUERIES_MAX},
     price,
 };
@@ -303,6 +303,12 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
             Query::Accuse(proof) => {
                 let _payment = session.outbox.resources().answers.pay(price::PROOF).await;
                 guardian.hear(*proof).await;
+            }
+            // A guardian that has sealed its era is not live, and so has no sessions.
+            Query::Era(nonce) => {
+                let number = guardian.eras.restarts().count() as u32;
+                session.outbox.room().await;
+                session.outbox.state(vec![Statement::Open(OpenEra { nonce, number })]);
             }
             Query::Ready => session.outbox.tell(guardian.monitor.read(|status| status.readiness)),
             Query::ExplainReadiness => session.outbox.explain_readiness(),

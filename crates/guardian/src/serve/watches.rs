@@ -12,7 +12,7 @@ use harbormint_transport::fair::Reservation;
 use super::reply::Outbox;
 use crate::limits::{WATCH_BYTES, WATCHERS_MAX};
 
-/// Two generations, so that forgetting costs nothing. Their order shows only in notices that a flood causes.
+/// Two generations, so that forgetting costs nothing.
 pub(crate) struct Watches {
     young: HashMap<RequestId, Watch>,
     old: HashMap<RequestId, Watch>,
@@ -129,8 +129,11 @@ impl Watch {
 
 impl Drop for Expired {
     fn drop(&mut self) {
+        // The map's order is random, and a simulation must repeat from its seed.
+        let mut watches = Vec::from_iter(self.watches.drain());
+        watches.sort_unstable_by_key(|(id, _)| *id);
         if self.is_early {
-            for (id, watch) in &self.watches {
+            for (id, watch) in &watches {
                 watch.watchers.iter().for_each(|it| it.ask_again(Topic::Request(*id)));
             }
         }
@@ -191,6 +194,21 @@ mod tests {
             watches.add(RequestId(harbormint_protocol::hash("id", &number).0), &flood);
         }
         assert_eq!((watches.share_form(id), told()), (None, sessions.len()));
+    }
+
+    #[test]
+    fn a_flood_pushes_watches_out_in_the_same_order_in_every_run() {
+        let run = || {
+            let mut watches = Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES);
+            let (flood, replies) = Outbox::new(Resources::plenty());
+            for number in 0..=2 * WATCHES_MAX {
+                watches.age(START);
+                watches.add(RequestId(harbormint_protocol::hash("id", &number).0), &flood);
+            }
+            replies.notices()
+        };
+        assert_eq!(run().len(), WATCHES_MAX);
+        assert!(run() == run());
     }
 
     #[test]

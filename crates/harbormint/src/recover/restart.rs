@@ -60,8 +60,9 @@ async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
     let has_left =
         |it: &&Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
     let deadline = Instant::now() + SEALING_PATIENCE;
+    let seal = encode(&eras.parts().last().unwrap_or_default());
     loop {
-        join_all(urls().map(|url| http.post(format!("{url}/eras")).body(encode(eras)).send()))
+        join_all(urls().map(|url| http.post(format!("{url}/eras")).body(seal.clone()).send()))
             .await;
         sleep(POLL_GAP).await;
         let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;

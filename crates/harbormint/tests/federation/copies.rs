@@ -7,7 +7,7 @@ use harbormint_guardian::{Phase, Wait};
 use harbormint_protocol::{Nonce, OwnedNote};
 use harbormint_reserve::RowKeeper;
 use harbormint_testkit::local::{Local, Node};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
@@ -23,14 +23,21 @@ const ALL: Range<u8> = 0..4;
 fn no_receipt_is_given_before_its_row_unless_the_reserve_is_late() {
     with_federation(4, async |local, member| {
         let mut notes = member.deposit(&[3]).await;
+        let count_late = |local: &Local| {
+            local.guardians().filter(|it| log(local, *it).contains("reserve is late")).count()
+        };
         for _ in 0..5 {
             let before = local.settled_status().unwrap().height;
             notes = member.reissue(&notes).await;
             let rows = member.reserve.rows().await.unwrap().rows;
             let stored = rows.iter().filter(|row| row.block.height() > before).count();
-            let late = local.guardians().filter(|it| log(local, *it).contains("reserve is late"));
-            assert!(stored + late.count() >= 3, "{stored} rows cover the receipt");
+            assert!(stored + count_late(local) >= 3, "{stored} rows cover the receipt");
         }
+        // A row may follow its receipt too closely to be missed. None can now.
+        local.pause(Node::Reserve).unwrap();
+        local.wait_until_paused(Node::Reserve).unwrap();
+        member.reissue(&notes).await;
+        assert!(count_late(local) >= 3, "its signers have not waited for their rows");
     });
 }
 
@@ -41,6 +48,8 @@ fn the_gauge_shows_a_receipt_that_a_paused_reserve_has_not_heard_of() {
         wait_until(|| count_unsecured(local) == 0);
         local.pause(Node::Reserve).unwrap();
         local.wait_until_paused(Node::Reserve).unwrap();
+        // Each guardian repeats its row meanwhile, and that call hangs.
+        sleep(TEMPTATION).await;
         let notes = member.reissue(&notes).await;
         assert!(count_unsecured(local) >= 3);
         member.reissue(&notes).await;
@@ -279,16 +288,72 @@ fn a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted() {
 }
 
 #[test]
+fn a_signed_restart_from_the_only_backup_takes_an_accepted_loss_though_that_is_left_out() {
+    with_federation(4, async |local, member| {
+        lose_a_receipt_to_backups(local, &member).await;
+        empty(local, 0..3);
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+        assert_restart_is_refused(local);
+        let height = |number| local.status(guardian(number)).unwrap().height;
+        wait_until(|| ALL.map(height).all(|it| it == height(3)));
+        for (running, objection) in [(4, "runs on a copy"), (3, "no guardian that counts")] {
+            stop(local, running..4);
+            let said = recover(local, 0, "restart 0 --without 3").expect_err("it is approved");
+            assert!(said.contains(objection), "{said}");
+        }
+        restart(local, 0, 0..3, "--without 3 --accept-loss");
+    });
+}
+
+#[test]
 fn backups_without_the_record_of_their_anchor_stay_closed() {
-    harbormint_known_bug::fails(432, "the backups have opened", || {
-        with_federation(4, async |local, member| {
-            let spent = lose_a_receipt_to_backups(local, &member).await;
-            for node in local.guardians() {
-                fs::remove_dir_all(local.layout().data(node).join("state")).unwrap();
+    with_federation(4, async |local, member| {
+        let spent = lose_a_receipt_to_backups(local, &member).await;
+        local.start(Node::Reserve).unwrap();
+        for lacking in [&["state"][..], &["state", "anchor"]] {
+            stop(local, ALL);
+            empty(local, ALL);
+            copy_all(local, "old", "");
+            for data in local.guardians().map(|node| local.layout().data(node)) {
+                lacking.iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
             }
-            local.start_all().unwrap();
-            assert_eq!(member.are_spent(&spent).await, [true], "the backups have opened");
-        });
+            start(local, ALL);
+            assert_stay_closed(local, &member, &spent).await;
+            wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
+        }
+    });
+}
+
+/// No request comes between the upgrade and the reserve's outage.
+#[test]
+fn backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        secure(local, &member).await;
+        local.settled_status().unwrap();
+        power_off(local);
+        for data in local.guardians().map(|node| local.layout().data(node)) {
+            ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
+            let standing = fs::read_dir(data.join("ordering-standing")).unwrap().flatten();
+            let later = standing
+                .filter(|it| !it.file_name().to_string_lossy().starts_with(&hex::encode("mark")));
+            later.for_each(|it| fs::remove_file(it.path()).unwrap());
+        }
+        copy_all(local, "", "old");
+        local.start_all().unwrap();
+        wait_until(|| count_unsecured(local) == 0);
+        local.kill(Node::Reserve).unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        empty(local, ALL);
+        copy_all(local, "old", "");
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+        local.wait_until_ready(Node::Reserve).unwrap();
+        assert_stay_closed(local, &member, &spent).await;
+        let phase = |number| local.status(guardian(number)).unwrap().phase;
+        wait_until(|| ALL.map(phase).all(|it| it != Phase::Waiting(Wait::Reserve)));
     });
 }
 

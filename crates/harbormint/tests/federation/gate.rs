@@ -16,12 +16,16 @@ use crate::{
     backups::{GATEWAY, change_reserve, empty, image, log, lose_gateway},
     harness::{
         Folder, Member, PATIENCE, PROGRAM, guardian, persist, with_federation, with_new_member,
+        with_rules,
     },
     shell::wait_until,
 };
 
 /// How long a mint that must stay closed is given to open. A sound one takes under a second.
 pub const TEMPTATION: Duration = Duration::from_secs(3);
+
+const TWO_BLOCKS: EpochRules =
+    EpochRules { blocks_max: 2, batch_bytes_max: 1 << 20, segment_entries_min: 10 };
 
 #[test]
 fn three_of_seven_go_back_to_backups() {
@@ -254,20 +258,11 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let local =
         &mut Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = rules).unwrap();
-    let go_on = async |local: &mut Local, member: &Member, mut notes: Vec<OwnedNote>| {
-        let goal = local.status(guardian(0)).unwrap().epoch + 12;
-        while (0..3).any(|it| local.status(guardian(it)).unwrap().certified_epoch < goal) {
-            notes = member.reissue(&notes).await;
-        }
-        stop(local, 0..4);
-        reboot(local, 0..4);
-        lose_gateway(local);
-    };
     let mut contested = Vec::new();
     with_new_member(local, async |local, member| {
         contested = member.deposit(&[3]).await;
         let notes = spend_after_a_backup(local, &member, &contested).await;
-        go_on(local, &member, notes).await;
+        jump_and_cut_the_power(local, &member, &notes, 0..0).await;
     });
     save(local, 0..4, "other");
 
@@ -278,7 +273,7 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
         let notes = member.reissue(&contested).await;
         secure(local, &member).await;
         stop(local, 3..4);
-        go_on(local, &member, notes).await;
+        jump_and_cut_the_power(local, &member, &notes, 0..0).await;
         save(local, 0..3, "true");
         change_reserve(local, "DELETE FROM guardian_rows WHERE guardian != 3");
 
@@ -290,6 +285,78 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
         start(local, 0..3);
         (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
     });
+}
+
+/// The reserve is down all through the longer history, so it has rows of the shorter one only.
+#[test]
+fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let found = Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = TWO_BLOCKS);
+    let (local, mut contested) = (&mut found.unwrap(), Vec::new());
+    with_new_member(local, async |local, member| {
+        contested = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..4);
+        jump_and_cut_the_power(local, &member, &contested, 0..3).await;
+    });
+    save(local, 0..4, "other");
+    load(local, 0..4, "old");
+    with_new_member(local, async |local, member| {
+        let notes = member.reissue(&contested).await;
+        secure(local, &member).await;
+        stop(local, 0..4);
+        reboot(local, 0..4);
+        lose_gateway(local);
+        load(local, 0..3, "other");
+        start(local, 0..3);
+        let phase = || local.status(guardian(0)).map(|it| it.phase);
+        wait_until(|| matches!(phase(), Ok(Phase::Waiting(Wait::Gap { .. }) | Phase::Live)));
+        assert_ne!(phase().unwrap(), Phase::Live, "the other history has opened");
+        assert_closed(local, &member, 0..3, &notes).await;
+    });
+}
+
+#[test]
+fn peers_vouch_for_the_rows_that_a_needed_guardian_has_jumped_over() {
+    with_rules(4, TWO_BLOCKS, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        jump_and_cut_the_power(local, &member, &spent, 0..1).await;
+        local.start(Node::Reserve).unwrap();
+        start(local, 0..3);
+        (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
+    });
+}
+
+/// Spends `notes`, and goes on until that is long pruned. Then these guardians get new disks in turn.
+async fn jump_and_cut_the_power(
+    local: &mut Local,
+    member: &Member,
+    notes: &[OwnedNote],
+    numbers: Range<u8>,
+) {
+    let mut notes = member.reissue(notes).await;
+    let status = |number| local.status(guardian(number)).unwrap();
+    wait_until(|| (0..3).all(|it| local.status(guardian(it)).is_ok()));
+    let goal = (0..3).map(|it| status(it).epoch).max().unwrap() + 12;
+    while (0..3).any(|it| status(it).certified_epoch < goal) {
+        notes = member.reissue(&notes).await;
+    }
+    for number in numbers {
+        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+        stop(local, number..number + 1);
+        empty(local, number..number + 1);
+        start(local, number..number + 1);
+        local.wait_until_ready(guardian(number)).unwrap();
+    }
+    stop(local, 0..4);
+    reboot(local, 0..4);
+    lose_gateway(local);
 }
 
 /// W11.

@@ -94,6 +94,14 @@ impl Line {
         }
     }
 
+    /// The signed answer to a line's only `query`.
+    pub async fn attested(&mut self, query: Query) -> Attested {
+        self.tell(query).await;
+        let frame = timeout(PATIENCE, self.receiver.recv()).await.expect("no reply").unwrap();
+        let Reply::Bulletin(bulletin) = decode(&frame).unwrap() else { panic!("a mere notice") };
+        bulletin.open(&self.federation).expect("a bad signature").attested(0)
+    }
+
     /// Everything that the guardian has said until now.
     pub async fn drain(&mut self) -> Vec<Heard> {
         let (nonce, mut heard) = (Nonce(rand::random()), Vec::new());

@@ -13,9 +13,10 @@ use std::{
 };
 
 use harbormint_client::{Issued, Mint};
-use harbormint_guardian::{Phase, Wait, Witness};
+use harbormint_guardian::{Phase, Wait, Witness, secrets::read_keys};
 use harbormint_protocol::{
-    Attested, EpochRules, GuardianId, Invite, Nonce, OwnedNote, Proof, Query, Request, Statement,
+    Approval, Attested, Carried, EpochRules, GuardianId, Invite, Motion, Nonce, OwnedNote, Proof,
+    Query, Request, Restart, Statement, encode,
 };
 use harbormint_reserve::{Board, RowKeeper};
 use harbormint_testkit::local::{Local, Node};
@@ -223,6 +224,44 @@ fn backups_from_before_a_restart_revive_nothing_and_late_guardians_need_no_reser
         stop(local, 0..4);
         load(local, 0..4, "true");
         local.start_all().unwrap();
+        history.check(&member).await;
+    });
+}
+
+/// The restarts between the first and the last are made up, and end at one block.
+#[test]
+fn more_eras_than_fit_a_message_are_learnt_from_peers_and_sealed() {
+    with_federation(4, async |local, member| {
+        let mut history = History::begin(&member).await;
+        restart(local, 0, 0..3, "");
+        let mut eras = member.reserve.minutes().await.unwrap().eras;
+        let (federation, first) = (&member.federation, *eras.restarts().next().unwrap());
+        let reserve =
+            harbormint_reserve_server::identity(&local.layout().data(Node::Reserve)).unwrap();
+        let read = |id| (id, read_keys(&local.layout().keys(Node::Guardian(id)), None).unwrap().1);
+        let keys = Vec::from_iter(federation.guardian_ids().map(read));
+        for _ in 1..120 {
+            let previous = eras.current();
+            for motion in [Motion::Seal(previous), Motion::Restart(Restart { previous, ..first })] {
+                let approvals = Vec::from_iter(keys.iter().map(|(id, keys)| {
+                    Approval::sign(&keys.identity, federation.id(), *id, 0, Some(motion.clone()))
+                }));
+                let carried = Carried::of(federation, &approvals).unwrap();
+                eras = eras.resolve(&reserve, federation.id(), carried).unwrap();
+            }
+        }
+        assert!(encode(&eras).len() > 64 << 10);
+        let has_followed = |local: &Local, it| log(local, guardian(it)).contains("new era era=120");
+        stop(local, 3..4);
+        member.reserve.remind(eras).await.unwrap();
+        wait_until(|| (0..3).all(|it| has_followed(local, it)));
+        local.kill(Node::Reserve).unwrap();
+        start(local, 3..4);
+        wait_until(|| has_followed(local, 3));
+
+        local.start_all().unwrap();
+        history.extend(&member, 1).await;
+        restart(local, 120, 0..3, "");
         history.check(&member).await;
     });
 }

@@ -1,16 +1,21 @@
-// Preloaded into a guardian by `bad_sector.rs`: the first sector of the file BAD_INODE cannot be read.
+// Preloaded into a guardian by `bad_sector.rs`: the first BAD_BYTES cannot be read of each file
+// whose inode is in BAD_INODES, between commas.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 static int is_bad(int file, off_t offset) {
     struct stat found;
-    return offset < 4096 && !fstat(file, &found) && S_ISREG(found.st_mode) && found.st_size > 0 &&
-           found.st_ino == strtoull(getenv("BAD_INODE"), NULL, 10);
+    char inode[32];
+    if (offset >= atoll(getenv("BAD_BYTES")) || fstat(file, &found)) return 0;
+    snprintf(inode, sizeof inode, ",%llu,", (unsigned long long)found.st_ino);
+    return S_ISREG(found.st_mode) && found.st_size > 0 && strstr(getenv("BAD_INODES"), inode);
 }
 
 ssize_t read(int file, void *to, size_t len) {

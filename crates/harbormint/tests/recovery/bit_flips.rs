@@ -3,7 +3,6 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::{Duration, Instant},
 };
 
 use harbormint_protocol::EpochRules;
@@ -183,22 +182,13 @@ fn the_mint_serves_when_the_last_copy_of_a_block_lies_behind_a_ruined_header() {
     play(4, EpochRules::default(), |stage| {
         stage.members.spend();
         let everyone = stop_all(stage);
-        let folders = back_up(stage);
-        for (&guardian, data) in everyone.iter().zip(&folders) {
+        for &guardian in &everyone {
             let offset = if guardian == 0 { 0 } else { HEADER_BYTES };
-            for section in with_contents(data, LOG) {
+            for section in with_contents(&stage.data(guardian), LOG) {
                 folder::rot(&section, offset, SECTOR_BYTES as usize);
             }
-            stage.launch(guardian);
         }
-        let end = Instant::now() + Duration::from_secs(15);
-        let is_open = stage.wait_for("an answer", |stage| {
-            let is_open = stage.ready(1)?.0 == 200;
-            (is_open || Instant::now() > end).then_some(is_open)
-        });
-        harbormint_known_bug::fails(403, "closed", || assert!(is_open, "the mint stays closed"));
-        put_back(stage, &folders);
-        stage.start(&everyone);
+        assert_serves(stage, &everyone);
     });
 }
 

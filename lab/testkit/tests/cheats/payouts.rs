@@ -40,9 +40,11 @@ const MEMBERS_ACCOUNT: Account = Account([4; 32]);
 #[derive(Clone)]
 pub struct SwitchedReserve {
     pub local: LocalReserve,
-    is_down: Arc<AtomicBool>,
+    pub is_down: Arc<AtomicBool>,
     /// It shows no rows, as if it had lost them.
     pub hides_rows: Arc<AtomicBool>,
+    /// With this clock, a row takes so long to arrive.
+    pub slow_rows: Arc<OnceLock<(Context, Duration)>>,
     /// With this clock, a delivery takes 4 s, and 25 ms more for each payout.
     slow_link: Arc<OnceLock<Context>>,
     /// A delivery of more payouts than this is hung up on.
@@ -273,8 +275,8 @@ fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
 
 impl SwitchedReserve {
     pub fn new(local: LocalReserve) -> Self {
-        let (is_down, hides_rows, slow_link, payouts_max) = Default::default();
-        Self { local, is_down, hides_rows, slow_link, payouts_max }
+        let (is_down, hides_rows, slow_rows, slow_link, payouts_max) = Default::default();
+        Self { local, is_down, hides_rows, slow_rows, slow_link, payouts_max }
     }
 
     fn reach(&self) -> Result<&LocalReserve, Error> {
@@ -314,6 +316,9 @@ impl Reserve for SwitchedReserve {
 
 impl RowKeeper for SwitchedReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
+        if let Some((clock, delay)) = self.slow_rows.get() {
+            clock.sleep(*delay).await;
+        }
         self.reach()?.put_row(row).await
     }
 

@@ -70,14 +70,26 @@ fn two_cheats_that_lead_badly_or_send_what_is_never_ordered_cause_no_false_alarm
 }
 
 #[test]
+fn a_gateway_notices_that_withheld_shares_halt_the_mint_and_that_it_is_back() {
+    simulate_one_epoch(7, async |world| {
+        let away = withhold_while_one_is_away(world).await;
+        let noticed = world.sleep(NOTICE_MAX + Duration::from_millis(750));
+        let first = select(Box::pin(world.deposit(1)), Box::pin(noticed)).await;
+        assert!(matches!(first, Either::Right(_)), "the request was served");
+        drop(first);
+        assert!(world.client.ready() < world.federation.t());
+        world.start(away);
+        world.wait_until_live().await;
+        world.sleep(NOTICE_MAX).await;
+        stays_open(world, 2).await;
+    });
+}
+
+#[test]
 fn guardians_notice_that_withheld_shares_halt_the_mint() {
     harbormint_known_bug::fails(442, "a guardian calls the mint open", || {
         simulate_one_epoch(7, async |world| {
-            stays_open(world, 1).await;
-            let leader = world.leader();
-            let [away, cheats @ ..] = [3, 4, 5].map(|step| (leader + step) % 7);
-            world.stop(away);
-            cheats.into_iter().for_each(|it| world.cheat(it, Attack::WithholdShares, 1.0));
+            withhold_while_one_is_away(world).await;
             halts_with_a_request(world).await;
         });
     });
@@ -93,6 +105,16 @@ fn a_slow_mint_makes_no_more_blocks_once_it_is_idle() {
         stays_open(world, 10).await;
         assert_eq!(world.status(0).height, height);
     });
+}
+
+/// Returns the one that is away.
+async fn withhold_while_one_is_away(world: &mut World) -> u8 {
+    stays_open(world, 1).await;
+    let leader = world.leader();
+    let [away, cheats @ ..] = [3, 4, 5].map(|step| (leader + step) % 7);
+    world.stop(away);
+    cheats.into_iter().for_each(|it| world.cheat(it, Attack::WithholdShares, 1.0));
+    away
 }
 
 /// Every honest guardian, and the client, finds the mint open for so many seconds.

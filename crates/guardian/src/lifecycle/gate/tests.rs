@@ -39,6 +39,7 @@ fn judge(height: u64, testimony: Testimony) -> Result<Witness, Wait> {
 fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
     static ERAS: std::sync::LazyLock<Eras> = std::sync::LazyLock::new(Eras::default);
     Testimony {
+        me: GuardianId(0),
         eras: &ERAS,
         has_applied_fresh_block: false,
         run_file: run_file.map(|at| (Era::FIRST, id(at))),
@@ -67,13 +68,19 @@ fn the_ledger_must_contain_every_row_by_hash() {
 
 #[test]
 fn a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it() {
-    harbormint_known_bug::fails(206, "the other history has opened", || {
-        deterministic::Runner::default().start(async |context| {
-            let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
-            [0, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
-            let verdict = heard(None, Some(&rows(&[(5, THEIRS)]))).judge(&lineage).await;
-            assert!(verdict.unwrap().is_err(), "the other history has opened");
-        });
+    deterministic::Runner::default().start(async |context| {
+        let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
+        [0, 1, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
+        let held = Err(Wait::Gap { height: 5 });
+        // The first row is the guardian's own.
+        for (blocks, verdict) in [
+            (&[(5, THEIRS)][..], held),
+            (&[(1, OURS), (5, THEIRS), (10, OURS)], held),
+            (&[(10, OURS), (5, OURS)], Ok(Reserve)),
+        ] {
+            let found = heard(None, Some(&rows(blocks))).judge(&lineage).await;
+            assert_eq!(found.unwrap(), verdict, "{blocks:?}");
+        }
     });
 }
 
@@ -98,7 +105,7 @@ fn rows_that_have_been_heard_overrule_a_stale_run_file() {
 fn only_a_fresh_block_opens_a_copy() {
     let rows = rows(&[(9, OURS)]);
     for (origin, verdict) in [
-        (Origin::Unanchored, Ok(Reserve)),
+        (Origin::Unanchored((Era::FIRST, 9, Provenance::Blank)), Ok(Reserve)),
         (Origin::Original((Era::FIRST, 10, Provenance::Original)), Ok(Reserve)),
         (Origin::Original((Era([1; 32]), 11, Provenance::Original)), Ok(Reserve)),
         (Origin::Original((Era::FIRST, 11, Provenance::Original)), Err(Wait::Copy)),
@@ -111,6 +118,18 @@ fn only_a_fresh_block_opens_a_copy() {
         assert_eq!(judge(10, with(Some((10, OURS)))), verdict.and(Ok(RunFile)));
         let fresh = Testimony { has_applied_fresh_block: true, ..with(None) };
         assert_eq!(judge(10, fresh), Ok(FreshBlock));
+    }
+}
+
+#[test]
+fn the_rows_open_a_folder_without_an_anchor_only_if_it_came_with_its_guardians_row() {
+    let rows = rows(&[(8, OURS), (10, OURS)]);
+    for (brought, verdict) in [(0, Err(Wait::Copy)), (7, Err(Wait::Copy)), (8, Ok(Reserve))] {
+        let origin = Origin::Unanchored((Era::FIRST, brought, Provenance::Blank));
+        let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
+        assert_eq!(judge(10, with(None)), verdict, "{brought}");
+        assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
+        assert_eq!(judge(10, Testimony { me: GuardianId(2), ..with(None) }), Ok(Reserve));
     }
 }
 

@@ -366,6 +366,8 @@ impl Reader<'_> {
             }
             // No recorded member asks for restore notices or memos.
             Statement::Listed(_) | Statement::Recalled(_) => {}
+            // It says nothing of the ledger.
+            Statement::Open(_) => {}
         }
     }
 

@@ -1,0 +1,58 @@
+//! Guardians say which era is open, and that convicts whoever has named a later one.
+
+use harbormint_client::Mint;
+use harbormint_guardian::secrets::read_keys;
+use harbormint_protocol::*;
+use harbormint_testkit::local::Local;
+
+use crate::{
+    harness::{Member, guardian, persist, with_federation},
+    restart::restart,
+    shell::{Shell, wait_until},
+};
+
+#[test]
+fn an_era_is_false_until_a_restart_begins_it_although_no_head_has_its_stamp_yet() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[3]).await;
+        let premature = challenge(local, &member, 3, 1).await;
+        restart(local, 0, 0..3, "");
+        for (era, culprit) in [(0, None), (1, None), (2, Some(GuardianId(2)))] {
+            assert_eq!(
+                challenge(local, &member, 2, era).await.culprit(&member.federation),
+                culprit
+            );
+        }
+
+        let quorum = member.new_quorum();
+        persist(|| quorum.accuse(premature.clone())).await.unwrap();
+        let (url, file) = (local.url(guardian(0)), local.layout().federation());
+        let fetch = format!("proof fetch {url} --federation {}", file.display());
+        wait_until(|| Shell::new().succeed(&fetch).contains("guardian-3-false_era.proof"));
+        // In any other test, a conviction at a running guardian is a failure.
+        for judge in local.guardians() {
+            wait_until(|| local.status(judge).is_ok_and(|it| it.convicted == [GuardianId(3)]));
+            local.kill(judge).unwrap();
+        }
+    });
+}
+
+/// `suspect` signs in the name of `era`, and three guardians are asked about that.
+async fn challenge(local: &Local, member: &Member, suspect: u8, era: u32) -> Proof {
+    let (_, keys) = read_keys(&local.layout().keys(guardian(suspect)), None).unwrap();
+    let mark = LedgerHead { position: Position(9), head: Digest([0; 32]) }.stamped(era);
+    let header = Header { guardian: GuardianId(suspect), mark };
+    let said = Refusal { id: RequestId([1; 32]), conflict: Conflict::InputSpent }.statement();
+    let lie =
+        Bulletin::sign(&keys.identity, member.federation.id(), header, vec![said]).attested(0);
+
+    let mut answers = Vec::new();
+    for witness in 0..3 {
+        let mut line = member.line(GuardianId(witness)).await;
+        answers.push(line.attested(Query::Era(lie.challenge())).await);
+    }
+    let Statement::Open(open) = answers[0].statement else { panic!("{answers:?}") };
+    let truth = Certificate::new(open, answers.into_iter().map(|it| it.attestation).collect());
+    assert!(truth.verify(&member.federation));
+    Proof::FalseEra { lie, truth }
+}

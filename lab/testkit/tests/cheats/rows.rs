@@ -1,0 +1,55 @@
+//! Answers wait for their rows at a reserve that is slow, and for none at one that hangs.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use commonware_macros::select;
+use harbormint_protocol::GuardianId;
+use harbormint_reserve::RowKeeper;
+
+use crate::world::{World, simulate_one_epoch};
+
+#[test]
+fn a_slow_reserve_is_waited_for_again_after_an_outage() {
+    for delay in [100, 300, 480].map(Duration::from_millis) {
+        simulate_one_epoch(4, async |world| {
+            slow_down_rows(world, delay).await;
+            let is_down = world.setups[0].reserve.is_down.clone();
+            is_down.store(true, Relaxed);
+            world.pay_promptly(1).await;
+            assert!(world.metric_max("unsecured_blocks") > 0);
+            is_down.store(false, Relaxed);
+            world.sleep(Duration::from_secs(2)).await;
+            select! {
+                () = world.deposit(40) => {},
+                () = until_a_change_has_no_row(world) => panic!("unsecured, at {delay:?}"),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_reserve_that_hangs_holds_up_no_payment_and_shows_in_the_gauge() {
+    simulate_one_epoch(4, async |world| {
+        slow_down_rows(world, Duration::from_mins(1)).await;
+        world.sleep(Duration::from_secs(3)).await;
+        assert_eq!(world.metric_max("unsecured_blocks"), 0);
+        world.pay_promptly(1).await;
+        assert!(world.metric_max("unsecured_blocks") > 0);
+    });
+}
+
+async fn slow_down_rows(world: &mut World, delay: Duration) {
+    let clock = world.stranger().await;
+    assert!(world.setups[0].reserve.slow_rows.set((clock, delay)).is_ok());
+}
+
+async fn until_a_change_has_no_row(world: &World) {
+    loop {
+        let before = world.status(0);
+        world.sleep(Duration::from_millis(1)).await;
+        let row = world.reserve().rows().await.unwrap().height_of(GuardianId(0));
+        if world.status(0).deposited > before.deposited && row <= before.height {
+            return;
+        }
+    }
+}
