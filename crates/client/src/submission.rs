@@ -270,7 +270,13 @@ impl Submission {
     fn may_yet_find_room(&self, context: &Context) -> bool {
         match self.holder {
             Some(_) => context.now < self.due(context) + PAYOUTS_RETRY_AFTER,
-            None => !context.sessions.connected().without(self.tried).without(self.full).is_empty(),
+            None => {
+                // One that has timed out may still have the request ordered.
+                let open = context.sessions.connected().without(self.full);
+                !open.without(self.tried).is_empty()
+                    || !open.without(self.busy).is_empty()
+                        && context.now < self.handed_at + PAYOUTS_RETRY_AFTER
+            }
         }
     }
 
