@@ -49,9 +49,12 @@ impl Wallet {
         if is_past_loss {
             (ours, end, _) = network.notices(0, may_skip, is_ours).await?;
         }
-        let mut unexplained = Vec::new();
+        let (mut unexplained, mut has_met_other) = (Vec::new(), false);
         for (place, id) in ours {
-            if !self.store.is_own_notice(id)? {
+            let is_own = self.store.is_own_notice(id)?;
+            // Only the last counts: this device's own restore has found what the others had paid.
+            has_met_other = !is_own && !in_flight.contains(&id);
+            if !is_own {
                 unexplained.push((place, id));
             } else if is_past_loss {
                 // Those were the devices before this one.
@@ -84,6 +87,9 @@ impl Wallet {
         }
         self.store.transact(|| {
             let changed = self.drop_all(&spent, Status::Overtaken)?;
+            if has_met_other {
+                self.store.set_met_other_device(true)?;
+            }
             // A copy that has lost all it had is up to date. To restore it would empty the other device.
             if is_overtaken && in_flight.is_empty() && self.store.notes(State::Held)?.is_empty() {
                 self.part_from_original()?;
@@ -93,6 +99,11 @@ impl Wallet {
             self.store.set_notices_read(now.0, now.1)?;
             Ok(changed)
         })
+    }
+
+    /// The payments whose tokens a restore elsewhere may have taken back, oldest first.
+    pub fn overtaken_tokens(&self) -> Result<Vec<Operation>, Error> {
+        Ok(self.store.operations(Status::Overtaken)?)
     }
 
     /// The notes that a restore takes unnoticed: the balance, and unclaimed tokens that are not locked.

@@ -20,7 +20,7 @@ export const FILE = "federation";
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
 export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast"> {
   version: typeof WHOLE_VERSION;
-  /** The serial of every note that this wallet has had. */
+  /** The serial of every note that this wallet has had, and the nonces of the memos that it has recalled. */
   seen: Set<Hex>;
 }
 
@@ -85,6 +85,11 @@ export function operationsNamed(purse: Purse, names: string[]): (Operation | und
 export function unseen({ past }: Purse, serials: Hex[]): Set<Hex> {
   const marks = past.get(serials.map((serial) => SEEN + serial));
   return new Set(serials.filter((_, i) => !marks[i]));
+}
+
+/** Whether a delivery's mark is the nonce of one of the wallet's own memos. It keeps those beside the serials. */
+export function isMarked(purse: Purse, mark: Hex): boolean {
+  return unseen(purse, [mark]).size === 0;
 }
 
 export function markSeen({ past }: Purse, serials: Iterable<Hex>, isSeen = true): void {

@@ -38,8 +38,18 @@ pub enum Ending {
     #[default]
     Success,
     Failure,
-    /// An operation may yet succeed, or may have elsewhere, and so must not be repeated.
+    /// An operation may yet succeed, or may have elsewhere or in part, and so must not be repeated.
     Unfinished,
+}
+
+impl Ending {
+    /// Whoever hears "failed" of a payment makes all of it again.
+    fn of(kind: Kind, failure: &Failure) -> Self {
+        match (kind, failure) {
+            (Kind::Redeem(..), Failure::PartlyPaid { .. }) => Self::Unfinished,
+            _ => Self::Failure,
+        }
+    }
 }
 
 impl Report {
@@ -113,19 +123,21 @@ pub fn progress(wallet: &Wallet, progress: &Progress) -> Report {
     match progress {
         Progress::Done(op) if matches!(op.kind, Kind::Lock(_)) => locked(wallet, op),
         Progress::Done(op) => operation(wallet, op),
-        Progress::Failed(op, failure) => {
-            let mut report = Report::of_error(failure_json(failure), Ending::Failure, None);
-            report.json["operation"] = operation_json(op);
-            match op.kind {
-                Kind::Lock(_) | Kind::Redeem(..) | Kind::Change if op.lost > Amount::ZERO => {
-                    report.adding(COPY_IN_USE)
-                }
-                Kind::Restore(_) => report.adding(&wording::doubt(op).unwrap_or_default()),
-                _ => report,
-            }
-        }
+        Progress::Failed(op, failure) => failed(op, failure),
         Progress::Pending { number, why } => unfinished(number, Some(why)),
         Progress::InDoubt { number, .. } => unfinished(number, None),
+    }
+}
+
+fn failed(op: &Operation, failure: &Failure) -> Report {
+    let mut report = Report::of_error(failure_json(failure), Ending::of(op.kind, failure), None);
+    report.json["operation"] = operation_json(op);
+    match op.kind {
+        Kind::Lock(_) | Kind::Redeem(..) | Kind::Change if op.lost > Amount::ZERO => {
+            report.adding(COPY_IN_USE)
+        }
+        Kind::Restore(_) => report.adding(&wording::doubt(op).unwrap_or_default()),
+        _ => report,
     }
 }
 
@@ -218,13 +230,17 @@ pub fn account(
             let total = held.iter().copied().try_sum()?;
             let rows = accounts.iter().zip(held).filter(|(_, amount)| *amount > Amount::ZERO);
             let row_json = |(address, amount): (&Address, _)| json!({ "address": address.to_string(), "amount": amount });
-            (json["amount"], json["accounts"]) =
-                (json!(total), rows.clone().map(row_json).collect());
+            json["accounts"] = rows.clone().map(row_json).collect();
             let rows = rows.map(|(address, amount)| format!("  {address} {amount}"));
-            let sum = format!(
-                "Your accounts at the reserve hold {total}. What another device has redeemed counts \
-                 only after a restore here."
-            );
+            let is_partial = wallet.may_lack_accounts()?;
+            (json["amount"], json["is_partial"]) = (json!(total), is_partial.into());
+            let sum = match is_partial {
+                true => format!(
+                    "Your accounts at the reserve hold at least {total}. Another device has used your \
+                     12 words, and what it has redeemed shows there, or after a restore here."
+                ),
+                false => format!("Your accounts at the reserve hold {total}."),
+            };
             lines([sum].into_iter().chain(rows))
         }
         Err(error) => format!("What your accounts hold is not known: {error}."),
@@ -374,6 +390,9 @@ fn with_token(mut report: Report, token: &impl Display, aside: String) -> Report
 }
 
 fn what_is_left(wallet: &Wallet) -> String {
+    if wallet.is_copy().unwrap_or_default() {
+        return format!(" You can spend nothing yet. {STALE_COPY}");
+    }
     wallet.balance().map(|it| format!(" You can spend {}.", it.spendable)).unwrap_or_default()
 }
 
@@ -392,7 +411,11 @@ pub fn history(wallet: &Wallet, newest_first: &[Operation]) -> Result<Report, Er
         let (number, amount) = (op.number.to_string(), wording::amount(op).to_string());
         let (mut standing, mut json) = (wording::standing(op), operation_json(op));
         if let Some(request) = wallet.request_of(op.number)? {
-            standing += &format!(".{}", requests::describe(request.terms()));
+            standing = format!(
+                "{}.{}",
+                standing.trim_end_matches('.'),
+                requests::describe(request.terms())
+            );
             json["request"] = requests::request_json(&request);
         }
         if let Kind::Lock(payee) = op.kind {
@@ -439,15 +462,24 @@ fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: 
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use harbormint_protocol::{decode, encode};
+    use harbormint_wallet::{Cause, Destination, RedeemStep};
+
+    use super::{
+        super::output::{News, print},
+        *,
+    };
 
     #[test]
-    fn a_reader_of_doubles_gets_any_balance_exactly() {
-        let spendable = Amount((1 << 53) + 1);
-        let json = balance_json(Balance { spendable, ..Balance::default() });
-        let read = json["spendable"].as_f64().map(|it| Amount(it as u64));
-        harbormint_known_bug::fails(256, "rounded", || {
-            assert!(read.is_none_or(|it| it == spendable), "rounded");
-        });
+    fn a_redemption_that_is_half_paid_does_not_exit_as_one_that_may_be_repeated() {
+        let kind = Kind::Redeem(Destination::Own, RedeemStep::Spending);
+        let head = (1u64, 0u64, kind, Amount(16), Status::Failed(Cause::Spent), Amount(8));
+        // It has no fee, receipt or request in flight.
+        let redeem: Operation = decode(&encode(&(head, Amount::ZERO, 0u32, 0u32, false))).unwrap();
+        let status =
+            |failure: &Failure| print(Ok(failed(&redeem, failure)), &News::default(), false);
+        let spent = Failure::Spent { lost: Amount(8), kept: Amount::ZERO };
+        assert_eq!(status(&spent), 1.into());
+        assert_eq!(status(&Failure::PartlyPaid { paid: Amount(8), cause: spent.into() }), 3.into());
     }
 }

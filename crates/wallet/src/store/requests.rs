@@ -21,6 +21,23 @@ impl Store {
         self.write("DELETE FROM own_requests", ())
     }
 
+    /// Retires the salts of this device's address and requests.
+    pub fn retire_salts(&self) -> Result<()> {
+        let query = "INSERT OR IGNORE INTO retired_salts
+            SELECT salt FROM wallet UNION SELECT salt FROM own_requests";
+        self.write(query, ())
+    }
+
+    pub fn is_retired_salt(&self, salt: Salt) -> Result<bool> {
+        self.connection
+            .prepare_cached("SELECT 1 FROM retired_salts WHERE salt = ?")?
+            .exists([salt.0])
+    }
+
+    pub fn forget_retired_salts(&self) -> Result<()> {
+        self.write("DELETE FROM retired_salts", ())
+    }
+
     /// Notes that `operation` answers `request`, if there is one.
     pub fn answer(&self, operation: u64, request: Option<&PaymentRequest>) -> Result<()> {
         let Some(request) = request else { return Ok(()) };
