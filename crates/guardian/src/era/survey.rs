@@ -163,13 +163,13 @@ impl Survey {
 
     /// Objects if the ledger may have come from a copy, and too few other folders can vouch for it.
     ///
-    /// Emptied folders fetch their ledger from any other. So it does not help that the copy is left
-    /// out, or has been stopped or emptied since.
+    /// Emptied folders fetch their ledger from any other. So with no original it does not help that
+    /// the copy is left out, or has been stopped.
     fn copies(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
         let originals = self.heeded(without).filter(|it| it.1.provenance == Provenance::Original);
         let (originals, needed) = (originals.count(), self.originals_min);
-        match self.inventories.iter().find(|(_, it)| it.provenance == Provenance::Copy) {
-            Some((&guardian, _)) if originals < needed => {
+        match self.heeded(without).find(|(_, it)| it.provenance == Provenance::Copy) {
+            Some((guardian, _)) if originals < needed => {
                 Some(Objection::Copies { guardian, originals, needed })
             }
             _ => (originals == 0).then_some(Objection::NoOriginal),
@@ -313,9 +313,9 @@ mod tests {
         };
         let copies = Objection::Copies { guardian: GuardianId(3), originals: 1, needed: 2 };
         let one = of([Original, Blank, Blank, Copy]);
-        assert_eq!(restart(&one, false, &[]), Err(copies.clone()));
+        assert_eq!(restart(&one, false, &[]), Err(copies));
         assert_eq!(restart(&one, true, &[]), Ok(6));
-        assert_eq!(restart(&one, false, &[3]), Err(copies));
+        assert_eq!(restart(&one, false, &[3]), Ok(6));
         assert_eq!(restart(&of([Blank; 4]), false, &[]), Err(Objection::NoOriginal));
         let survivor = of([Blank, Blank, Blank, Original]);
         assert_eq!(restart(&survivor, false, &[]), Ok(6));

@@ -35,8 +35,7 @@ pub(crate) fn provenance(
 ) -> Provenance {
     match origin {
         Origin::Unanchored((_, 0, _)) => Provenance::Blank,
-        // An earlier release wrote it. A first anchor comes with a row that is beyond every such
-        // backup, and what it has fetched since does not count.
+        // An earlier release wrote it. What it has fetched since does not count.
         Origin::Unanchored((its_era, brought, _)) => match own_row {
             Some(row) if row > brought || row > 0 && its_era != era => Provenance::Copy,
             Some(_) => Provenance::Original,

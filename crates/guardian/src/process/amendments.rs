@@ -8,17 +8,14 @@ use axum::{
     body::Bytes,
     extract::{DefaultBodyLimit, Path},
     http::StatusCode,
-    routing::{get, post},
+    routing::get,
 };
 use commonware_runtime::{Clock, Spawner};
-use futures::future::join_all;
 use harbormint_client::amendments::{CARRIED_HEADER, follow_mint};
-use harbormint_protocol::{
-    Ballot, Federation, Link, decode, encode, limits::AMENDMENT_BYTES_MAX, price,
-};
-use harbormint_transport::{fair::Allowance, tls};
+use harbormint_protocol::{Ballot, Federation, decode, encode, limits::AMENDMENT_BYTES_MAX, price};
+use harbormint_transport::fair::Allowance;
 
-use crate::{Monitor, Phase, Setup};
+use crate::{Monitor, Setup};
 
 /// Between the questions of a guardian that has not caught up.
 const ASKING_GAP: Duration = Duration::from_secs(2);
@@ -27,18 +24,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
     let eras = super::eras::page(federation.clone(), monitor.ballots.eras.clone());
-    let (shown, followed) = (monitor.clone(), federation.clone());
+    let shown = monitor.clone();
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
-        let heard = followed.amendments().link(number).filter(|_| is_empty(&shown)).map(encode);
-        shown.ballots.ledger.borrow().chain.link(number).map(encode).or(heard).ok_or(missing)
-    };
-    let (shown, followed) = (monitor.clone(), federation.clone());
-    let take = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
-                           body: Bytes| {
-        let _payment = allowance.pay(price::PAGE * followed.n() as u32).await;
-        let link = decode::<Link>(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
-        is_empty(&shown).then(|| followed.follow(&[link])).ok_or(StatusCode::CONFLICT)
+        shown.ballots.ledger.borrow().chain.link(number).map(encode).ok_or(missing)
     };
     let shown = monitor.clone();
     let list = async move || {
@@ -59,7 +48,6 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
     };
     Router::new()
         .route("/amendments/{number}", get(link))
-        .route("/amendments", post(take).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
         .route("/ballots", get(list).post(cast).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
         .merge(eras)
 }
@@ -67,25 +55,6 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
 /// A ledger that is empty or behind cannot say what there is not.
 fn caught_up(monitor: &Monitor) -> Result<(), StatusCode> {
     monitor.lifecycle().may_testify().then_some(()).ok_or(StatusCode::SERVICE_UNAVAILABLE)
-}
-
-/// Only a guardian with no ledger takes links from a caller, or shows any that it has merely heard of.
-/// A signed restart may have lost them.
-fn is_empty(monitor: &Monitor) -> bool {
-    monitor.read(|status| status.height == 0 && status.phase != Phase::Starting)
-}
-
-/// Brings the links to each guardian that has no ledger, and so may not know where anybody is.
-async fn bring(federation: &Federation, links: &[Link]) {
-    let bring = async |url: String| {
-        let http = tls::client_for([url.as_str()]).timeout(PATIENCE).build().ok()?;
-        for link in links {
-            let call = http.post(format!("{}/amendments", url.trim_end_matches('/')));
-            call.body(encode(link)).send().await.ok()?.error_for_status().ok()?;
-        }
-        Some(())
-    };
-    join_all(federation.roster().into_iter().map(|it| bring(it.url))).await;
 }
 
 /// Takes the addresses from whoever shows amendments until the ledger has caught up, and then from that.
@@ -105,10 +74,6 @@ pub(super) fn keep_up<R>(
             } else {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
                 ledger.send_modify(|_| ());
-            }
-            let links = ledger.borrow().chain.0.clone();
-            if !links.is_empty() && monitor.read(|status| status.readiness.outage.is_some()) {
-                bring(&federation, &links).await;
             }
         }
     });

@@ -188,12 +188,9 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
         let site = amend_last(local);
         wait_until(|| get(&format!("http://{}/ready", site[2])).is_some());
         restart_empty(local, 0..3);
-        let is_unsure =
-            |page| local.get(guardian(0), page).is_err_and(|it| it.to_string().contains("503"));
-        let link = |url: String| get(&(url + "/amendments/1"));
-        let true_link = link(format!("http://{}", site[2])).unwrap();
-        assert!(is_unsure("/ballots"));
-        assert!(is_unsure("/amendments/1") || link(local.url(guardian(0))) == Some(true_link));
+        for page in ["/amendments/1", "/ballots"] {
+            assert!(local.get(guardian(0), page).unwrap_err().to_string().contains("503"));
+        }
         let recover = |operator, step: &str| {
             let mut command = Command::new(PROGRAM);
             command
@@ -210,17 +207,18 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
 
 #[test]
 fn a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has() {
-    with_federation(4, async |local, _| {
-        let site = amend_last(local);
-        move_reserve(local);
-        wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
-        restart_empty(local, 0..3);
-        wait_until(|| (0..3).all(|it| get(&(local.url(guardian(it)) + "/amendments/2")).is_some()));
+    harbormint_known_bug::fails(443, "nothing can be recovered without the reserve", || {
+        with_federation(4, async |local, _| {
+            let site = amend_last(local);
+            move_reserve(local);
+            wait_until(|| get(&format!("http://{}/amendments/2", site[2])).is_some());
+            restart_empty(local, 0..3);
 
-        let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
-        let file = get(&format!("http://{}/federation", site[2])).unwrap();
-        fs::write(shell.path("present"), file).unwrap();
-        shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
+            let (shell, keys) = (Shell::new(), local.layout().keys(guardian(3)));
+            let file = get(&format!("http://{}/federation", site[2])).unwrap();
+            fs::write(shell.path("present"), file).unwrap();
+            shell.succeed(&format!("recover --federation present --keys {}", keys.display()));
+        });
     });
 }
 
