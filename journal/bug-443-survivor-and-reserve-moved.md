@@ -7,6 +7,7 @@ Nothing is lost: with `--reserve-url` at `recover` and at the empty guardians, a
 
 **The cause.** Only the two servers that have moved hold the amendments. `/federation` carries none, and nobody pushes a link to a guardian.
 
-**What could mend it.** The survivor could post its links to the other guardians, as it does to the reserve. They would serve those before they have caught up. It was not built, for lack of time.
+**What could mend it.** The survivor could post its links to the other guardians, as it does to the reserve. They would serve those before they have caught up. [That was built](bug-443-posted-links.patch), and passed the test once it waited for the links.
+A separate review found that any stranger could then post [a lost amendment](bug-226-lost-amendment-lingers.md) to an empty guardian, so it was undone. A posted link needs a guardian's signature.
 
 **The test.** federation: `a_restart_finds_a_reserve_that_has_moved_as_the_survivor_has`, which is expected to fail.

@@ -85,6 +85,12 @@ pub enum Objection {
          --confirm-copy`. If only backups are left, add `--accept-loss`"
     )]
     Copies { guardian: GuardianId, originals: usize, needed: usize },
+    #[error(
+        "no guardian that counts runs on the data folder that it last served from, so the ledger may \
+         lack the last receipts, and spent notes may be spent again. Put back such a folder. If only \
+         backups are left, add `--accept-loss`"
+    )]
+    NoOriginal,
 }
 
 impl Survey {
@@ -164,12 +170,19 @@ impl Survey {
         self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
     }
 
-    /// Objects if some folders are copies, and too few others can vouch for the longest ledger.
+    /// Objects if the ledger may have come from a copy, and too few other folders can vouch for it.
+    ///
+    /// Emptied folders fetch their ledger from any other. So with no original it does not help that
+    /// the copy is left out, or has been stopped.
     fn copies(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
-        let all = |kind| self.heeded(without).filter(move |(_, it)| it.provenance == kind);
-        let (guardian, _) = all(Provenance::Copy).next()?;
-        let (originals, needed) = (all(Provenance::Original).count(), self.originals_min);
-        (originals < needed).then_some(Objection::Copies { guardian, originals, needed })
+        let originals = self.heeded(without).filter(|it| it.1.provenance == Provenance::Original);
+        let (originals, needed) = (originals.count(), self.originals_min);
+        match self.heeded(without).find(|(_, it)| it.provenance == Provenance::Copy) {
+            Some((guardian, _)) if originals < needed => {
+                Some(Objection::Copies { guardian, originals, needed })
+            }
+            _ => (originals == 0).then_some(Objection::NoOriginal),
+        }
     }
 
     /// Who has the longest ledger, and its height.
@@ -312,6 +325,10 @@ mod tests {
         assert_eq!(restart(&one, false, &[]), Err(copies));
         assert_eq!(restart(&one, true, &[]), Ok(6));
         assert_eq!(restart(&one, false, &[3]), Ok(6));
+        assert_eq!(restart(&of([Blank; 4]), false, &[]), Err(Objection::NoOriginal));
+        let survivor = of([Blank, Blank, Blank, Original]);
+        assert_eq!(restart(&survivor, false, &[]), Ok(6));
+        assert_eq!(restart(&survivor, false, &[3]), Err(Objection::NoOriginal));
         assert_eq!(restart(&of([Copy, Copy, Original, Original]), false, &[]), Ok(6));
     }
 

@@ -61,7 +61,7 @@ async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
     let has_left =
         |it: Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
     let deadline = Instant::now() + SEALING_PATIENCE;
-    let seal = encode(eras);
+    let seal = encode(&eras.parts().last().unwrap_or_default());
     let hand_over = async |(guardian, url): (GuardianId, &str)| loop {
         _ = http.post(format!("{url}/eras")).body(seal.clone()).send().await;
         sleep(POLL_GAP).await;

@@ -17,6 +17,7 @@ mod pairs;
 mod payouts;
 mod readiness;
 mod returning;
+mod rows;
 mod seats;
 mod slow_network;
 mod strangers;
