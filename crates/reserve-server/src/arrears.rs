@@ -7,11 +7,15 @@
 //! nothing here tells in which. So no account pays while a debit waits.
 
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Account, TransferId, encode};
+use harbormint_protocol::{Account, encode};
 use harbormint_reserve::{Adjustment, Movement};
-use rusqlite::{Connection, Result};
+use rusqlite::{Connection, Params, Result};
 
-use crate::{book::Book, tables::decoded};
+use crate::{
+    book::Book,
+    fingerprints::{Fingerprints, Kind},
+    tables::decoded,
+};
 
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS arrears (
@@ -27,36 +31,48 @@ pub(crate) fn has_rotted(connection: &Connection, identity: &PublicKey) -> Resul
     if !connection.table_exists(None, "arrears")? {
         return Ok(false);
     }
-    let mut query = connection.prepare("SELECT debit, account, id FROM arrears")?;
-    for row in query.query_map((), |row| Ok((decoded(row)?, row.get(1)?, row.get(2)?)))? {
-        let (debit, account, id): (Adjustment, _, _) = row?;
-        if (debit.account, debit.id(identity)) != (Account(account), TransferId(id)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(rows(connection)?.iter().any(|(debit, key)| *key != [debit.account.0, debit.id(identity).0]))
+}
+
+/// Takes the table as it now is for sound.
+pub(crate) fn note(connection: &Connection, fingerprints: &Fingerprints) -> Result<()> {
+    fingerprints.note(Kind::Arrears, [0; 32], Some(encode(&rows(connection)?)));
+    Ok(())
+}
+
+/// Each debit, with the account and id that it is kept under.
+fn rows(connection: &Connection) -> Result<Vec<(Adjustment, [[u8; 32]; 2])>> {
+    let mut query = connection.prepare_cached("SELECT debit, account, id FROM arrears")?;
+    query.query_map((), |row| Ok((decoded(row)?, [row.get(1)?, row.get(2)?])))?.collect()
 }
 
 impl Book {
     /// Whether the accounts show money that the keeper has handed out.
     pub fn is_in_arrears(&self) -> Result<bool> {
-        let mut query = self.tables.0.prepare_cached("SELECT account FROM arrears")?;
-        let mut accounts = query.query_map((), |row| row.get(0).map(Account))?;
-        Ok(accounts
-            .find(|it| !it.as_ref().is_ok_and(|it| self.is_mint(*it)))
-            .transpose()?
-            .is_some())
+        Ok(self.all_arrears()?.iter().any(|it| !self.is_mint(it.account)))
     }
 
     pub fn arrears(&self, account: Account) -> Result<Vec<Adjustment>> {
-        let query = "SELECT debit FROM arrears WHERE account = ?";
-        self.tables.0.prepare_cached(query)?.query_map([account.0], decoded)?.collect()
+        Ok(self.all_arrears()?.into_iter().filter(|it| it.account == account).collect())
+    }
+
+    fn all_arrears(&self) -> Result<Vec<Adjustment>> {
+        let rows = rows(&self.tables.0)?;
+        self.tables.1.check(Kind::Arrears, [0; 32], Some(encode(&rows)))?;
+        Ok(rows.into_iter().map(|(debit, _)| debit).collect())
+    }
+
+    fn change_arrears(&self, query: &str, values: impl Params) -> Result<()> {
+        // Or else the new fingerprint would cover earlier rot.
+        self.all_arrears()?;
+        self.tables.write(query, values)?;
+        note(&self.tables.0, &self.tables.1)
     }
 
     /// Makes `debit` as soon as its account covers it, which may be now.
     pub fn owe(&mut self, debit: Adjustment) -> Result<()> {
         let values = (debit.account.0, debit.id(&self.identity.public()).0, encode(&debit));
-        self.tables.write("INSERT OR IGNORE INTO arrears VALUES (?, ?, ?)", values)?;
+        self.change_arrears("INSERT OR IGNORE INTO arrears VALUES (?, ?, ?)", values)?;
         self.collect_arrears(debit.account)
     }
 
@@ -69,7 +85,7 @@ impl Book {
         for debit in self.arrears(account)? {
             if debit.amount <= self.tables.balance(account)? {
                 let key = (account.0, debit.id(&self.identity.public()).0);
-                self.tables.write("DELETE FROM arrears WHERE account = ? AND id = ?", key)?;
+                self.change_arrears("DELETE FROM arrears WHERE account = ? AND id = ?", key)?;
                 self.make(&Movement::Adjustment(debit))?;
             }
         }

@@ -12,9 +12,9 @@ use std::{
 
 use harbormint_anchor::Anchor;
 use harbormint_protocol::{Era, FederationId, decode, encode};
-use rusqlite::Result;
+use rusqlite::{Params, Result};
 
-use crate::{book::Book, tables::Tables};
+use crate::{book::Book, fingerprints::Kind, tables::Tables};
 
 /// `folder` has no row in a database from before there were anchors.
 pub(crate) const SCHEMA: &str = "
@@ -46,8 +46,9 @@ impl Anchorage {
         anchorage.transact(book, |book| {
             // This is always a change, since a run that was killed may have left an earlier anchor.
             let query =
-                "INSERT INTO folder VALUES (1, x'', 0) ON CONFLICT DO UPDATE SET anchor = x''";
-            book.tables.write(query, ())?;
+                "INSERT INTO folder VALUES (1, x'', 0) ON CONFLICT DO UPDATE SET anchor = x''
+                         RETURNING is_copy";
+            book.tables.write_flag(query, ())?;
             if is_original { Ok(()) } else { book.become_copy() }
         })?;
         Ok(anchorage)
@@ -95,7 +96,8 @@ impl Book {
 impl Tables {
     /// Whether this is a copy that nobody has vouched for.
     pub fn is_copy(&self) -> Result<bool> {
-        Ok(self.read("SELECT is_copy FROM folder", (), |row| row.get(0))?.unwrap_or_default())
+        let flag = self.read("SELECT is_copy FROM folder", (), |row| row.get::<_, u64>(0))?;
+        Ok(self.1.check(Kind::IsCopy, [0; 32], flag)?.is_some_and(|it| it != 0))
     }
 
     /// Whether `era` began in this very folder, so that the one it was copied from has no row of it.
@@ -118,6 +120,11 @@ impl Tables {
     }
 
     fn set_copy(&self, is_copy: bool) -> Result<()> {
-        self.write("UPDATE folder SET is_copy = ?", [is_copy])
+        self.write_flag("UPDATE folder SET is_copy = ? RETURNING is_copy", [is_copy])
+    }
+
+    fn write_flag(&self, query: &str, values: impl Params) -> Result<()> {
+        self.1.note(Kind::IsCopy, [0; 32], self.read(query, values, |row| row.get::<_, u64>(0))?);
+        Ok(())
     }
 }

@@ -25,6 +25,11 @@ pub(crate) enum Kind {
     /// How many a payer has made.
     Transfers,
     Eras,
+    /// The journal's length at which a refusal is dropped.
+    Expiry,
+    /// All the debits that wait, under one key.
+    Arrears,
+    IsCopy,
 }
 
 #[derive(Default)]
@@ -45,11 +50,14 @@ impl Fingerprints {
             (Kind::Balance, "SELECT account, amount FROM balances"),
             (Kind::Number, "SELECT id, number FROM journal"),
             (Kind::Transfers, "SELECT payer, max(ordinal) FROM transfers_by_payer GROUP BY payer"),
+            (Kind::Expiry, "SELECT id, expiry FROM refusals_by_payer WHERE expiry NOTNULL"),
+            (Kind::IsCopy, "SELECT zeroblob(32), is_copy FROM folder"),
         ] {
             it.load::<u64>(connection, kind, query)?;
         }
         it.load::<Vec<u8>>(connection, Kind::Refusal, "SELECT id, refusal FROM refusals")?;
         it.load::<Vec<u8>>(connection, Kind::Eras, "SELECT mint, eras FROM eras")?;
+        crate::arrears::note(connection, &it)?;
         let mut chain = connection.prepare("SELECT hash FROM chain ORDER BY number")?;
         for hash in chain.query_map((), |row| row.get(0))? {
             it.extend_chain(hash?);

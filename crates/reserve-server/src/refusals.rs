@@ -51,17 +51,22 @@ impl Tables {
         id: MovementId,
         expiry: Option<u64>,
     ) -> Result<()> {
-        let expiry = expiry.and_then(|length| i64::try_from(length).ok());
+        let expiry = expiry.filter(|length| i64::try_from(*length).is_ok());
+        self.1.note(Kind::Expiry, id, expiry);
         self.write("INSERT INTO refusals_by_payer VALUES (?, ?, ?)", (payer.0, id, expiry))
     }
 
     pub fn remove_expired_refusals(&self) -> Result<()> {
-        let query = "DELETE FROM refusals
-                     WHERE id IN (SELECT id FROM refusals_by_payer WHERE expiry <= ?) RETURNING id";
-        let length = self.length();
-        for id in self.0.prepare_cached(query)?.query_map([length], |row| row.get(0))? {
-            self.1.note(Kind::Refusal, id?, None::<()>);
+        let query = "DELETE FROM refusals_by_payer WHERE expiry <= ? RETURNING id, expiry";
+        let (mut expired, length) = (self.0.prepare_cached(query)?, self.length());
+        for row in expired.query_map([length], |row| Ok((row.get(0)?, row.get::<_, u64>(1)?)))? {
+            let (id, expiry) = row?;
+            // The index, which chose the row, may have rotted too.
+            self.1.check(Kind::Expiry, id, Some(expiry.min(length)))?;
+            self.write("DELETE FROM refusals WHERE id = ?", [id])?;
+            self.1.note(Kind::Expiry, id, None::<()>);
+            self.1.note(Kind::Refusal, id, None::<()>);
         }
-        self.write("DELETE FROM refusals_by_payer WHERE expiry <= ?", [length])
+        Ok(())
     }
 }

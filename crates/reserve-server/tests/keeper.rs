@@ -186,6 +186,32 @@ async fn a_fee_does_not_push_its_transfer_past_the_expiry() {
     assert_eq!(["journal", "refusals"].map(|it| kept.rows(it)), [3, 0]);
 }
 
+#[tokio::test]
+async fn rot_in_a_waiting_debit_an_expiry_or_the_flag_of_a_copy_stops_a_running_reserve() {
+    let mut unnoticed = Vec::new();
+    for rot in [
+        "DELETE FROM arrears",
+        "UPDATE arrears SET account = zeroblob(32)",
+        "UPDATE arrears SET debit = unhex(replace(hex(debit), '2800000000000000', '2000000000000000'))",
+        "UPDATE refusals_by_payer SET expiry = 1",
+        "UPDATE folder SET is_copy = 1",
+    ] {
+        let kept @ Kept { cast, reserve, folder, .. } = &Kept::start(0).await;
+        let nonce = Transfer::expiring_nonce(65, [0; 16]);
+        let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
+        assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::InsufficientFunds.into()));
+        let _ = kept.repeat_debit(PAYEE, 40).await;
+        let database = rusqlite::Connection::open(folder.path().join("reserve.sqlite")).unwrap();
+        assert_eq!(database.execute(rot, ()), Ok(1), "{rot}");
+        let credit = kept.enter(Credit, PAYEE, 40).await;
+        let first_error = credit.and(reserve.transfer(cast.deposit(5, 1)).await);
+        if !matches!(first_error, Err(Error::Unknown(_))) {
+            unnoticed.push(rot);
+        }
+    }
+    assert_eq!(unnoticed, [""; 0]);
+}
+
 fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
     let runtime = tokio::runtime::Runtime::new().expect("there are threads");
     harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));

@@ -12,7 +12,8 @@ use harbormint_protocol::{
     encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, Terms, wire::Hex,
+    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
+    Transfer, wire::Hex,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
 use rusqlite::Connection;
@@ -356,5 +357,23 @@ fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
             reserve.clone().of_guardian(GuardianId(guardian), &keys.identity).rows().await.unwrap();
         }
         reserve.transfer(cast.deposit(1, 1)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_refusal_outlasts_rot_in_its_expiry_while_the_reserve_is_stopped() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let nonce = Transfer::expiring_nonce(65, [0; 16]);
+    let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
+    run(&cast, folder.path(), async |reserve, _| {
+        assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::InsufficientFunds.into()));
+    });
+    change(folder.path(), "UPDATE refusals_by_payer SET expiry = 1");
+    run(&cast, folder.path(), async |reserve, _| {
+        let _ = reserve.transfer(cast.faucet(9, 0)).await;
+        let verdict = reserve.transfer(overdraft).await;
+        harbormint_known_bug::fails(522, "it was made", || {
+            assert!(verdict.is_err(), "it was made")
+        });
     });
 }
