@@ -19,3 +19,5 @@ space is sampled once a second, in which the log grows by about 30 MB at 15,000 
 
 Another program can still fill the disk between two samples. A failed write then stops the guardian, as before.
 A redemption is turned away like any other request, since it takes room too.
+
+**Expected to fail.** federation: `one_unit_does_not_grow_the_ledger_without_end`. A hundred reissues stand for any number.

@@ -26,3 +26,5 @@ We tried counting a copy though it is left out. A cheat could then force the opt
 
 **The tests.** federation: `a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted`, and `a_signed_restart_opens_a_mint_of_copies_of_which_more_than_f_are_confirmed`, which replaces a test that asserted the bug.
 Also `a_signed_restart_from_the_only_backup_takes_an_accepted_loss_though_that_is_left_out`. guardian: `a_copy_is_a_loss_unless_more_than_f_folders_are_originals`.
+
+**Expected to fail.** federation: `a_signed_restart_from_one_original_loses_no_receipt_unless_the_loss_is_accepted`.

@@ -16,3 +16,5 @@ So a new deposit to a mint that has opened is rejected with 630 until more than 
 **What remains.** A reserve that is cut off after that takes deposits until a guardian reaches it, and `amend` says so. That is a choice: it could take deposits only while it has heard from guardians lately, which is not built.
 
 **The tests.** federation: `a_reserve_that_was_down_for_a_wind_down_takes_no_deposit`. reserve-server: `a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit`.
+
+**Expected to fail.** federation: `a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit`.

@@ -16,3 +16,5 @@ The other half of the reissue's salt stays random. Or else two exact copies woul
 **What is left.** A payment that `c2d3a44` took, or that a closed keyset paid out, has no such memo. Its record would be the same if the token had paid another request of that amount. So a shop that has lost its store answers `late`, and the payer's wallet says that the shop may have it.
 
 **Test.** `web/test/asking.test.ts`.
+
+**Expected to fail.** `web/test/known-bugs.test.ts`: "a restored shop disowns a payment that a closed keyset paid out".

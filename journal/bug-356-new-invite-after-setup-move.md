@@ -18,3 +18,5 @@
 **What remains.** The web wallet calls no guardian, and its backups print an invite without those URLs.
 
 **The test.** protocol: `a_new_invite_knows_that_a_move_in_the_file_is_the_latest`.
+
+**Expected to fail.** `web/test/known-bugs.test.ts`: "a backup's invite forgets that the file overrides a move by amendment".

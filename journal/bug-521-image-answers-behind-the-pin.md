@@ -23,3 +23,5 @@ Reads do not wait. Those are choices, and so is this: a reserve with several min
 An image from between `confirm` and the next start holds the keeper's word, and passes.
 
 **The test.** federation: `an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals`.
+
+**Expected to fail.** federation: `an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down`.

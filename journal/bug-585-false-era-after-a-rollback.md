@@ -11,3 +11,5 @@ Only a finished challenge told it that an era had begun, and it had needed none.
 So can anybody who kept a statement of era 1 and asks with a program of their own.
 
 **The test.** client: `an_era_that_has_served_is_not_called_false_when_most_guardians_go_back_to_before_it`.
+
+**Expected to fail.** federation: `what_was_said_in_a_true_era_convicts_nobody_after_most_have_gone_back`.

@@ -15,3 +15,5 @@
 **What is left.** A sound peer of another era is still ignored by the engine for up to 5 s. If it goes on voting in an ended era for longer than that, it is named.
 
 **Tests.** `floods::nobody_is_named_while_a_guardian_may_be_in_another_era`. The other tests there, which are unchanged, show that cheats are still named.
+
+**Expected to fail.** ordering: `nobody_is_named_while_a_sound_guardian_goes_on_voting_in_an_ended_era`. There it is the one left behind that names the others.

@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Simulation, without } from "./simulation.ts";
+import { InviteText, Wallet } from "../core/index.ts";
+import { Device, Simulation, SOUND, without } from "./simulation.ts";
 
 test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
   const world = new Simulation(t);
@@ -36,6 +37,40 @@ test("known bug: data that is put back shows what its original has paid offline"
   await world.run(backup.wallet.checkOvertaken());
   const shown = await backup.spendable();
   stillFails(() => assert.equal(shown, 984n));
+});
+
+test("known bug: a restored shop disowns a payment that a closed keyset paid out", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(1000n), await world.member()];
+  const request = shop.wallet.request({ amount: 100n, deliverTo: "https://shop/pay" });
+  const { token } = await world.run(ada.wallet.send(100n));
+  const say = async ({ wallet }: Device) =>
+    (await world.run(wallet.takeDelivery({ request, token }))).answer.status;
+  world.mint.isClosed = true;
+  assert.equal(await say(shop), "paid");
+  const heir = await world.device(await shop.wallet.words());
+  await world.run(heir.wallet.resume());
+  const again = await say(heir);
+  assert.match(again, /^(late|paid)$/);
+  stillFails(() => assert.equal(again, "paid"));
+});
+
+test("known bug: a backup's invite forgets that the file overrides a move by amendment", async (t) => {
+  const world = new Simulation(t);
+  const { charter } = world.mint.federation;
+  const amended = { ...charter.guardians[0]!, url: "https://amended" };
+  const phone = new Device(world);
+  phone.network = async (call) => {
+    if (!call.url.endsWith("/federation")) return SOUND(call);
+    const file = JSON.parse(new TextDecoder().decode(call.deliver())) as object;
+    return new TextEncoder().encode(JSON.stringify({ ...file, former: [amended, amended] }));
+  };
+  const guardians = [...charter.guardians, amended].map(({ url }) => url);
+  const invite = InviteText.format({ ...InviteText.parse(world.mint.invite), guardians });
+  const wallet = await world.run(Wallet.join(phone.disk, invite, phone.options()));
+  const printed = InviteText.parse((await wallet.backup()).invite).guardians;
+  assert.deepEqual(printed.slice(0, charter.guardians.length), guardians.slice(0, -1));
+  stillFails(() => assert.deepEqual(printed, guardians));
 });
 
 function stillFails(check: () => void): void {

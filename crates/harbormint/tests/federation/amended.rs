@@ -18,7 +18,7 @@ use axum::{
 };
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, Refusal, Transfer};
+use harbormint_reserve::{Accounts, HttpReserve, Refusal, Transfer};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{net::TcpListener, time::timeout};
 
@@ -129,6 +129,46 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
         let verdict = member.reserve.transfer(deposit.sign(&reserve, &owner)).await;
         assert_eq!(verdict, Err(Refusal::WindingDown.into()));
     });
+}
+
+#[test]
+fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
+    let mut is_made = false;
+    with_federation(4, async |local, member| {
+        let owner = funded(&member, 2).await;
+        // Only the member reaches it there.
+        let address = local.ports().guardian(GuardianId(5))[0];
+        set(local, Node::Reserve, "--listen", &address.to_string());
+        local.restart(Node::Reserve).unwrap();
+        let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
+        let [early, late] = [random_key(), random_key()].map(|claim| {
+            Transfer::deposit(
+                owner.public(),
+                member.federation.account(),
+                Amount(1),
+                claim.public(),
+            )
+            .sign(&member.federation.charter().reserve.identity, &owner)
+        });
+        let made = async {
+            while reserve.transfer(early).await.is_err() {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        timeout(PATIENCE, made).await.unwrap();
+
+        local.pause(Node::Reserve).unwrap();
+        local.wait_until_paused(Node::Reserve).unwrap();
+        let said = carry(local, "--wind-down Farewell");
+        assert!(said.contains("now in force"), "{said}");
+        stop(local, 0..4);
+        local.resume(Node::Reserve).unwrap();
+        // The pause may have outlasted its connection.
+        wait_until(|| get(&format!("http://{address}/ready")).is_some());
+        let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
+        is_made = reserve.transfer(late).await.is_ok();
+    });
+    harbormint_known_bug::fails(223, "it was made", || assert!(!is_made, "it was made"));
 }
 
 #[test]

@@ -306,6 +306,33 @@ fn a_signed_restart_from_the_only_backup_takes_an_accepted_loss_though_that_is_l
     });
 }
 
+/// Guardian 3 and the reserve miss a receipt, and then its three signers lose their disks.
+#[test]
+fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_loss_is_accepted() {
+    let mut is_lost = false;
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        local.settled_status().unwrap();
+        stop(local, 3..4);
+        member.reissue(&spent).await;
+        power_off(local);
+        empty(local, 0..3);
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+
+        (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
+        let ask = || recover(local, 0, "restart 0");
+        wait_until(|| ask().err().is_none_or(|said| said.contains("--accept-loss")));
+        if !ask().is_err_and(|said| said.contains("--accept-loss")) {
+            restart(local, 0, ALL, "");
+            is_lost = member.are_spent(&spent).await == [false];
+        }
+    });
+    harbormint_known_bug::fails(210, "unspent again", || assert!(!is_lost, "it is unspent again"));
+}
+
 #[test]
 fn backups_without_the_record_of_their_anchor_stay_closed() {
     with_federation(4, async |local, member| {

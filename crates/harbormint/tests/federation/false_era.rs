@@ -1,11 +1,16 @@
 //! Guardians say which era is open, and that convicts whoever has named a later one.
 
+use std::fs;
+
 use harbormint_client::Mint;
 use harbormint_guardian::secrets::read_keys;
 use harbormint_protocol::*;
-use harbormint_testkit::local::Local;
+use harbormint_testkit::local::{Local, Node};
 
 use crate::{
+    backups::image,
+    copies::power_off,
+    gate::{load, save, start, stop},
     harness::{Member, guardian, persist, with_federation},
     restart::restart,
     shell::{Shell, wait_until},
@@ -37,6 +42,39 @@ fn an_era_is_false_until_a_restart_begins_it_although_no_head_has_its_stamp_yet(
     });
 }
 
+/// The reserve and all but guardian 3 go back to images from before a restart.
+#[test]
+fn what_was_said_in_a_true_era_convicts_nobody_after_most_have_gone_back() {
+    let mut culprit = None;
+    with_federation(4, async |local, member| {
+        let (notes, reserve) = (member.deposit(&[3]).await, local.layout().data(Node::Reserve));
+        local.kill(Node::Reserve).unwrap();
+        local.settled_status().unwrap();
+        stop(local, 0..4);
+        save(local, 0..3, "old");
+        image(reserve.clone(), reserve.with_extension("old"));
+        local.start_all().unwrap();
+        restart(local, 0, 0..3, "");
+        member.reissue(&notes).await;
+        local.settled_status().unwrap();
+        let said = member.line(GuardianId(3)).await.attested(Query::Era(Nonce([0; 32]))).await;
+        assert_eq!(said.attestation.header.mark.era_number(), 1);
+
+        power_off(local);
+        local.kill(Node::Reserve).unwrap();
+        load(local, 0..3, "old");
+        fs::remove_dir_all(&reserve).unwrap();
+        fs::rename(reserve.with_extension("old"), reserve).unwrap();
+        local.start(Node::Reserve).unwrap();
+        start(local, 0..3);
+        (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
+        culprit = ask_about(&member, said).await.culprit(&member.federation);
+    });
+    harbormint_known_bug::fails(585, "is convicted", || {
+        assert_eq!(culprit, None, "it is convicted")
+    });
+}
+
 /// `suspect` signs in the name of `era`, and three guardians are asked about that.
 async fn challenge(local: &Local, member: &Member, suspect: u8, era: u32) -> Proof {
     let (_, keys) = read_keys(&local.layout().keys(guardian(suspect)), None).unwrap();
@@ -45,7 +83,10 @@ async fn challenge(local: &Local, member: &Member, suspect: u8, era: u32) -> Pro
     let said = Refusal { id: RequestId([1; 32]), conflict: Conflict::InputSpent }.statement();
     let lie =
         Bulletin::sign(&keys.identity, member.federation.id(), header, vec![said]).attested(0);
+    ask_about(member, lie).await
+}
 
+async fn ask_about(member: &Member, lie: Attested) -> Proof {
     let mut answers = Vec::new();
     for witness in 0..3 {
         let mut line = member.line(GuardianId(witness)).await;

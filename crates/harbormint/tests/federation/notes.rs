@@ -101,3 +101,22 @@ fn a_request_sent_again_gets_the_same_answer_and_changes_nothing() {
         assert_eq!(member.balance(payout.account).await, 6);
     });
 }
+
+/// Each position of the ledger stays on every guardian's disk.
+#[test]
+fn one_unit_does_not_grow_the_ledger_without_end() {
+    let mut stored = 0;
+    with_federation(4, async |local, member| {
+        let mut notes = member.deposit(&[0]).await;
+        let before = local.settled_status().unwrap().mark.position;
+        for _ in 0..100 {
+            let draft = member.replacing(&notes);
+            let Some(it) = issued(member.submit(&draft.spend(&notes)).await) else { break };
+            notes = draft.notes(&it.signatures).unwrap();
+        }
+        stored = local.settled_status().unwrap().mark.position.0 - before.0;
+    });
+    harbormint_known_bug::fails(120, "each was stored", || {
+        assert!(stored < 100, "each was stored")
+    });
+}

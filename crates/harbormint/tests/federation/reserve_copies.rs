@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Board, Reserve, Transfer};
 use harbormint_testkit::local::{Local, Node};
@@ -10,7 +11,7 @@ use crate::{
     audit::{audit, invite},
     backups::{image, lose_gateway},
     gate::{load, reboot, save, secure, start, stop},
-    harness::{guardian, payout, random_key, with_federation},
+    harness::{Member, guardian, payout, random_key, with_federation},
     pin::{adopt, back_up, funded, until_all},
     restart::{insist, restart},
     shell::{Shell, wait_until},
@@ -132,13 +133,8 @@ fn withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again()
 fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals() {
     with_federation(4, async |local, member| {
         let (data, old) = (local.layout().data(Node::Reserve), local.layout().root().join("old"));
-        let (ada, reserve) =
-            (funded(&member, 40).await, member.federation.charter().reserve.identity);
-        let pay = |payee| {
-            let gift = Transfer::faucet(ada.public(), Amount(40), Nonce([0; 32]));
-            let transfer = Transfer { from: Some(gift.to), to: Account([payee; 32]), ..gift };
-            member.reserve.transfer(transfer.sign(&reserve, &ada))
-        };
+        let ada = funded(&member, 40).await;
+        let pay = |payee| pay_40(&member, &ada, payee);
         member.deposit(&[0]).await;
         insist(local, 0, "seal 0", "Signed").unwrap();
         local.kill(Node::Reserve).unwrap();
@@ -165,6 +161,39 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals()
         put_back(local, "true");
         funded(&member, 1).await;
     });
+}
+
+#[test]
+fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down() {
+    let mut is_paid_twice = false;
+    with_federation(4, async |local, member| {
+        let ada = funded(&member, 40).await;
+        member.deposit(&[0]).await;
+        local.kill(Node::Reserve).unwrap();
+        image(local.layout().data(Node::Reserve), local.layout().root().join("old"));
+        local.start_all().unwrap();
+        pay_40(&member, &ada, 1).await.unwrap();
+        until_all(local, |it| it.pin.head.length == 4);
+
+        stop(local, 0..4);
+        local.kill(Node::Reserve).unwrap();
+        sh(local, r#"rm -r "$1"; mv "$2" "$1""#);
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
+        is_paid_twice = pay_40(&member, &ada, 2).await.is_ok();
+    });
+    harbormint_known_bug::fails(521, "paid twice", || assert!(!is_paid_twice, "it is paid twice"));
+}
+
+async fn pay_40(
+    member: &Member,
+    payer: &SigningKey,
+    payee: u8,
+) -> Result<TransferId, harbormint_reserve::Error> {
+    let gift = Transfer::faucet(payer.public(), Amount(40), Nonce([0; 32]));
+    let transfer = Transfer { from: Some(gift.to), to: Account([payee; 32]), ..gift };
+    let reserve = member.federation.charter().reserve.identity;
+    member.reserve.transfer(transfer.sign(&reserve, payer)).await
 }
 
 #[test]

@@ -8,6 +8,7 @@ use commonware_consensus::Viewable as _;
 use commonware_p2p::{Recipients, Sender as _};
 use commonware_runtime::Clock as _;
 use commonware_utils::sync::Mutex;
+use harbormint_protocol::{Digest, Era, LedgerHead, Position, Restart};
 use harbormint_transport::policer::MUTE_DURATION;
 
 use super::{
@@ -119,6 +120,27 @@ fn nobody_is_named_while_a_guardian_may_be_in_another_era() {
         assert_eq!(world.muted(), BTreeSet::new());
         // By now a sound guardian has learnt of the era, so it names those who go on.
         world.wait_until(10, "they are named", |world| !world.muted().is_empty()).await;
+    });
+}
+
+#[test]
+fn nobody_is_named_while_a_sound_guardian_goes_on_voting_in_an_ended_era() {
+    let named = simulate(0, 4, async |world| {
+        let block = Digest([0; 32]);
+        let ledger = LedgerHead { position: Position(0), head: block };
+        let restart = Restart { previous: Era::FIRST, height: 0, block, ledger, writes_off: false };
+        world.nodes[..3].iter_mut().for_each(|node| node.restart = Some(restart));
+        world.start_all();
+        let mut named = BTreeSet::new();
+        for _ in 0..20 {
+            world.wait(1000).await;
+            named.extend(world.muted());
+        }
+        assert!(world.height() > 0, "the new era has not begun");
+        named
+    });
+    harbormint_known_bug::fails(600, "are named", || {
+        assert!(named.is_empty(), "{named:?} are named")
     });
 }
 

@@ -11,6 +11,7 @@ use commonware_runtime::{
     deterministic::{self, Context},
 };
 use commonware_utils::sync::{Mutex, MutexGuard};
+use harbormint_protocol::Restart;
 use harbormint_runtime::Overlay;
 
 use super::{
@@ -75,6 +76,7 @@ pub struct Node {
     pub disk: Disk,
     pub timing: Timing,
     pub window: Window,
+    pub restart: Option<Restart>,
     pub memory: Arc<Mutex<Memory>>,
     task: Option<Handle<()>>,
 }
@@ -89,13 +91,13 @@ impl World {
         crate::initialize(self.machine(&disk)).await.unwrap();
         let memory = Arc::new(Mutex::new(Memory::new(self.origin.clone())));
         let (timing, window) = (Timing::default(), Window::ENDLESS);
-        self.nodes.push(Node { guardian, disk, timing, window, memory, task: None });
+        self.nodes.push(Node { guardian, disk, timing, window, restart: None, memory, task: None });
         self.nodes.len() - 1
     }
 
     pub fn start(&mut self, node: usize) {
         let machine = self.machine(&self.nodes[node].disk.clone());
-        let Node { guardian, timing, window, memory, task, .. } = &mut self.nodes[node];
+        let Node { guardian, timing, window, restart, memory, task, .. } = &mut self.nodes[node];
         let anchor = {
             let mut memory = memory.lock();
             (memory.height, memory.replayed) = (memory.checkpoint.height(), false);
@@ -105,7 +107,7 @@ impl World {
         let channels = self.network.connect(node, signer.public_key());
         let config = Config {
             namespace: NAMESPACE,
-            restart: None,
+            restart: *restart,
             signer,
             roster,
             anchor,
