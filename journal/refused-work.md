@@ -34,19 +34,21 @@ CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331]
 | The guide ended at a web wallet that could not deposit | [386](bug-386-guide-lacks-the-web-wallet.md), mended |
 | A browser test took a piece of an invite for an id | [330](bug-330-id-in-an-invite.md), mended |
 | After a thaw, two more failures stalled the mint for 14 s | [332](bug-332-asking-each-other.md), not seen again |
-| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md), with its fix |
-| `--memory-mb 512` reached 825 MB | [583](bug-583-memory-is-no-bound.md), mended in part |
-| With two dead, gateways refused what a cold mint could serve | [584](bug-584-limit-starves-a-cold-mint.md), one cause mended |
+| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md): refusals are quick now, but recovery is no quicker |
+| `--memory-mb 512` reached 825 MB | [583](bug-583-memory-is-no-bound.md), open |
+| With two dead, gateways refused what a cold mint could serve | [584](bug-584-limit-starves-a-cold-mint.md), open |
 | A cheat costs a leader on a slow link its term | [65](bug-65-hindered-repair.md), open |
 | Two small limits of ordering, and a leader that paces itself | [118](bug-118-lucky-seeds.md), open |
 
 ### Still open
 
-None of these loses money or gives a wrong answer, and none has a test that is expected to fail. Most were seen on that work's own commits, in code that it shared with `c2d3a44`. We did not run them again.
+None of these loses money or gives a wrong answer, and only 583 and 584 have tests that are expected to fail. Most were seen on that work's own commits, in code that it shared with `c2d3a44`. We ran only 581, 583 and 584 again.
 The last column names its entry in the patch.
 
 | bug | in that work | entry |
 |---|---|---|
+| `--memory-mb 512` reached 825 MB under load. `c2d3a44` had [reached 563](larger-than-memory.md). | 498 MB, with fewer cores | `memory-under-load` |
+| Overload outlasts its burst, while those who were turned away ask again. | mended by the new limit | `balancing` |
 | A sudden load is turned away for seconds, and gateways refuse what the mint could serve, above all with two dead. | mended by the new limit, which may have broken `thin_links` | `one-rule-for-the-limit` |
 | At 50,000 a second, an empty guardian of `c2d3a44` went live only when the load had ended. | mended | `catching-up-at-speed` |
 | A slow guardian gives up running jobs, and signs twice. | mended | `curve-work` |

@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbormint::allocator;
-use harbormint_guardian::{Config, Memory, confirm_copy, serve};
+use harbormint_guardian::{Config, confirm_copy, serve};
 use toml::{Table, Value};
 
 use crate::files;
@@ -36,8 +35,6 @@ impl Command {
             println!("The copy is confirmed. Now start the guardian, without this option.");
             return Ok(());
         }
-        let memory = Memory::of(self.config.memory_mb)?;
-        allocator::give_back_freed_memory(move || memory.spare_bytes());
         let Err(failure) = serve(self.config);
         Err(failure.into())
     }
