@@ -1,19 +1,19 @@
-# Bug 581: overload outlasted its burst
+# Bug 581: overload outlasts its burst
 
-**Mended in part:** refusals are quick, but the mint recovers no sooner.
+**Open.** [The attempt](bug-581-price-of-a-body.patch) made refusals quick, but the mint recovered no sooner, so it is not in.
 
-**Found by** `overload.toml` on many machines, in [work that did not land](refused-work.md). The fix is that work's.
+**Found by** `overload.toml` on many machines, in [work that did not land](refused-work.md). The attempt is that work's.
 
 **How it showed.** Each gateway stopped at 21,000 calls a second with idle cores. Calls took 15 s to be read, members asked every gateway at once, and the mint never recovered.
 
-**The cause.** A refused call earns nothing, and without earnings HTTP/2 is read a kibibyte at a time, at the price of its smallest frames. So a gateway could not refuse calls as fast as they came.
+**One cause.** A refused call earns nothing, and without earnings HTTP/2 is read a kibibyte at a time, at the price of its smallest frames. So a gateway could not refuse calls as fast as they came.
 
-**The fix.** Bytes that prove to be a large piece of a body get the difference back, for the connection's next read. That costs one atomic update for each piece.
+**The attempt.** Bytes that prove to be a large piece of a body get the difference back, for the connection's next read. That costs one atomic update for each piece.
 
-**The test.** transport: `only_large_pieces_of_a_body_buy_more_reading_and_only_once`, which checks the price and not the overload.
+**No test shows it,** since it takes a machine's whole speed. The script below does.
 
 **On real processes.** [`bug-581-loads.sh target/release overload`](bug-581-loads.sh) offers 12,000 a second for 8 s, between spells of 800, to four guardians and two gateways of two threads each.
-It had 16 of a quiet machine's 32 EPYC cores, with AVX2, while the load of bug 583 had the others. `33179d7f` and `5a53f5fd` ran in turn. The second also had the attempts at 583 and 584, and this fix was not run alone. No answer was wrong.
+It had 16 of a quiet machine's 32 EPYC cores, with AVX2, while the load of bug 583 had the others. `33179d7f` and `5a53f5fd` ran in turn. The second also had the attempts at 583 and 584, and this one was not run alone. No answer was wrong.
 
 | | `33179d7f` | `5a53f5fd` |
 |---|---|---|
@@ -31,4 +31,4 @@ It had 16 of a quiet machine's 32 EPYC cores, with AVX2, while the load of bug 5
 The last pair had the quietest host, and is the fairest. `thin_links` did not fit in the time, so the script's `thin` has never run.
 
 **What is left.** Both versions still turned retries away 19 s after the burst, and neither showed a recovery in the 22 s that followed it. Both were serving about all that they could, so the full collapse did not show here.
-On many machines, with this fix and more network threads, that work's p99 came back 16 s after the burst, where the workload allows 5. We did not run it on many machines again.
+On many machines, with this attempt and more network threads, that work's p99 came back 16 s after the burst, where the workload allows 5. We did not run it on many machines again.

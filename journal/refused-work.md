@@ -34,7 +34,7 @@ CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331]
 | The guide ended at a web wallet that could not deposit | [386](bug-386-guide-lacks-the-web-wallet.md), mended |
 | A browser test took a piece of an invite for an id | [330](bug-330-id-in-an-invite.md), mended |
 | After a thaw, two more failures stalled the mint for 14 s | [332](bug-332-asking-each-other.md), not seen again |
-| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md): refusals are quick now, but recovery is no quicker |
+| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md), open |
 | `--memory-mb 512` reached 825 MB | [583](bug-583-memory-is-no-bound.md), open |
 | With two dead, gateways refused what a cold mint could serve | [584](bug-584-limit-starves-a-cold-mint.md), open |
 | A cheat costs a leader on a slow link its term | [65](bug-65-hindered-repair.md), open |
