@@ -1,9 +1,9 @@
 //! The reserve runs from a copy of its folder, which lacks what no pin covers.
 
-use std::process::Command;
+use std::{process::Command, time::Instant};
 
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, Board, Reserve, Transfer};
+use harbormint_reserve::{Accounts, Board, Reserve, Transfer, limits::GUARDIAN_PATIENCE};
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
@@ -164,6 +164,22 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals()
         pay(2).await.unwrap();
         put_back(local, "true");
         funded(&member, 1).await;
+    });
+}
+
+/// Until then it cannot know that it is an image.
+#[test]
+fn a_reserve_gives_no_verdict_before_it_has_waited_for_the_pins() {
+    with_federation(4, async |local, member| {
+        for node in local.guardians() {
+            local.pause(node).and_then(|()| local.wait_until_paused(node)).unwrap();
+        }
+        local.kill(Node::Reserve).unwrap();
+        let began = Instant::now();
+        local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
+        funded(&member, 1).await;
+        assert!(began.elapsed() >= GUARDIAN_PATIENCE, "it did not wait");
+        local.guardians().for_each(|node| local.kill(node).unwrap());
     });
 }
 

@@ -1,6 +1,6 @@
 //! The operators' commands, while a guardian takes connections and never answers.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use harbormint_protocol::encode;
 
@@ -9,6 +9,15 @@ use crate::{
     restart::insist,
     shell::Shell,
 };
+
+/// Runs a command that would say just the same after giving a guardian its whole minute.
+#[track_caller]
+fn before_its_timeout<T>(command: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let outcome = command();
+    assert!(began.elapsed().as_secs() < 60, "the paused guardian was waited out");
+    outcome
+}
 
 #[test]
 fn no_command_waits_out_a_paused_guardian_that_it_can_do_without() {
@@ -22,12 +31,13 @@ fn no_command_waits_out_a_paused_guardian_that_it_can_do_without() {
         let said = shell.fail(&format!("status {}", local.url(guardian(3))));
         assert!(said.contains("has not answered in 3s"), "{said}");
         let federation = local.layout().federation().display().to_string();
-        let said = shell.succeed(&format!("proof show receipt --federation {federation}"));
+        let show = format!("proof show receipt --federation {federation}");
+        let said = before_its_timeout(|| shell.succeed(&show));
         assert!(said.contains("does not answer"), "{said}");
 
         insist(local, 0, "seal 0", "it was not waited for").unwrap();
         insist(local, 1, "seal 0", "it was not waited for").unwrap();
-        insist(local, 2, "seal 0", "Era 0 is sealed").unwrap();
+        before_its_timeout(|| insist(local, 2, "seal 0", "Era 0 is sealed")).unwrap();
         // Its ledger may be the longest.
         let said = insist(local, 0, "restart 0", "guardian 3 does not answer").unwrap_err();
         assert!(!said.contains("it was not waited for"), "{said}");
