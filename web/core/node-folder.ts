@@ -60,7 +60,7 @@ function inTurn<T>(folder: string, work: () => T): T {
   }
 }
 
-function reading<T>(folder: string, work: (pages: Pages) => T): T {
+export function reading<T>(folder: string, work: (pages: Pages) => T): T {
   const file = orStorageError("opened", () => fs.openSync(join(folder, DATA), "r"));
   try {
     return work(orStorageError("read", () => new Pages(file, fs.fstatSync(file).size)));

@@ -39,6 +39,10 @@ export class Pages {
     this.#root = root;
   }
 
+  get commit(): number {
+    return this.#meta.commit;
+  }
+
   /** The record with this key, or else its neighbours, one of which it would be if its key were damaged. */
   around(text: string): Entry[] {
     const key = Buffer.from(text);

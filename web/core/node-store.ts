@@ -3,8 +3,8 @@
 import { resolve } from "node:path";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
-import { orStorageError, prepareFolder, whileOpen, withPages } from "./node-folder.ts";
-import type { Pages } from "./node-pages.ts";
+import { orStorageError, prepareFolder, reading, whileOpen, withPages } from "./node-folder.ts";
+import type { Entry, Pages } from "./node-pages.ts";
 import { HEAD } from "./wallet/past.ts";
 import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
 
@@ -23,35 +23,46 @@ export class NodeStore implements RecordStore {
   }
 
   async transact(work: (get: Get) => Changes): Promise<void> {
-    await withPages(this.#folder, (pages) => commit(this.#folder, pages, work(getIn(pages))));
+    await withPages(this.#folder, (pages) => commit(this.#folder, pages, work));
   }
 
   /** It need not be called, since no file is open between two calls. */
   async close(): Promise<void> {}
 }
 
-function commit(folder: string, pages: Pages, { replacesAll, records }: Changes): void {
-  const values = [...records].map(([key, value]) => [key, serialize(value)] as const);
-  const rewritten = orStorageError("read", () => {
-    for (const key of records.keys()) read(pages, key);
-    const isUnsealed = pages.around(HEAD).some(([key, it]) => key === HEAD && it[0] === UNSEALED);
-    const all = replacesAll || isUnsealed ? [...pages.all()] : [];
-    return all.map(([key, bytes]) => [key, unsealed(key, bytes)] as const);
-  });
+function commit(folder: string, pages: Pages, work: (get: Get) => Changes): void {
+  const planned = plan(pages, work);
   let isCommitting = false;
   try {
     whileOpen(folder, (database) =>
       database.transactionSync(() => {
-        for (const [key, value] of rewritten)
-          if (replacesAll) database.removeSync(key);
-          else database.putSync(key, sealed(key, value));
-        for (const [key, value] of values) database.putSync(key, sealed(key, value));
+        // A process of release c2d3a44 waits for no turn, but only for this transaction.
+        const { removed, put } = reading(folder, (now) =>
+          now.commit === pages.commit ? planned : plan(now, work),
+        );
+        for (const [key] of removed) database.removeSync(key);
+        for (const [key, value] of put) database.putSync(key, sealed(key, value));
         isCommitting = true;
       }),
     );
   } catch (error) {
     throw isCommitting ? maybeWritten() : error;
   }
+}
+
+/** It reads every page that the write will touch, since LMDB would trust a damaged one. */
+function plan(pages: Pages, work: (get: Get) => Changes): { removed: Entry[]; put: Entry[] } {
+  const { replacesAll, records } = work(getIn(pages));
+  const values = [...records].map(([key, value]): Entry => [key, serialize(value)]);
+  const earlier = orStorageError("read", () => {
+    for (const key of records.keys()) read(pages, key);
+    const isUnsealed = pages.around(HEAD).some(([key, it]) => key === HEAD && it[0] === UNSEALED);
+    const all = replacesAll || isUnsealed ? [...pages.all()] : [];
+    return all.map(([key, bytes]): Entry => [key, unsealed(key, bytes)]);
+  });
+  return replacesAll
+    ? { removed: earlier, put: values }
+    : { removed: [], put: [...earlier, ...values] };
 }
 
 function getIn(pages: Pages): Get {

@@ -176,3 +176,34 @@ for (const other of ["a restore", "a copy"])
     await assert.rejects(world.run(ada.wallet.pay(paid!)), { code: 731 });
     assert.equal((await world.run(ada.wallet.pay(due!))).progress, "done");
   });
+
+for (const isUpgraded of [false, true])
+  for (const then of ["nothing", "an offer", "a restore", "a restore that is overtaken"])
+    test(`an overtaken wallet pays a request once after ${then}${isUpgraded ? " and an upgrade" : ""}`, async (t) => {
+      const world = new Simulation(t, { noteFee: 1n });
+      const [ada, stall] = [await world.member(5000n), await world.member()];
+      const twin = await world.device(await ada.wallet.words());
+      await world.run(twin.wallet.restore());
+      if (then !== "nothing")
+        await world.run(ada.wallet.restore([], then === "an offer" ? 0n : undefined));
+      if (then === "a restore that is overtaken") await world.run(twin.wallet.restore());
+      await world.run(ada.wallet.checkOvertaken());
+      if (isUpgraded)
+        await ada.disk.write((purse) => ({ ...purse!, hasMetOther: undefined as never }));
+      const request = stall.wallet.request({ amount: 100n });
+      const payer = then === "a restore" ? ada : twin;
+      assert.equal((await world.run(payer.wallet.pay(request))).progress, "done");
+      await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
+      await assert.rejects(world.run(ada.wallet.pay(request)), { code: payer === ada ? 731 : 727 });
+    });
+
+test("a wallet whose notes were spent in another series, with no notice, does not pay again", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const [ada, stall] = [await world.member(5000n), await world.member()];
+  const [twin, request] = [await world.copyOf(ada), stall.wallet.request({ amount: 4000n })];
+  await world.run(twin.wallet.restore([], 0n));
+  await world.run(twin.wallet.pay(request));
+  assert.equal((await world.run(ada.wallet.redeem(4000n))).progress, "failed");
+  await world.run(ada.wallet.faucet(5000n).then(() => ada.wallet.deposit(5000n)));
+  await assert.rejects(world.run(ada.wallet.pay(request)), { code: 727 });
+});

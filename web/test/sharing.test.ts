@@ -1,7 +1,7 @@
 // Processes that share a `NodeStore` lose no write, however they come and go.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -41,6 +41,21 @@ for (const [where, program, ...options] of [
       PROCESSES * WRITES,
     ]);
   });
+
+test("a write keeps what a process of release c2d3a44, which waits for no turn, commits meanwhile", async (t) => {
+  const folder = newFolder(t);
+  const store = new NodeStore(folder);
+  const earlierRelease = `
+    require("lmdb")
+      .open({ path: process.argv[1], noSubdir: false, encoding: "binary", overlappingSync: false })
+      .putSync("purse", require("node:v8").serialize(10));`;
+  await store.transact((get) => {
+    const [count = 0] = get(["purse"]) as [number?];
+    if (count === 0) execFileSync(process.execPath, ["-e", earlierRelease, folder]);
+    return { replacesAll: false, records: new Map([["purse", count + 1]]) };
+  });
+  assert.deepEqual(await store.look((get) => get(["purse"])), [11]);
+});
 
 test("each call lets the event loop turn, which frees the database that it closed", async (t) => {
   const store = new NodeStore(newFolder(t));

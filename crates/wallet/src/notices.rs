@@ -37,6 +37,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let network = &network.for_questions();
+        self.read_notices_again(network).await?;
         let (read, suspicion) = self.store.notices_read()?;
         let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
             .map(|sent| sent.request.terms.tag.notice_id())
@@ -67,7 +68,7 @@ impl Wallet {
         }
         let is_overtaken = others.is_some()
             || match suspicion {
-                Suspicion::None => false,
+                Suspicion::None | Suspicion::ReadNotice => false,
                 Suspicion::IfSpent(oldest) => network.check(&[oldest]).await? == [true],
                 Suspicion::AnyNote => true,
             };
@@ -98,6 +99,26 @@ impl Wallet {
             self.meet_leap(reached)?;
             self.store.set_notices_read(now.0, now.1)?;
             Ok(changed)
+        })
+    }
+
+    /// Settles [`Suspicion::ReadNotice`]. The notes that those restores took are written off already.
+    async fn read_notices_again(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let (read, Suspicion::ReadNotice) = self.store.notices_read()? else { return Ok(()) };
+        let (ours, ..) = network.notices(0, false, |id, mac| self.keys.notice(id) == mac).await?;
+        // Whose an unread one is, the usual reading decides.
+        let mut has_met_other = false;
+        for (place, id) in ours {
+            has_met_other = !self.store.is_own_notice(id)? && (has_met_other || place < read);
+        }
+        self.store.transact(|| {
+            if has_met_other {
+                self.store.set_met_other_device(true)?;
+            }
+            Ok(self.store.set_notices_read(read, Suspicion::None)?)
         })
     }
 

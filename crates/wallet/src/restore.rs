@@ -188,6 +188,7 @@ impl Wallet {
                 .await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
         found.sort_by_key(|it| matches!(it, Found::Locked { is_claimed: false, .. }));
+        let given_up = self.given_up(network, &past).await?;
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
@@ -198,6 +199,12 @@ impl Wallet {
             gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
             self.store.set_met_other_device(false)?;
+            for (redemption, serials) in given_up {
+                for serial in serials {
+                    self.store.move_note(serial, State::Received, operation.number)?;
+                }
+                self.store.save(&redemption)?;
+            }
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
             self.end_deposits(&others.map(|it| it.record.inputs_digest).collect())?;
             match transfers {

@@ -47,6 +47,25 @@ export function freeOffer(purse: Purse): void {
   if (search) beginSearch(purse, restore, search);
 }
 
+/** What `hasMetOther` would be, had the release kept it: whether there is a sign of one since the last restore. */
+export function showsOtherDevice(purse: Purse): boolean {
+  if (openRestore(purse)?.found?.length) return true;
+  const history = operationsBetween(purse, 0);
+  let [start, isRestored] = [0, false];
+  for (const it of history) {
+    const isSearch =
+      it.kind === "restore" && !it.tokenId && !it.followsLoss && it.sequelOf === undefined;
+    if (isSearch) isRestored = !it.search && it.status !== "offered" && !it.hasLapsed;
+    // A search writes off spent notes before it begins to look for deposits.
+    if (isRestored && (isSearch || it.kind === "findDeposits")) start = it.number + 1;
+  }
+  const { operationsOvertaken } = purse.notices;
+  return (
+    (operationsOvertaken > 0 && operationsOvertaken >= start) ||
+    history.slice(start).some(({ kind }) => kind === "overtaken")
+  );
+}
+
 /** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */
 interface Unversioned
   extends Counters, Pick<WholePurse, "words" | "file" | "gateways" | "salt" | "seen"> {
@@ -98,6 +117,7 @@ function fromUnversioned(old: Unversioned): WholePurse {
     notes: old.notes.map(({ position: _position, ...note }) => note),
     operations,
   };
+  purse.hasMetOther = showsOtherDevice(purse);
   // A restore that filed no notice may have taken what these requests bring.
   if (operations.some(({ draft }) => draft)) purse.notices.operationsOvertaken = operations.length;
   if (old.isSeekingDeposits)

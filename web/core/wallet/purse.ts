@@ -34,8 +34,8 @@ export interface Purse extends Counters {
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
   notices: Notices;
-  /** Another device has made requests since the last restore here, and the history may lack its locks. */
-  hasMetOther?: boolean;
+  /** Another device has made requests since the last restore that was no mere offer, and the history may lack its locks. */
+  hasMetOther: boolean;
   /** How many losses the mint had accepted when the wallet last heard from it. */
   losses?: number;
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
@@ -116,6 +116,7 @@ export function newPurse(words: string, file: FederationFile, gateways: string[]
     ...startOf(0),
     accounts: [],
     notices: { read: 0, own: [], undecided: [], operationsOvertaken: 0 },
+    hasMetOther: false,
     notes: [],
     operations: [],
     unclaimedInPast: 0,

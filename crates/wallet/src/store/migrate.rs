@@ -102,15 +102,35 @@ impl Store {
         if version == 6 && self.is_marked_copy()? {
             self.count(Counters::leave_series)?;
         }
-        let history = self.history(u32::MAX)?;
-        let mut since_restore =
-            history.iter().take_while(|op| !matches!(op.kind, Kind::Restore(_)));
-        self.set_met_other_device(since_restore.any(|op| op.kind == Kind::Overtaken))?;
+        self.recall_other_device()?;
         // One that is there already must go on showing any damage.
         if version < 7 {
             self.write_checksum()?;
         }
         Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+    }
+
+    /// Works out whether the wallet has met another device since its last restore's search.
+    fn recall_other_device(&self) -> Result<(), Error> {
+        let history = self.history(u32::MAX)?;
+        let restore = (history.iter())
+            .position(|op| matches!(op.kind, Kind::Restore(RestoreStep::Reissuing { .. })));
+        let since = history[..restore.unwrap_or(history.len())].iter().rev();
+        let mut since = since.filter(|op| op.kind != Kind::Gone).peekable();
+        // The search writes off spent notes in the next line. The notices tell if a later restore did.
+        since.next_if(|op| restore.is_some() && op.kind == Kind::Overtaken);
+        self.set_met_other_device(since.any(|op| match op.status {
+            Status::Overtaken => true,
+            Status::Failed(Cause::Spent) => !op.kind.is_incoming() && !op.is_shared,
+            _ => op.kind == Kind::Overtaken,
+        }))?;
+        // A restore that found nothing filed no notice, so the last one may be older than it.
+        if let (read @ 1.., Suspicion::None) = self.notices_read()?
+            && restore.is_none_or(|at| !history[at].receipts.is_empty())
+        {
+            self.set_notices_read(read, Suspicion::ReadNotice)?;
+        }
+        Ok(())
     }
 
     fn rebuild(&self, version: u32) -> Result<(), Error> {

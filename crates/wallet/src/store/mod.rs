@@ -45,13 +45,15 @@ pub(crate) struct Membership {
     pub gateways: Vec<String>,
 }
 
-/// Why notes may be spent although no restore notice says so: earlier releases filed none.
+/// What an earlier release has left open. The first filed no notices, so notes may be spent without one.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Suspicion {
     None,
     /// If a restore has taken any note, it has taken this one.
     IfSpent(Serial),
     AnyNote,
+    /// The last notice of these words that was read may be another device's.
+    ReadNotice,
 }
 
 const FILE: &str = "wallet.sqlite";

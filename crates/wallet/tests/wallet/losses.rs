@@ -10,6 +10,7 @@ use crate::{
     copies::pays_with_new_money,
     fake::{Call, World},
     fees::{NOTES, holding},
+    migration::upgraded,
     restores::restored,
     token,
 };
@@ -201,4 +202,26 @@ async fn a_wallet_that_finds_only_the_first_tag_of_its_series_used_goes_on_payin
     let mut alice = restored(&world, Member::new(&world).seed(), None).await;
     alice.copy().receive(&world.honest(), &token(&world, &[3])).await.unwrap();
     pays_with_new_money(&world, &mut alice).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_takes_back_a_redemption_of_an_earlier_release_only_if_it_was_lost() {
+    for is_lost in [false, true] {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        world.state().holds_payouts = true;
+        let address = alice.address();
+        let redeem = alice.redeem(&network, Amount(100), address);
+        if is_lost { lose(&world, redeem).await } else { redeem.await }.unwrap_err();
+        lose(&world, async {}).await;
+        let (number, mut alice) = (alice.last_number().unwrap(), upgraded(alice));
+        alice.restore(&network, None).await.unwrap();
+        world.state().holds_payouts = false;
+        alice.resume(&network).await.unwrap();
+        let status = alice.operation(number).unwrap().unwrap().status;
+        let (expected, paid) =
+            if is_lost { (Status::Failed(Cause::GivenUp), 0) } else { (Status::Done, 100) };
+        assert_eq!((status, alice.at_reserve(&world).await), (expected, paid));
+        assert_eq!(alice.holds().spendable, Amount(100 - paid));
+    }
 }

@@ -5,7 +5,7 @@ use std::fs;
 use harbormint_protocol::{Amount, encode};
 use harbormint_wallet::{Cause, Kind, Status};
 
-use crate::{Member, fake::World, restores::restored};
+use crate::{Member, copies::pays_with_new_money, fake::World, restores::restored};
 
 impl Member {
     /// Rewrites the files of a wallet that has nothing pending as version 5 had them.
@@ -104,6 +104,53 @@ async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
     copy.restart().receive(&world.honest(), &crate::token(&world, &[3])).await.unwrap();
     alice.look_for_copy(&world.honest()).await.unwrap();
     alice.prove(&world, 100).await;
+}
+
+/// Opens the files anew, after they were put as release `c2d3a44` had them.
+pub fn upgraded(member: Member) -> Member {
+    member.file().execute_batch(&[TO_7, TO_6].concat()).unwrap();
+    member.restart()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_was_overtaken_before_its_upgrade_pays_no_request_again() {
+    for (was_restored, has_sent_all) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        if was_restored {
+            alice.restore(&network, None).await.unwrap();
+        }
+        if has_sent_all {
+            alice.send(Amount(100)).unwrap();
+        }
+        let mut other = restored(&world, alice.seed(), None).await;
+        alice.read_notices(&network).await.unwrap();
+        let request = pays_with_new_money(&world, &mut other).await;
+        let mut alice = upgraded(alice);
+        alice.read_notices(&network).await.unwrap();
+        alice.receive(&network, &crate::token(&world, &[6])).await.unwrap();
+        let again = alice.pay_in_person(&network, &request).await;
+        assert_eq!(again.err().map(|it| it.code()), Some(727), "{was_restored} {has_sent_all}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_was_restored_before_its_upgrade_pays_requests_and_names_no_note() {
+    for finds_nothing in [false, true] {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        let mut other = restored(&world, alice.seed(), None).await;
+        if finds_nothing {
+            other.redeem(&network, Amount(100), alice.address()).await.unwrap();
+        }
+        alice.restore(&network, None).await.unwrap();
+        let mut alice = upgraded(alice);
+        world.state().asked.clear();
+        alice.read_notices(&network).await.unwrap();
+        assert!(world.state().asked.is_empty());
+        pays_with_new_money(&world, &mut alice).await;
+    }
 }
 
 const TO_6: &str = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
