@@ -207,3 +207,17 @@ test("a wallet whose notes were spent in another series, with no notice, does no
   await world.run(ada.wallet.faucet(5000n).then(() => ada.wallet.deposit(5000n)));
   await assert.rejects(world.run(ada.wallet.pay(request)), { code: 727 });
 });
+
+for (const since of ["nothing", "another sale", "the order's end"])
+  for (const place of [0, 1])
+    test(`a shop's backup calls its original's sale ${place} paid, after ${since}`, async (t) => {
+      const { world, ada, shop } = await shopping(t);
+      const [backup, sales] = [await world.copyOf(shop), [] as object[]];
+      for (const { wallet } of since === "another sale" ? [shop, shop, backup] : [shop, shop]) {
+        const request = wallet.request({ amount: 100n, deliverTo: `https://${PAY}` });
+        sales.push({ request, token: (await world.run(ada.wallet.send(100n))).token });
+        assert.equal((await world.run(wallet.takeDelivery(sales.at(-1)))).answer.status, "paid");
+      }
+      const again = backup.wallet.takeDelivery(sales[place], () => since !== "the order's end");
+      assert.equal((await world.run(again)).answer.status, "paid");
+    });

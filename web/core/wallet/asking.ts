@@ -1,6 +1,6 @@
 // The payee's side of a payment request. See `docs/payments.md`.
 
-import { Code, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { DELIVERED_NOTES_MAX, ID_BYTES_MAX, MEMO_BYTES_MAX, TIME_S_MAX } from "../limits.ts";
 import { WAITING_REQUESTS_MAX } from "../limits.ts";
 import { checkUrl } from "../net/routes.ts";
@@ -11,6 +11,7 @@ import { isLine, RequestText, signRequest, tokenId } from "../protocol/payments.
 import type { Answer, PaymentRequest, Terms } from "../protocol/payments.ts";
 import { sign } from "../protocol/signing.ts";
 import type { Context } from "./context.ts";
+import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { knowsAllOf, markedSalt } from "./marks.ts";
 import type { Operation } from "./operation.ts";
 import { isMarked, NAME, operationsNamed } from "./past.ts";
@@ -70,6 +71,8 @@ interface Reader {
 export class Till {
   /** The reads that began with the requests. */
   #reading: Promise<unknown> | undefined;
+  /** It looks only once, since that shows the guardians the next tag, and any payer can cause a refusal. */
+  #hasLookedForCopy = false;
 
   constructor(
     private readonly context: Context,
@@ -153,6 +156,7 @@ export class Till {
     await this.#reading;
     const taken = await this.#take(terms, notes, isOpen(terms));
     if (taken === "paid") return { answer: this.#paid(terms, notes), terms };
+    if (taken === "late" || taken === "spent") return this.#refuse(terms, notes, taken);
     if (typeof taken === "string") return { answer: { status: taken }, terms };
     const operation = await this.runner.finish(taken);
     if (taken.search)
@@ -162,10 +166,26 @@ export class Till {
     const isThisToken = operation.tokenId === tokenId(notes);
     if (operation.status !== "done") {
       const isOver = isThisToken && operation.status === "failed";
-      return { answer: { status: isOver ? "spent" : "pending" }, terms };
+      return isOver
+        ? this.#refuse(terms, notes, "spent")
+        : { answer: { status: "pending" }, terms };
     }
     if (!isThisToken) return { answer: { status: "late" }, terms };
     return { answer: this.#paid(terms, notes), terms, operation };
+  }
+
+  /** Unless this purse is a backup, and its original has taken the token. */
+  async #refuse(terms: Terms, notes: Held[], status: "late" | "spent"): Promise<Delivery> {
+    const { context } = this;
+    const look = async () => {
+      await catchUpWithCopy(context, await counterOfCopy(context, true));
+      this.#hasLookedForCopy = true;
+    };
+    if (!this.#hasLookedForCopy) await this.runner.once("copy", look).catch(ignoreSilence);
+    const mark = context.secrets.deliveryMark(digestOf(terms), tokenId(notes));
+    if (await context.store.look((purse) => isMarked(purse, mark)))
+      return { answer: this.#paid(terms, notes), terms };
+    return { answer: { status: this.#hasLookedForCopy ? status : "pending" }, terms };
   }
 
   #paid(terms: Terms, notes: Held[]): Answer {

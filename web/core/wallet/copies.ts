@@ -12,15 +12,15 @@ import { raiseDoubt } from "./purse.ts";
 import { listLocks } from "./restore.ts";
 import { collectAll, follow, memosOf, span } from "./search.ts";
 
-/** The purse's next counter, if a copy has used it. */
-export async function counterOfCopy({
-  store,
-  secrets,
-  gateways,
-}: Context): Promise<number | undefined> {
+/** The purse's next counter, if a copy has used it. Of the purses with no history, only a shop's asks. */
+export async function counterOfCopy(
+  { store, secrets, gateways }: Context,
+  isShop = false,
+): Promise<number | undefined> {
   const purse = await store.read();
   const { nextCounter, operations } = purse;
-  if (operations.length === 0 || operations.some(({ search }) => search)) return undefined;
+  if ((operations.length === 0 && !isShop) || operations.some(({ search }) => search))
+    return undefined;
   const next = new Set([nextCounter, takeOwn({ ...purse })].filter((it) => it >= nextCounter));
   const records = await gateways.records([...next].map((it) => publicKey(secrets.tag(it))));
   // Another tab may have taken the counter meanwhile.

@@ -13,7 +13,7 @@ import type { Payee } from "../protocol/locks.ts";
 import { requestId } from "../protocol/request.ts";
 import type { Context } from "./context.ts";
 import { seriesOf } from "./counters.ts";
-import { couldBeLocked, payeeIn } from "./memos.ts";
+import { couldBeLocked, nonceIn, payeeIn } from "./memos.ts";
 import { Outputs, seedsOf, type Outline } from "./outputs.ts";
 import type { Held } from "./purse.ts";
 
@@ -92,6 +92,13 @@ export async function memosOf({ gateways }: Context, records: Filed[]): Promise<
   const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
   const memos = await gateways.memos(tags, since);
   return new Map(memos.flatMap((memo, i) => (memo ? [[tags[i]!, memo]] : [])));
+}
+
+/** The nonce of the memo under this tag, if it has one. */
+export async function noncesUnder({ gateways }: Context, tag: Hex): Promise<Hex[]> {
+  const [record] = await gateways.records([tag]);
+  const [memo] = record ? await gateways.memos([tag], record.acceptance.position) : [];
+  return memo ? [nonceIn(memo)] : [];
 }
 
 /** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
