@@ -95,6 +95,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [policing-peers](policing-peers.md): what a cheat's messages can cost the other guardians.
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
+- [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
+- [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
 
 **Bugs**
@@ -178,7 +180,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [75](bug-75-late-request-in-a-restore.md): a restore succeeds without the notes of a request that is ordered meanwhile.
 - [76](bug-76-hidden-payout.md): the web wallet's history hides a payout to the member's account.
 - [77](bug-77-small-queries.md): queries of one byte take a guardian to 4 GB.
-- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint was slow.
+- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint was slow. **Open** for one that is not listed.
 - [79](bug-79-hashes-in-the-quarantine.md): a power cut during a joint repair leaves the chunk hashes where nobody looks.
 - [80](bug-80-quitter-and-lost-packet.md): while a cheat voted to quit, each lost packet cost a term.
 - [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy.
@@ -218,7 +220,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [115](bug-115-draft-without-a-salt.md): after an upgrade, the web wallet never finished a pending request.
 - [116](bug-116-old-reserve.md): a reserve that went back to a backup let money be deposited twice.
 - [118](bug-118-lucky-seeds.md): tests that passed by the luck of their seed. **Partly mended.**
-- [120](bug-120-full-disks.md): one unit filled every disk.
+- [120](bug-120-full-disks.md): one unit filled every disk. **Open** at a mint with no fee.
 - [122](bug-122-failed-unlink.md): a failed unlink counted as done.
 - [Every log damaged](bug-every-log-damaged.md): one flipped bit in each ordering log closed the mint for good.
 
@@ -232,11 +234,11 @@ All are mended unless they say otherwise.
 - [203](bug-203-images-without-rows.md): disk images open a mint that has lost receipts without rows. **Open.**
 - [204](bug-204-cold-start-needs-the-reserve.md): after a power cut of more than f, the mint waits for the reserve. **Open.**
 - [205](bug-205-true-folders-taken-for-old.md): the true folders did not reopen a mint whose backups had run. **Partly mended.**
-- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over. **Open.**
+- [206](bug-206-jumped-over-a-row.md): a guardian could not check a row whose block it had jumped over. **Partly mended.**
 - [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved. **Open.**
 - [208](bug-208-dropped-row-was-acknowledged.md): the reserve acknowledged a row that it had dropped.
 - [209](bug-209-probe-overfills-its-disk.md): the probe's `full_disks` died of ENOSPC.
-- [210](bug-210-restart-from-copies.md): a signed restart from backups needs no `--accept-loss`.
+- [210](bug-210-restart-from-copies.md): a signed restart from backups needed no `--accept-loss`. **Partly mended.**
 - [211](bug-211-mint-starts-from-nothing.md): a reserve from its founding day let a used mint start from nothing.
 - [212](bug-212-pin-shuts-true-folders-out.md): a move of the pin shut the true folders out.
 - [213](bug-213-last-lane-never-tried.md): redemptions were turned away while a slow guardian had room.
@@ -250,7 +252,7 @@ All are mended unless they say otherwise.
 - [227](bug-227-fee-past-the-expiry.md): a transfer with a fee could land past its expiry.
 - [228](bug-228-audit-without-unit.md): the audit showed 50.00 EUR as 5000.
 - [229](bug-229-carried-shown-as-waiting.md): `amend` said that a carried amendment still lacked an approval.
-- [230](bug-230-rejected-transfer-is-made.md): a rejected transfer can be made later. **Open.**
+- [230](bug-230-rejected-transfer-is-made.md): a rejected transfer can be made later. **Partly mended.**
 - [231](bug-231-one-unit-fills-the-reserve.md): one unit can fill the reserve's disk. **Open.**
 - [232](bug-232-sealed-era-gives-receipts.md): a sealed era went on giving receipts.
 - [233](bug-233-move-to-ipv6.md): a guardian that was moved to IPv6 never listened there.
@@ -259,26 +261,16 @@ All are mended unless they say otherwise.
 - [236](bug-236-throttled-udp.md): throttled UDP stalled the mint.
 - [237](bug-237-dead-address-of-a-peer.md): a dead address of a guardian's name cost 10 s at a time.
 - [238](bug-238-audit-of-an-older-reserve.md): the audit failed until the reserve was upgraded.
-- [239](bug-239-false-era-escapes-proof.md): a cheat that names a false era escapes proof. **Open.**
+- [239](bug-239-false-era-escapes-proof.md): a cheat that named an era which had not begun escaped proof.
 - [240](bug-240-stopped-payment-was-made.md): Ctrl-C said "paid nothing" of a payment that was made.
 - [241](bug-241-request-paid-twice.md): a request was paid again after a restore.
 - [242](bug-242-backup-copied-over.md): a backup that was copied over the folder passed for the original.
 - [243](bug-243-copy-restored-itself.md): a copy restored itself unasked, and voided payments.
 - [244](bug-244-disk-image-printed-spent-tokens.md): a disk image showed spent money, and printed it in a token.
-- [460](bug-460-copy-demoted-its-original.md): a `receive` in a backup made the original a copy.
-- [461](bug-461-overtaken-shop-payment.md): a shop's token that a restore took back read `spent`.
-- [462](bug-462-sends-used-up-the-change.md): online sends used up the change for paying offline.
-- [463](bug-463-sends-piled-up-notes.md): large online sends piled up notes.
-- [464](bug-464-take-back-lost-the-receipt.md): a first `take-back` gave up the shop's receipt.
 - [245](bug-245-waiting-request-lost-its-sale.md): `request --wait` lost a sale, or misreported it.
 - [246](bug-246-silent-shop.md): a silent shop lost its proof, and stopped `check`.
 - [247](bug-247-paste-at-a-terminal.md): a paste was cut short, or ran on into the shell.
 - [248](bug-248-pay-from-a-file.md): `pay < request` asked nobody.
-- [465](bug-465-ctrl-c-spares-the-script.md): Ctrl-C at a prompt did not stop the script around it.
-- [466](bug-466-spent-paste-ends-the-request.md): a spent token ended `request --wait`.
-- [467](bug-467-restore-buries-a-lock.md): after a restore, `history` hid an unclaimed lock.
-- [468](bug-468-script-is-asked.md): a script that runs the wallet with `exec` is asked. **Open.**
-- [469](bug-469-ctrl-c-after-a-wrong-paste.md): after a wrong paste, Ctrl-C does not stop a bash script. **Open.**
 - [249](bug-249-gateways-after-an-amendment.md): amended gateways showed the member to the guardians, or were never tried.
 - [250](bug-250-restore-killed-at-its-start.md): a restore that was killed at its start could not be run again.
 - [251](bug-251-amounts-with-three-decimals.md): amounts could not be typed as printed, or were read a million times too large.
@@ -286,10 +278,10 @@ All are mended unless they say otherwise.
 - [253](bug-253-too-many-notes-for-a-shop.md): a shop was sent more notes than it takes.
 - [254](bug-254-backup-that-finds-nothing.md): damaged words went unnoticed, and a long backup could not be read.
 - [255](bug-255-what-the-ledger-cannot-tell.md): what the ledger cannot tell the command-line wallet. **Open.**
-- [256](bug-256-json-for-scripts.md): JavaScript rounds a large balance, and `send` cannot be repeated. **Open.**
+- [256](bug-256-json-for-scripts.md): JavaScript rounded a large balance.
 - [270](bug-270-a-thousand-times-the-amount.md): the page sent a thousand times what was typed.
 - [271](bug-271-request-paid-again-after-a-restore.md): a request was paid again after a restore.
-- [272](bug-272-damaged-node-store.md): a damaged store went unnoticed, or killed the process. **Partly mended.**
+- [272](bug-272-damaged-node-store.md): a damaged store went unnoticed, or killed the process.
 - [273](bug-273-done-for-a-token-that-came-back.md): a payment that came back was done, and a collected one was returned.
 - [274](bug-274-offer-held-the-balance.md): a restore's offer held the balance, went stale, or was not made.
 - [275](bug-275-token-too-long-for-a-shop.md): a shop was sent a token that it had to refuse.
@@ -300,14 +292,13 @@ All are mended unless they say otherwise.
 - [280](bug-280-wrong-sums-in-lines-and-quotes.md): lines and quotes had wrong sums.
 - [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet. **Open.**
 - [282](bug-282-opening-undid-a-commit.md): opening a shared `NodeStore` undid another process's commit.
-- [470](bug-470-node-store-grew-in-a-loop.md): the fix of 282 let a loop of calls fill the memory.
 - [283](bug-283-arabic-comma.md): the Arabic comma sent a thousand times the amount.
 - [284](bug-284-surplus-called-final.md): a stall was told of a surplus that was not final.
 - [285](bug-285-recovered-rest.md): a rest that was recovered left its sale missing.
-- [286](bug-286-fee-over-its-quote.md): a fee was higher than the one that was shown. **Partly mended.**
+- [286](bug-286-fee-over-its-quote.md): a fee was higher than the one that was shown.
 - [287](bug-287-first-visit-lost-a-file.md): one bad download broke the page of a first visit.
 - [288](bug-288-empty-till.md): an empty till passed over a restore, and called a spent token final.
-- [289](bug-289-fresh-request-late.md): a shop refused a request that it had made after a restore. **Partly mended.**
+- [289](bug-289-fresh-request-late.md): a shop refused a request that it had made after a restore.
 - [290](bug-290-stale-recovery-question.md): the question about one token stayed beside the next.
 - [291](bug-291-blocked-reserve.md): a reserve that the browser blocks was called silent.
 - [292](bug-292-browser-tests-under-load.md): what failed when the browser tests ran under load.
@@ -315,8 +306,6 @@ All are mended unless they say otherwise.
 - [301](bug-301-sale-in-parts.md): a stall read "Paid" with most of the price at risk.
 - [302](bug-302-no-new-payment.md): a real payment was called "no new payment".
 - [303](bug-303-restored-shop.md): a restored shop took a second payment for one request. **Partly mended.**
-- [471](bug-471-upgrade-cancels-a-restored-shops-requests.md): the upgrade cancels a restored shop's open requests. **Kept on purpose.**
-- [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends use up its change. **Open.**
 - [304](bug-304-overtaken-till.md): a till that knew of a restore elsewhere called a spent token final.
 - [305](bug-305-shop-answers.md): a shop refused a token in doubt, and never answered for one under the fee.
 - [306](bug-306-example-shop.md): the example shop missed an order that `resume` finished.
@@ -334,14 +323,14 @@ All are mended unless they say otherwise.
 - [335](bug-335-leftovers-of-an-index.md): a kill in an index build filled the disk for good.
 - [336](bug-336-held-until-the-mint-closed.md): one hung disk closed the mint for good.
 - [337](bug-337-tests-under-load.md): tests failed on an overloaded machine.
-- [350](bug-350-written-off-receipt-is-paid.md): a redemption that was written off is still paid. **Open.**
+- [350](bug-350-written-off-receipt-is-paid.md): a redemption that was written off was still paid.
 - [351](bug-351-copy-takes-a-debit.md): a copy of the reserve made a debit that the original had refused.
 - [352](bug-352-restart-on-a-copy.md): a restart trusted the rows of a copy.
 - [353](bug-353-history-gone-while-serving.md): `recover` called the history of a sound mint gone.
 - [354](bug-354-keepers-amounts.md): `reserve debit ADDRESS 40` took 0.40 EUR, and said "40".
 - [355](bug-355-old-release-opens-a-copy.md): the last release took a marked copy for the original.
-- [356](bug-356-new-invite-after-setup-move.md): a new invite dials an amended address that `setup move` has replaced. **Open.**
-- [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn can be spent again.
+- [356](bug-356-new-invite-after-setup-move.md): a new invite dialled an amended address that `setup move` had replaced.
+- [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn could be spent again.
 - [370](bug-370-proxy-exposes-the-dashboard.md): a plain proxy exposes the dashboard.
 - [371](bug-371-open-with-short-disks.md): a mint that turns every request away says that it is open.
 - [372](bug-372-ready-with-a-closed-keyset.md): `/ready` is 200 after an overdraft.
@@ -362,22 +351,71 @@ All are mended unless they say otherwise.
 - [387](bug-387-dev-on-a-copy.md): `dev` never opens a copy of its folder.
 - [400](bug-400-one-chunk-rotten-everywhere.md): one chunk that rots at every guardian closes the mint.
 - [401](bug-401-repair-fills-the-quarantine.md): a long repair fills the quarantine.
-- [402](bug-402-bad-sector-in-a-header.md): a bad sector in a file's header stops a guardian. **Open.**
-- [403](bug-403-lost-in-every-log.md): a block that no guardian can read closes the mint. **Open.**
+- [402](bug-402-bad-sector-in-a-header.md): a bad sector in a file's header stopped a guardian.
+- [403](bug-403-lost-in-every-log.md): a block that no guardian can read closes the mint. **Partly mended.**
 - [404](bug-404-no-fetch-on-a-thin-link.md): a guardian on a link of 0.5 Mbit/s cannot fetch a checkpoint. **Open.**
-- [405](bug-405-eras-outgrow-a-message.md): the list of eras outgrows a message. **Open.**
+- [405](bug-405-eras-outgrow-a-message.md): the list of eras outgrew a message.
 - [406](bug-406-pause-without-checkpoints.md): the mint pauses while f guardians sign no checkpoint and one more is down. **Open.**
 - [407](bug-407-crowd-takes-the-payouts-room.md): while the reserve is down, a stranger can take all room for payouts. **Open.**
 - [430](bug-430-leftover-run-file.md): a leftover run file opened a known copy.
 - [431](bug-431-rows-of-a-copied-reserve.md): the rows of a reserve that knew it was a copy opened the gate.
-- [432](bug-432-backup-without-state.md): a backup without the record of its anchor passes for the original. **Open.**
-- [433](bug-433-unsigned-success-of-a-row.md): anyone on the way can say that a row is stored. **Open.**
+- [432](bug-432-backup-without-state.md): a backup without the record of its anchor passes for the original. **Partly mended.**
+- [433](bug-433-unsigned-success-of-a-row.md): anyone on the way could say that a row was stored.
 - [440](bug-440-gateway-unready-while-served.md): gateways failed `/ready` while the mint served.
 - [441](bug-441-cheat-claims-room.md): a cheat that claims room keeps gateways ready. **Open.**
-- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. **Open.**
+- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. **Partly mended.**
 - [443](bug-443-survivor-and-reserve-moved.md): a signed restart finds nothing once the survivor and the reserve have both moved. **Open.**
-- [450](bug-450-offer-of-nothing.md): a restore's offer outlives its money. **Open.**
+- [450](bug-450-offer-of-nothing.md): a restore's offer outlived its money.
+- [460](bug-460-copy-demoted-its-original.md): a `receive` in a backup made the original a copy.
+- [461](bug-461-overtaken-shop-payment.md): a shop's token that a restore took back read `spent`.
+- [462](bug-462-sends-used-up-the-change.md): online sends used up the change for paying offline.
+- [463](bug-463-sends-piled-up-notes.md): large online sends piled up notes.
+- [464](bug-464-take-back-lost-the-receipt.md): a first `take-back` gave up the shop's receipt.
+- [465](bug-465-ctrl-c-spares-the-script.md): Ctrl-C at a prompt did not stop the script around it.
+- [466](bug-466-spent-paste-ends-the-request.md): a spent token ended `request --wait`.
+- [467](bug-467-restore-buries-a-lock.md): after a restore, `history` hid an unclaimed lock.
+- [468](bug-468-script-is-asked.md): a script that runs the wallet with `exec` is asked. **Partly mended.**
+- [469](bug-469-ctrl-c-after-a-wrong-paste.md): after a wrong paste, Ctrl-C did not stop a bash script.
+- [470](bug-470-node-store-grew-in-a-loop.md): the fix of 282 let a loop of calls fill the memory.
+- [471](bug-471-upgrade-cancels-a-restored-shops-requests.md): the upgrade cancels a restored shop's open requests. **Kept on purpose.**
+- [472](bug-472-web-sends-use-up-the-change.md): at a mint with a fee, the web wallet's sends used up its change.
 - [475](bug-475-backup-that-lacks-only-rows.md): the reserve missed a backup that lacked only rows.
 - [476](bug-476-moved-reserve-not-backed.md): the audit called a mint "NOT backed" whose reserve was moved whole.
-- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause. **Open.**
+- [477](bug-477-old-tools-at-upgraded-servers.md): the last release's `recover` and `status` fail without naming the cause. **Partly mended.**
 - [478](bug-478-status-through-a-tunnel.md): `status` through a tunnel needs a password, and no document said so.
+- [500](bug-500-slow-reserve-never-waited-for.md): a slow reserve was never waited for again.
+- [501](bug-501-move-misses-a-moved-reserve.md): `setup move` could not ask a reserve that had moved.
+- [502](bug-502-backlog-told-too-soon.md): a client said that payouts wait while a guardian had room.
+- [520](bug-520-passed-on-and-withdrawn.md): a lost payout that was passed on and withdrawn could be spent again.
+- [521](bug-521-image-answers-behind-the-pin.md): an image of the reserve gave verdicts although the pin showed it to be old. **Partly mended.**
+- [522](bug-522-rot-in-a-running-reserve.md): rot in a running reserve gave wrong answers. **Partly mended.**
+- [523](bug-523-audit-passes-a-loss.md): the audit passed two kinds of loss.
+- [540](bug-540-paid-offline-and-again.md): an attempt to know offline payments after a restore. **It lost,** and 255 stays open.
+- [541](bug-541-claimed-tokens-doubted.md): an attempt to tell claimed tokens by the restore's sum. **It lost,** and 255 stays open.
+- [542](bug-542-image-of-a-copy.md): a restored image of a known copy took a locked token again.
+- [543](bug-543-half-paid-with-status-1.md): a redemption that was half paid exited with 1.
+- [544](bug-544-fee-over-its-quote.md): a token that was taken offline cost more than its quote.
+- [545](bug-545-restored-lock-without-fee.md): a restored lock showed a fee of 0.
+- [546](bug-546-lost-redemption-waits.md): a redemption that the mint had lost waited for ever. **Open** for one that `c2d3a44` began.
+- [547](bug-547-image-pays-a-request-again.md): a backup or image paid a request again, online. **Partly mended.**
+- [548](bug-548-repeated-take-back.md): a repeated `take-back` gave up the shop's receipt.
+- [549](bug-549-restore-hides-overtaken-token.md): `restore` ended a token as overtaken, and did not say so.
+- [550](bug-550-prompt-from-the-background.md): after `&` and `fg`, Enter did not end a paste.
+- [551](bug-551-old-copy-in-the-series.md): a copy that `c2d3a44` had opened demoted its original.
+- [560](bug-560-old-notes-unasked.md): a copy of a web wallet handed out spent notes online.
+- [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up. **Open** for one that `c2d3a44` began.
+- [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
+- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. **Open.**
+- [581](bug-581-overload-outlasts-its-burst.md): overload outlasted its burst. **Partly mended.**
+- [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
+- [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Partly mended.**
+- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starved a mint that started cold with two dead.
+- [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback. **Partly mended.**
+- [586](bug-586-hash-that-looks-like-a-stamp.md): a head of era 0 could look like a stamp.
+- [587](bug-587-draft-fills-the-disk.md): a failed transcript left the disk full.
+- [588](bug-588-zeros-pass-for-a-torn-write.md): an unreadable end of the log passed for a torn write.
+- [589](bug-589-copy-on-an-async-thread.md): a segment was copied on an async thread.
+- [600](bug-600-peers-of-another-era-are-blamed.md): after a signed restart, sound guardians were named as cheats. **Partly mended.**
+- [601](bug-601-amendments-saved-only-once.md): a gateway never repeated a failed save of its amendments.
+- [602](bug-602-commands-wait-for-paused-guardians.md): the operators' commands waited out each paused guardian.
+- [603](bug-603-lost-ballot-is-not-sent-again.md): `amend` never sent a lost ballot again.
