@@ -406,10 +406,10 @@ All are mended unless they say otherwise.
 - [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up. **Open** for one that `c2d3a44` began.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
 - [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. **Open.**
-- [581](bug-581-overload-outlasts-its-burst.md): overload outlasted its burst. **Partly mended.**
+- [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Open.**
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
-- [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Partly mended.**
-- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starved a mint that started cold with two dead.
+- [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Open.**
+- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead. **Open.**
 - [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback. **Partly mended.**
 - [586](bug-586-hash-that-looks-like-a-stamp.md): a head of era 0 could look like a stamp.
 - [587](bug-587-draft-fills-the-disk.md): a failed transcript left the disk full.
