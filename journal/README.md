@@ -329,7 +329,7 @@ All are mended unless they say otherwise.
 - [353](bug-353-history-gone-while-serving.md): `recover` called the history of a sound mint gone.
 - [354](bug-354-keepers-amounts.md): `reserve debit ADDRESS 40` took 0.40 EUR, and said "40".
 - [355](bug-355-old-release-opens-a-copy.md): the last release took a marked copy for the original.
-- [356](bug-356-new-invite-after-setup-move.md): a new invite dialled an amended address that `setup move` had replaced.
+- [356](bug-356-new-invite-after-setup-move.md): a new invite dialled an amended address that `setup move` had replaced. **Partly mended.**
 - [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn could be spent again.
 - [370](bug-370-proxy-exposes-the-dashboard.md): a plain proxy exposes the dashboard.
 - [371](bug-371-open-with-short-disks.md): a mint that turns every request away says that it is open.
