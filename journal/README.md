@@ -396,14 +396,14 @@ All are mended unless they say otherwise.
 - [543](bug-543-half-paid-with-status-1.md): a redemption that was half paid exited with 1.
 - [544](bug-544-fee-over-its-quote.md): a token that was taken offline cost more than its quote.
 - [545](bug-545-restored-lock-without-fee.md): a restored lock showed a fee of 0.
-- [546](bug-546-lost-redemption-waits.md): a redemption that the mint had lost waited for ever. **Open** for one that `c2d3a44` began.
+- [546](bug-546-lost-redemption-waits.md): a redemption that the mint had lost waited for ever.
 - [547](bug-547-image-pays-a-request-again.md): a backup or image paid a request again, online. **Partly mended.**
 - [548](bug-548-repeated-take-back.md): a repeated `take-back` gave up the shop's receipt.
 - [549](bug-549-restore-hides-overtaken-token.md): `restore` ended a token as overtaken, and did not say so.
 - [550](bug-550-prompt-from-the-background.md): after `&` and `fg`, Enter did not end a paste.
 - [551](bug-551-old-copy-in-the-series.md): a copy that `c2d3a44` had opened demoted its original.
 - [560](bug-560-old-notes-unasked.md): a copy of a web wallet handed out spent notes online.
-- [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up. **Open** for one that `c2d3a44` began.
+- [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
 - [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. **Open.**
 - [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Open.**
@@ -419,3 +419,8 @@ All are mended unless they say otherwise.
 - [601](bug-601-amendments-saved-only-once.md): a gateway never repeated a failed save of its amendments.
 - [602](bug-602-commands-wait-for-paused-guardians.md): the operators' commands waited out each paused guardian.
 - [603](bug-603-lost-ballot-is-not-sent-again.md): `amend` never sent a lost ballot again.
+- [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device.
+- [611](bug-611-offer-counted-as-a-restore.md): an offer counted as a restore, and a request was paid twice.
+- [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
+- [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
+- [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid.
