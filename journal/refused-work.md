@@ -55,7 +55,6 @@ The last column names its entry in the patch.
 | A short pause of a fast link sheds load, and bursts of jobs take all of a guardian's own cores. | mended | `fast-lanes`, `workers` |
 | The mint stalled for 1.4 s as a cheat's flood ended. | open | `floods` |
 | The Rust wallet's calls slow down with its past. A restore asks about each past lock in a call of its own, which took 593 s for 4,000. | mended in part | `shops-and-payrolls` |
-| The web wallet refuses `12,50 €` and `12,-`, and says what to type. | mended | `shops-and-payrolls` |
 | `cargo package` fails, and `setup invite` does not wait for a gateway that is starting. | mended | `operating` |
 | On a busy machine the checks can fail a sound mint: the checker's rule on a late disk fault, and the probe's `dishonest_shops`, `index_on_disk` and `half_recovered_folders`. | mended | `closing-review`, `promise-checks` |
 | So can the checker's rule on `/ready`, and perhaps the probe's `pruning_past_cheats`. | open | `closing-review`, `review-of-rotation-and-the-shop` |

@@ -12,3 +12,15 @@ It ran four parts at a time, on 32 cores at loads of 30 to 70. Of 106 parts, 103
 ## New scenes
 
 `c2d3a44` breaks each scene of `operator_scenes.py`, and the rule on `/ready` that `full_disks` has gained. `33179d7` keeps them all. Each ran once, with seed 5.
+
+## What the fixes cost
+
+`c2d3a44` and `9a4b061` ran in turn, by [the method of bug 201](bug-201-paid-twice-in-the-window.md#what-it-costs), with the AVX2 back end and 3 million spent notes. The reserve was 0 ms away. No answer was wrong.
+
+| | `c2d3a44` | `9a4b061` |
+|---|---|---|
+| p50 at 2,000 a second, ms | 445; 451; 444 | 456; 461; 457 |
+| p99 there, ms | 533; 537; 527 | 543; 544; 544 |
+| served in the ramp's last second with a p99 under 1 s | 5,900; 5,000; 5,500 | 5,600; 5,400; 5,100 |
+
+The median is 11 to 14 ms longer, where it was 6 to 8 before. [Bug 475](bug-475-backup-that-lacks-only-rows.md)'s three syncs for each row are the likely cause, and were not timed alone. The rates differ by less than their spread.
