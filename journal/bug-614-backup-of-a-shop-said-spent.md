@@ -12,4 +12,4 @@ A flag in memory keeps it to one look. Otherwise any payer could have the shop s
 **Cost.** One or two questions after such a refusal. If the mint is silent at the first look, the answer is `pending`.
 As in [bug 547](bug-547-image-pays-a-request-again.md), a tag that the original left free hides the later ones, so a backup should still be restored.
 
-**Test.** `web/test/paid-once.test.ts`.
+**Test.** `web/test/paid-once.test.ts`, and `web/test/known-bugs.test.ts` for the free tag.

@@ -138,3 +138,24 @@ for (const isLost of [false, true])
     new Auditor(world.mint).auditAtRest(await ada.purse());
     assert.equal((await world.run((await world.member()).wallet.receive(token!))).progress, "done");
   });
+
+test("a wallet that finds only the first tag of its series used after a loss goes on paying requests", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  await world.run(ada.wallet.redeem(1000n));
+  world.mint.backUpLedger()();
+  await world.run(ada.wallet.checkOvertaken());
+  for (const { wallet } of [await world.copyOf(ada), ada]) await world.run(wallet.deposit(500n));
+  const payment = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
+  assert.equal(payment.progress, "done");
+});
+
+test("the reissue after a loss does not hide another device's restore", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await overtaken(world), await world.member()];
+  world.mint.backUpLedger()();
+  await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
+  await world.run(ada.wallet.resume());
+  const paying = ada.wallet.pay(stall.wallet.request({ amount: 16n }));
+  await assert.rejects(world.run(paying), { code: 727 });
+});

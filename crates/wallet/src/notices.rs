@@ -50,20 +50,15 @@ impl Wallet {
         if is_past_loss {
             (ours, end, _) = network.notices(0, may_skip, is_ours).await?;
         }
-        let (mut unexplained, mut has_met_other) = (Vec::new(), false);
+        let mut unexplained = Vec::new();
         for (place, id) in ours {
-            let is_own = self.store.is_own_notice(id)?;
-            // Only the last counts: this device's own restore has found what the others had paid.
-            has_met_other = !is_own && !in_flight.contains(&id);
-            if !is_own {
+            if !self.store.is_own_notice(id)? {
                 unexplained.push((place, id));
-            } else if is_past_loss {
-                // Those were the devices before this one.
-                unexplained.clear();
             }
         }
         let others = unexplained.iter().map(|(_, id)| *id).rfind(|id| !in_flight.contains(id));
         if let Some(id) = others {
+            self.store.set_met_other_device(true)?;
             self.store.set_others_notice(id)?;
         }
         let is_overtaken = others.is_some()
@@ -88,9 +83,6 @@ impl Wallet {
         }
         self.store.transact(|| {
             let changed = self.drop_all(&spent, Status::Overtaken)?;
-            if has_met_other {
-                self.store.set_met_other_device(true)?;
-            }
             // A copy that has lost all it had is up to date. To restore it would empty the other device.
             if is_overtaken && in_flight.is_empty() && self.store.notes(State::Held)?.is_empty() {
                 self.part_from_original()?;
@@ -109,14 +101,16 @@ impl Wallet {
     ) -> Result<(), Error> {
         let (read, Suspicion::ReadNotice) = self.store.notices_read()? else { return Ok(()) };
         let (ours, ..) = network.notices(0, false, |id, mac| self.keys.notice(id) == mac).await?;
-        // Whose an unread one is, the usual reading decides.
-        let mut has_met_other = false;
-        for (place, id) in ours {
-            has_met_other = !self.store.is_own_notice(id)? && (has_met_other || place < read);
-        }
         self.store.transact(|| {
-            if has_met_other {
-                self.store.set_met_other_device(true)?;
+            let mut is_before_restore = false;
+            for &(place, id) in ours.iter().rev() {
+                is_before_restore |= self.store.is_own_notice(id)?;
+                match is_before_restore {
+                    // Whose an unread one is, the usual reading decides.
+                    _ if place >= read => {}
+                    true => self.store.add_own_notice(id)?,
+                    false => self.store.set_met_other_device(true)?,
+                }
             }
             Ok(self.store.set_notices_read(read, Suspicion::None)?)
         })

@@ -158,6 +158,10 @@ impl Wallet {
         let more = look_up(network, &self.keys, &past, since).await?;
         spent.extend(network.spent_of(serials_of(&more)).await?);
         past.extend(more);
+        // A restore that came meanwhile may have taken tokens back, and its notice will be no news.
+        if !self.store.unclaimed_notes()?.is_empty() {
+            self.follow_notices(network).await?;
+        }
         let unspent = &serials_of(&past) - &spent;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
@@ -199,6 +203,8 @@ impl Wallet {
             gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
             self.store.set_met_other_device(false)?;
+            // After a loss the notices are read again, and those of these requests are then no news.
+            past.iter().try_for_each(|it| self.store.add_own_notice(it.tag.notice_id()))?;
             for (redemption, serials) in given_up {
                 for serial in serials {
                     self.store.move_note(serial, State::Received, operation.number)?;

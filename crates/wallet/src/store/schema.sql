@@ -56,7 +56,7 @@ CREATE TABLE named_payees (payee BLOB PRIMARY KEY) STRICT;
 -- Each gives the key of an account at the reserve.
 CREATE TABLE payout_accounts (inputs_digest BLOB PRIMARY KEY) STRICT;
 
--- The restore notices that this device's requests have filed.
+-- The restore notices that this device's requests have filed, or those that its restores found may have.
 CREATE TABLE own_notices (id BLOB PRIMARY KEY) STRICT;
 
 -- The payment requests that this device has made, and takes tokens for.

@@ -225,3 +225,30 @@ async fn a_restore_takes_back_a_redemption_of_an_earlier_release_only_if_it_was_
         assert_eq!(alice.holds().spendable, Amount(100 - paid));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_makes_no_news_of_the_restores_before_an_upgraded_wallets() {
+    let world = World::new(1);
+    let first = Member::funded(&world, 100).await;
+    restored(&world, first.seed(), None).await;
+    let mut alice = upgraded(restored(&world, first.seed(), None).await);
+    lose(&world, alice.read_notices(&world.honest())).await.unwrap();
+    alice.read_notices(&world.honest()).await.unwrap();
+    pays_with_new_money(&world, &mut alice).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reissue_after_a_loss_does_not_hide_another_devices_restore() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let mut heir = restored(&world, alice.seed(), None).await;
+    let request = pays_with_new_money(&world, &mut heir).await;
+    lose(&world, async {}).await;
+    for _ in 0..2 {
+        alice.receive(&network, &token(&world, &[6])).await.unwrap();
+    }
+    alice.resume(&network).await.unwrap();
+    alice.read_notices(&network).await.unwrap();
+    let again = alice.pay_in_person(&network, &request).await;
+    assert_eq!(again.map(|it| it.code()).map_err(|it| it.code()), Err(727));
+}
