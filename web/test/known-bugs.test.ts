@@ -76,3 +76,31 @@ test("known bug: a backup's invite forgets that the file overrides a move by ame
 function stillFails(check: () => void): void {
   assert.throws(check, assert.AssertionError, "it is mended: make this an ordinary test");
 }
+
+test("known bug: a shop's backup calls a sale spent, behind a tag that its original left free", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(1000n), await world.member()];
+  const [backup, sales] = [await world.copyOf(shop), [] as object[]];
+  for (const status of ["spent", "spent", "spent", "paid"]) {
+    const payment = await world.run(ada.wallet.send(16n));
+    if (status === "spent") await world.run(ada.wallet.takeBack(payment));
+    const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
+    sales.push({ request, token: payment.token });
+    assert.equal((await world.run(shop.wallet.takeDelivery(sales.at(-1)))).answer.status, status);
+  }
+  const { answer } = await world.run(backup.wallet.takeDelivery(sales.at(-1)));
+  stillFails(() => assert.equal(answer.status, "paid"));
+});
+
+test("known bug: after a restore that found nothing, both devices pay a request", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(), await world.member()];
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.restore());
+  for (const { wallet } of [heir, ada])
+    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
+  const request = stall.wallet.request({ amount: 16n });
+  await world.run(heir.wallet.pay(request));
+  const again = await world.run(ada.wallet.pay(request)).catch((error) => error);
+  stillFails(() => assert.notEqual(again.progress, "done"));
+});
