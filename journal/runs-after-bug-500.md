@@ -9,6 +9,10 @@ It ran four parts at a time, on 32 cores at loads of 30 to 70. Of 106 parts, 103
   None of the scene's processes had a file open there, and we did not find what held it. Three runs of `c2d3a44` did not show it.
   The probe now tries the unmount again, and a separate review found that as strict. The scene was then kept, and still breaks with `NO_SYNC=/`.
 
+## The probe, seed 72904, at `2f2188b`
+
+All 112 parts were kept, in 1,770 s, four at a time and at loads of 30 to 220. The fixes of bugs 610 and later came after it.
+
 ## New scenes
 
 `c2d3a44` breaks each scene of `operator_scenes.py`, and the rule on `/ready` that `full_disks` has gained. `33179d7` keeps them all. Each ran once, with seed 5.
