@@ -44,7 +44,7 @@ use crate::{
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
-    lifecycle::{gaps::Gaps, lineage::Lineage, rows, securing::Securing},
+    lifecycle::{lineage::Lineage, rows, securing::Securing},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         SHARED_QUEUE_REQUESTS_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
@@ -251,13 +251,12 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
-    let lineage = Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?);
     let shelf = Shelf {
         kept,
         files: files.clone(),
         ordering: ordering.clone(),
         offers,
-        lineage: lineage.clone(),
+        lineage: Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?),
         quarantine: quarantine.clone(),
     };
     let shelf = Arc::new(AsyncMutex::new(shelf));
@@ -273,9 +272,7 @@ pub async fn run_on<E: Runtime>(
         gathered: guardian.eras.clone(),
         told: 0,
     };
-    let gaps = Arc::new(Gaps::new(lineage, &federation));
-    let inquiries =
-        lost_history::peers::run(rng, gossip, gaps.clone(), roster.clone(), channels.receipts);
+    let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
@@ -296,13 +293,8 @@ pub async fn run_on<E: Runtime>(
         guardian.metrics.clone(),
     );
     let securing = Arc::new(securing.await?);
-    let witnesses = Witnesses {
-        securing: securing.clone(),
-        run_file: setup.run_file,
-        answered_height,
-        rows,
-        gaps,
-    };
+    let witnesses =
+        Witnesses { securing: securing.clone(), run_file: setup.run_file, answered_height, rows };
     let rows = rows::run(
         guardian.clone(),
         reserve.clone(),

@@ -48,11 +48,6 @@ pub enum Wait {
         /// Who knows of it.
         witness: Witness,
     },
-    /// The ledger has jumped over the block of a row, and too few peers have vouched for that.
-    Gap {
-        /// That block's.
-        height: u64,
-    },
     /// The data folder is a copy, and may lack blocks that the original has answered from.
     Copy,
     /// The reserve runs from a copy of its folder, whose rows may lack final blocks.
@@ -112,14 +107,13 @@ impl Testimony<'_> {
                 Fit::Ahead if height > furthest => {
                     (furthest, verdict) = (height, Err(Wait::Block { height, witness }));
                 }
-                Fit::Ahead | Fit::Contained | Fit::Unknown => {}
+                Fit::Ahead | Fit::Contained => {}
             }
         }
         // Both may be stale, since a guardian that cannot reach the reserve goes on.
         // A row may be ahead of what a kill left in the log, and a run file never is.
         let own_row = self.own_row().filter(|_| opener == Witness::Reserve);
         let folder = provenance(self.origin, (self.eras.current(), lineage.height()), own_row);
-        let gap = self.doubts(lineage).await?.iter().map(|block| block.height).max();
         Ok(match verdict {
             Ok(_) if folder == Provenance::Copy => Err(Wait::Copy),
             // The guardian has answered from another folder, maybe beyond its row.
@@ -127,27 +121,8 @@ impl Testimony<'_> {
             Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
                 Err(Wait::ReserveCopy)
             }
-            Ok(Witness::Reserve) => gap.map_or(verdict, |height| Err(Wait::Gap { height })),
             verdict => verdict,
         })
-    }
-
-    /// The blocks of the rows that the ledger has jumped over, and that may be of another history.
-    ///
-    /// It leaves out those below this guardian's own row. A dead guardian's may be older than any
-    /// peer remembers, and this one has served since.
-    pub async fn doubts(
-        &self,
-        lineage: &Lineage<impl commonware_runtime::Storage>,
-    ) -> Result<Vec<BlockId>, Error> {
-        let mut doubts = Vec::new();
-        for block in self.blocks() {
-            let block = BlockId::of(&block.anchor());
-            if Some(block.height) >= self.own_row() && lineage.fit(block).await? == Fit::Unknown {
-                doubts.push(block);
-            }
-        }
-        Ok(doubts)
     }
 
     /// Whether the reserve has shown its frozen rows, and the ledger has passed each with no conflict.
@@ -157,7 +132,7 @@ impl Testimony<'_> {
     ) -> Result<bool, Error> {
         let mut holds = self.rows.is_some_and(|it| it.is_frozen && it.era == self.eras.current());
         for block in self.secured() {
-            holds = holds && matches!(lineage.fit(block).await?, Fit::Contained | Fit::Unknown);
+            holds = holds && lineage.fit(block).await? == Fit::Contained;
         }
         Ok(holds)
     }
@@ -212,11 +187,6 @@ impl fmt::Display for Wait {
             Self::OtherHistory { height, witness } => {
                 write!(f, "{witness} knows of another block {height} than its ledger has")
             }
-            Self::Gap { height } => write!(
-                f,
-                "it has jumped over block {height}, and the other guardians must confirm that the \
-                 reserve knows of the same one"
-            ),
             Self::Copy => write!(
                 f,
                 "its data folder is a copy, which may lack the last receipts. It opens once the \

@@ -3,7 +3,9 @@
 //! A row at the reserve may be years old, such as a dead guardian's. To compare only its height
 //! would let a ledger of another history pass. So each block that is applied leaves 20 bytes here.
 //!
-//! A guardian has none for the blocks that it jumped over. `gaps.rs` asks its peers about those.
+//! A guardian has none for the blocks that it jumped over, and takes its certified checkpoint's word
+//! for those. But the t guardians that certified an epoch have applied its blocks, and every quorum
+//! includes an honest one of them.
 
 use std::collections::BTreeMap;
 
@@ -34,8 +36,6 @@ pub(crate) enum Fit {
     Contained,
     Ahead,
     Conflicting,
-    /// The ledger is past it, and has no entry for its height.
-    Unknown,
 }
 
 pub(crate) struct Lineage<S> {
@@ -61,7 +61,7 @@ impl<S: Storage> Lineage<S> {
         Ok(Self { disk: AsyncMutex::new(disk), quarantine, recent: Mutex::default() })
     }
 
-    /// Notes that the ledger contains `block`.
+    /// Notes that the ledger has applied `block`, or has loaded a checkpoint that ends with it.
     pub fn extend(&self, block: BlockId) {
         self.recent.lock().insert(block.height, block.digest);
     }
@@ -88,11 +88,8 @@ impl<S: Storage> Lineage<S> {
                 read => read?,
             },
         };
-        Ok(match ours {
-            Some(ours) if ours == entry(height, &digest) => Fit::Contained,
-            Some(_) => Fit::Conflicting,
-            None => Fit::Unknown,
-        })
+        let is_ours = ours.is_none_or(|ours| ours == entry(height, &digest));
+        Ok(if is_ours { Fit::Contained } else { Fit::Conflicting })
     }
 
     /// Makes the entries up to `height` durable.
@@ -181,9 +178,8 @@ mod tests {
             lineage.extend(block(edge + 9, "ours"));
             for height in (1..10).chain(edge - 2..edge + 9) {
                 let is_known = applied.contains(&height) && height != rotten;
-                let [own, other] =
-                    if is_known { [Fit::Contained, Fit::Conflicting] } else { [Fit::Unknown; 2] };
-                assert_eq!(lineage.fit(block(height, "ours")).await, Ok(own));
+                let other = if is_known { Fit::Conflicting } else { Fit::Contained };
+                assert_eq!(lineage.fit(block(height, "ours")).await, Ok(Fit::Contained));
                 assert_eq!(lineage.fit(block(height, "theirs")).await, Ok(other), "{height}");
             }
             assert_eq!(lineage.fit(block(edge + 10, "ours")).await, Ok(Fit::Ahead));

@@ -1,5 +1,5 @@
 //! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
-//! The dashboard's roll call, the news of eras and questions about gaps in the lineage go the same way.
+//! The dashboard's roll call and the news of eras go the same way.
 //!
 //! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
 
@@ -19,11 +19,10 @@ use crate::{
     Error, Runtime,
     era::gossip::{EraNews, Gossip, Part},
     guardian::Guardian,
-    lifecycle::{gaps::Gaps, lineage::BlockId},
     limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
 };
 
-/// What a peer may send on the channel. An honest one sends up to six messages in each interval.
+/// What a peer may send on the channel. An honest one sends five messages in each interval.
 pub(crate) const TARIFF: Tariff = Tariff {
     quota: Quota::per_second(NZU32!(24)).allow_burst(NZU32!(8)),
     message_bytes_max: SHOWN_BYTES_MAX,
@@ -41,17 +40,12 @@ enum Message {
     /// I have halted for this. The receiver judges it as it would a stranger's.
     Proof(Arc<ShownReceipt>),
     Era(EraNews),
-    /// Which of these blocks does your ledger contain?
-    AskBlocks(Vec<BlockId>),
-    /// It contains all of these.
-    Blocks(Vec<BlockId>),
     EarlierEras(EraNews),
 }
 
 struct Inquirer<E: Runtime, S> {
     guardian: Arc<Guardian<E>>,
     gossip: Gossip<E>,
-    gaps: Arc<Gaps<E>>,
     roster: Vec<PeerKey>,
     sender: S,
     /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
@@ -62,21 +56,13 @@ struct Inquirer<E: Runtime, S> {
 pub(crate) async fn run<E: Runtime>(
     mut rng: E,
     gossip: Gossip<E>,
-    gaps: Arc<Gaps<E>>,
     roster: Vec<PeerKey>,
     (sender, mut receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
 ) -> Result<Infallible, Error> {
     let guardian = gossip.guardian.clone();
     let is_saved = guardian.lost_history.proof().is_some();
-    let mut inquirer = Inquirer {
-        guardian: guardian.clone(),
-        gossip,
-        gaps,
-        roster,
-        sender,
-        inquiry: None,
-        is_saved,
-    };
+    let mut inquirer =
+        Inquirer { guardian: guardian.clone(), gossip, roster, sender, inquiry: None, is_saved };
     let mut tick = pin!(guardian.context.sleep(NEWS_INTERVAL));
     loop {
         select! {
@@ -87,15 +73,12 @@ pub(crate) async fn run<E: Runtime>(
                 }
                 inquirer.call_the_roll();
                 inquirer.tell_era();
-                if let Some(question) = inquirer.gaps.question() {
-                    inquirer.send(Recipients::All, &Message::AskBlocks(question));
-                }
                 tick.set(guardian.context.sleep(NEWS_INTERVAL));
             },
             received = receiver.recv() => {
                 let (peer, bytes) = received.map_err(|_| Error::Stopped)?;
                 if let Ok(message) = decode(bytes.as_ref()) {
-                    inquirer.receive(peer, message).await?;
+                    inquirer.receive(peer, message).await;
                 }
             },
         }
@@ -157,7 +140,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
         }
     }
 
-    async fn receive(&mut self, peer: PeerKey, message: Message) -> Result<(), Error> {
+    async fn receive(&mut self, peer: PeerKey, message: Message) {
         match message {
             Message::Ask(nonce) => {
                 if let Some(position) = self.testimony() {
@@ -169,21 +152,11 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
                     self.count(peer, nonce, position);
                 }
             }
-            Message::AskBlocks(question) => {
-                let answer = self.gaps.answer(question).await?;
-                self.send(Recipients::One(peer), &Message::Blocks(answer));
-            }
-            Message::Blocks(answer) => {
-                if let Ok(peer) = self.roster.binary_search(&peer) {
-                    self.gaps.hear(peer, answer).await?;
-                }
-            }
             Message::Era(news) => self.gossip.hear(news, Part::Last).await,
             Message::EarlierEras(news) => self.gossip.hear(news, Part::Earlier).await,
             Message::Proof(_) if self.guardian.lost_history.proof().is_some() => {}
             Message::Proof(shown) => _ = self.guardian.consider(shown).await,
         }
-        Ok(())
     }
 
     fn count(&mut self, guardian: usize, nonce: Nonce, position: Position) {

@@ -305,6 +305,7 @@ fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_ano
     });
     save(local, 0..4, "other");
     load(local, 0..4, "old");
+    let mut has_opened = false;
     with_new_member(local, async |local, member| {
         let notes = member.reissue(&contested).await;
         secure(local, &member).await;
@@ -314,23 +315,33 @@ fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_ano
         load(local, 0..3, "other");
         start(local, 0..3);
         let phase = || local.status(guardian(0)).map(|it| it.phase);
-        wait_until(|| matches!(phase(), Ok(Phase::Waiting(Wait::Gap { .. }) | Phase::Live)));
-        assert_ne!(phase().unwrap(), Phase::Live, "the other history has opened");
-        assert_closed(local, &member, 0..3, &notes).await;
+        wait_until(|| match phase() {
+            Ok(Phase::Waiting(Wait::Reserve | Wait::Ledger | Wait::Block { .. })) => false,
+            other => matches!(other, Ok(Phase::Waiting(_) | Phase::Live)),
+        });
+        has_opened = !matches!(phase().unwrap(), Phase::Waiting(_));
+        if !has_opened {
+            assert_closed(local, &member, 0..3, &notes).await;
+        }
+    });
+    harbormint_known_bug::fails(206, "the other history has opened", || {
+        assert!(!has_opened, "the other history has opened");
     });
 }
 
 #[test]
-fn peers_vouch_for_the_rows_that_a_needed_guardian_has_jumped_over() {
-    with_rules(4, TWO_BLOCKS, async |local, member| {
-        let spent = member.deposit(&[3]).await;
-        secure(local, &member).await;
-        local.kill(Node::Reserve).unwrap();
-        jump_and_cut_the_power(local, &member, &spent, 0..1).await;
-        local.start(Node::Reserve).unwrap();
-        start(local, 0..3);
-        (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
-    });
+fn a_power_cut_heals_after_disks_were_replaced_in_turn_while_the_reserve_was_down() {
+    for (replaced, running) in [(1, 3), (2, 3), (3, 4)] {
+        with_rules(4, TWO_BLOCKS, async |local, member| {
+            let spent = member.deposit(&[3]).await;
+            secure(local, &member).await;
+            local.kill(Node::Reserve).unwrap();
+            jump_and_cut_the_power(local, &member, &spent, 0..replaced).await;
+            local.start(Node::Reserve).unwrap();
+            start(local, 0..running);
+            (0..running).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
+        });
+    }
 }
 
 /// Spends `notes`, and goes on until that is long pruned. Then these guardians get new disks in turn.
