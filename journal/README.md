@@ -234,7 +234,7 @@ All are mended unless they say otherwise.
 - [203](bug-203-images-without-rows.md): disk images open a mint that has lost receipts without rows. **Open.**
 - [204](bug-204-cold-start-needs-the-reserve.md): after a power cut of more than f, the mint waits for the reserve. **Open.**
 - [205](bug-205-true-folders-taken-for-old.md): the true folders did not reopen a mint whose backups had run. **Partly mended.**
-- [206](bug-206-jumped-over-a-row.md): a guardian could not check a row whose block it had jumped over. **Partly mended.**
+- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over. **Open.**
 - [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved. **Open.**
 - [208](bug-208-dropped-row-was-acknowledged.md): the reserve acknowledged a row that it had dropped.
 - [209](bug-209-probe-overfills-its-disk.md): the probe's `full_disks` died of ENOSPC.
@@ -424,3 +424,5 @@ All are mended unless they say otherwise.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
 - [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
 - [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid.
+- [620](bug-620-vouching-closed-the-mint.md): the fix of bug 206 closed the mint after faults within f.
+- [621](bug-621-upgrade-tried-twice.md): an upgrade that was backed out made true folders count as copies.

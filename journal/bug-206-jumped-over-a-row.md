@@ -1,12 +1,12 @@
-# Bug 206: a guardian could not check a row whose block it had jumped over
+# Bug 206: a guardian cannot check a row whose block it has jumped over
 
-**Found** when [the gate](the-gate.md#a-row-whose-block-is-pruned) was designed. A test has since shown it on real processes.
+**Open. Found** when [the gate](the-gate.md#a-row-whose-block-is-pruned) was designed. A test has since shown it on real processes.
 
 **How it showed.** The mint had forked, and the reserve had rows of the shorter history only. t guardians of the longer one had each jumped by checkpoint over the height of every row. They rebooted, and opened.
 
 **The cause.** A checkpoint names no earlier block, so `lineage/` has a gap there, and a row in a gap passed.
 
-**The fix.** The rows open nobody while one is in a gap, unless it is below the guardian's own row. The guardian asks its peers which of those blocks their ledgers contain (`lifecycle/gaps.rs`).
+**The attempt,** kept as [a patch](bug-206-peers-vouch.patch). The rows open nobody while one is in a gap, unless it is below the guardian's own row. The guardian asks its peers which of those blocks their ledgers contain (`lifecycle/gaps.rs`).
 An answer counts if it also has a later block of the asker's, and f+1 fill the gap. The t guardians that certified the checkpoint have applied its blocks, so a power cut still heals with f away, unless disks were replaced since.
 It uses the pace and the channel of the inquiries.
 
@@ -16,12 +16,13 @@ It uses the pace and the channel of the inquiries.
 | Only the highest row must be outside a gap | A cheat puts a row of the longer history. |
 | Checkpoints certify a hash of the lineage, and a jump fetches it | It changes what guardians sign, costs 20 bytes for each block ever made, and fills no gap that all have already. |
 
-**What it costs.** Such a start waits a quarter second for the answers. Peers of `c2d3a44` give none, so beside those it needs a fresh block or its run file.
+**Why it lost.** Such a start waits a quarter second for the answers. Peers of `c2d3a44` give none, so beside those it needs a fresh block or its run file.
 If more than f disks are replaced within one outage of the reserve, and the power then fails before any row is stored, t guardians may be too few: f+1 must run that were not replaced.
-With fewer left it takes a signed restart. So may the loss of `lineage/` everywhere.
+With fewer left the mint stays closed. A separate test [showed that](bug-620-vouching-closed-the-mint.md) with never more than one guardian away.
+This bug takes a fork, and so more than f faults. The cure was worse, and was undone.
 
-**What remains.** A row below the guardian's own passes in a gap: it has then served its own history past that row, and told the reserve. So does any, for a guardian with a run file.
+**What is left to try.** The third option above: a replaced disk would then have no gap.
 A signed restart does not object to rows in a gap, since emptied folders jump to a lone survivor's checkpoint. guardian: `a_restart_objects_to_a_row_of_another_history_that_the_ledger_has_jumped_over` is expected to fail.
 
-**The tests.** federation: `the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another`, `peers_vouch_for_the_rows_that_a_needed_guardian_has_jumped_over`.
-guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it`, `a_gap_is_filled_only_by_more_than_f_peers_of_the_same_history`.
+**The tests** are expected to fail. federation: `the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another`.
+guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it`.

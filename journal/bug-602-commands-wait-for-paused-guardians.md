@@ -12,7 +12,7 @@
 |---|---|
 | `proof show` | until t are past the receipt, or cannot be |
 | `recover seal` | until the answers allow a seal, and then until t have saved it |
-| `recover restart` | for all but those of `--without`. For those too, if the word that one is a copy would raise an objection |
+| `recover restart` | for all but those of `--without`. For those too, while the others' answers raise an objection |
 | `recover` | for all, since it is there to show them |
 | `status`, `proof fetch` | for 10 s of silence, like the others. They say why after 3 s: no existing timer was under the 5 s that are promised |
 

@@ -150,15 +150,6 @@ impl Survey {
         Ok(Motion::Restart(Restart { previous, height, block, ledger, writes_off }))
     }
 
-    /// Whether [`Self::restart`] has no objection, whatever those who are left out may yet answer.
-    pub fn needs_no_more(&self, me: GuardianId, choices: &Choices) -> bool {
-        // One of them may say that it is a copy.
-        let originals =
-            self.heeded(&choices.without).filter(|it| it.1.provenance == Provenance::Original);
-        let is_vouched_for = originals.count() >= self.originals_min;
-        self.restart(me, choices).is_ok() && (choices.accept_loss || is_vouched_for)
-    }
-
     /// A sign that the ledger of `own` lacks something that members were told.
     fn loss(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<Objection> {
         let sign = |(id, it): (_, &Inventory)| {

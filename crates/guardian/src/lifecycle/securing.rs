@@ -22,7 +22,8 @@ use crate::{
 };
 
 /// The era in which the folder was anchored, a height that its log had durably reached, and what it
-/// counts as until that era ends. Until it is anchored, they are those of its first start.
+/// counts as until that era ends. Until it is anchored, they are those of this start, or of the first
+/// if it was empty then.
 pub(crate) type Anchored = (Era, u64, Provenance);
 
 /// What a folder of this `origin` is, once its ledger has come to `height` in `era`.
@@ -35,7 +36,7 @@ pub(crate) fn provenance(
 ) -> Provenance {
     match origin {
         Origin::Unanchored((_, 0, _)) => Provenance::Blank,
-        // An earlier release wrote it. What it has fetched since does not count.
+        // An earlier release wrote it. What it has fetched in this run does not count.
         Origin::Unanchored((its_era, brought, _)) => match own_row {
             Some(row) if row > brought || row > 0 && its_era != era => Provenance::Copy,
             Some(_) => Provenance::Original,
@@ -90,7 +91,12 @@ impl<E: Runtime> Securing<E> {
         let brought = (era, ordering.recalled_height(), Provenance::Blank);
         let (anchor, ordering) =
             (Anchoring::open(&context, folder, brought).await?, ordering.status());
-        let (origin, anchor) = (anchor.origin()?, AsyncMutex::new((anchor, None)));
+        let origin = match anchor.origin()? {
+            // The release that wrote it may have served from it again since then.
+            Origin::Unanchored((_, 1.., _)) => Origin::Unanchored(brought),
+            origin => origin,
+        };
+        let anchor = AsyncMutex::new((anchor, None));
         let answered = match origin {
             Origin::Original((its_era, height, _)) if its_era == era => height.max(answered),
             _ => answered,
@@ -137,7 +143,7 @@ impl<E: Runtime> Securing<E> {
         let (anchor, _) = &mut *self.anchor.lock().await;
         let provenance = match anchor.origin()? {
             Origin::Original(_) => return Ok(()),
-            other => provenance(other, (self.era, 0), Some(own_row)),
+            _ => provenance(self.origin, (self.era, 0), Some(own_row)),
         };
         Ok(anchor.renew(&self.context, (self.era, 0, provenance)).await?)
     }

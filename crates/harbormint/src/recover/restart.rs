@@ -90,7 +90,7 @@ pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Res
     }
     let mut minutes = minutes_since(operator, era).await?;
     if number(&minutes.eras) == era {
-        let is_enough = |it: &Survey| it.needs_no_more(operator.guardian, choices);
+        let is_enough = |it: &Survey| it.restart(operator.guardian, choices).is_ok();
         let survey = survey(operator, &minutes, is_enough).await?;
         let motion = survey.restart(operator.guardian, choices)?;
         ensure!(

@@ -352,6 +352,73 @@ fn backups_without_the_record_of_their_anchor_stay_closed() {
     });
 }
 
+/// The earlier release serves, and leaves the record of the first try as it is.
+#[test]
+fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
+    with_federation(4, async |local, member| {
+        secure(local, &member).await;
+        power_off(local);
+        forget_anchors(local);
+        start(local, ALL);
+        wait_at_gate(local, ALL, |wait| wait == Wait::Reserve);
+        stop(local, ALL);
+        copy_all(local, "", "old");
+
+        local.start_all().unwrap();
+        secure(local, &member).await;
+        local.settled_status().unwrap();
+        power_off(local);
+        for data in local.guardians().map(|node| local.layout().data(node)) {
+            ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
+            fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
+        }
+        local.start_all().unwrap();
+    });
+}
+
+/// Guardian 3 has the blocks of the rows, and misses a receipt that no row covers.
+#[test]
+fn backups_of_a_release_without_anchors_stay_closed_at_their_second_start() {
+    let mut has_opened = false;
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        forget_anchors(local);
+        copy_all(local, "", "old");
+        local.start_all().unwrap();
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        stop(local, 3..4);
+        member.reissue(&spent).await;
+        power_off(local);
+        empty(local, 0..3);
+        for data in (0..3).map(|number| local.layout().data(guardian(number))) {
+            fs::rename(data.with_extension("old"), data).unwrap();
+        }
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+        wait_at_gate(local, 0..3, |wait| wait == Wait::Copy);
+        stop(local, 0..3);
+        start(local, 0..3);
+        let phase = || local.status(guardian(0)).map(|it| it.phase);
+        wait_until(|| matches!(phase(), Ok(Phase::Waiting(Wait::Copy) | Phase::Live)));
+        has_opened = phase().unwrap() != Phase::Waiting(Wait::Copy);
+    });
+    harbormint_known_bug::fails(432, "has opened", || assert!(!has_opened, "a backup has opened"));
+}
+
+/// Makes each folder what a release without anchors would have left.
+fn forget_anchors(local: &Local) {
+    for data in local.guardians().map(|node| local.layout().data(node)) {
+        ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
+        let standing = fs::read_dir(data.join("ordering-standing")).unwrap().flatten();
+        let later = standing
+            .filter(|it| !it.file_name().to_string_lossy().starts_with(&hex::encode("mark")));
+        later.for_each(|it| fs::remove_file(it.path()).unwrap());
+    }
+}
+
 /// No request comes between the upgrade and the reserve's outage.
 #[test]
 fn backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded() {
@@ -361,16 +428,7 @@ fn backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_be
             secure(local, &member).await;
             local.settled_status().unwrap();
             power_off(local);
-            for data in local.guardians().map(|node| local.layout().data(node)) {
-                ["state", "anchor"]
-                    .iter()
-                    .for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
-                let standing = fs::read_dir(data.join("ordering-standing")).unwrap().flatten();
-                let later = standing.filter(|it| {
-                    !it.file_name().to_string_lossy().starts_with(&hex::encode("mark"))
-                });
-                later.for_each(|it| fs::remove_file(it.path()).unwrap());
-            }
+            forget_anchors(local);
             copy_all(local, "", "old");
             local.start_all().unwrap();
             wait_until(|| count_unsecured(local) == 0);
