@@ -28,3 +28,9 @@ All 112 parts were kept, in 1,770 s, four at a time and at loads of 30 to 220. T
 | served in the ramp's last second with a p99 under 1 s | 5,900; 5,000; 5,500 | 5,600; 5,400; 5,100 |
 
 The median is 11 to 14 ms longer, where it was 6 to 8 before. [Bug 475](bug-475-backup-that-lacks-only-rows.md)'s three syncs for each row are the likely cause, and were not timed alone. The rates differ by less than their spread.
+
+## New tests under load
+
+Those on real processes ran 20 times, four runs at once, at loads of about 150. All passed but one.
+The expected failure of [bug 432](bug-432-backup-without-state.md) failed twice for another reason. One backup's log ended before its guardian's row, so it counted as a copy.
+It led, so the mint opened late, and the second spend missed its short wait. The backups now reach every row, and the test waits for the mint to open or for all to call themselves copies.

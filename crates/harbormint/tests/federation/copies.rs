@@ -419,30 +419,34 @@ fn forget_anchors(local: &Local) {
     }
 }
 
-/// No request comes between the upgrade and the reserve's outage.
+/// The backups reach every row, as when no request comes between the upgrade and the reserve's outage.
 #[test]
 fn backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded() {
     harbormint_known_bug::fails(432, "a note is spent twice", || {
         with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
-            secure(local, &member).await;
-            local.settled_status().unwrap();
-            power_off(local);
-            forget_anchors(local);
-            copy_all(local, "", "old");
-            local.start_all().unwrap();
-            wait_until(|| count_unsecured(local) == 0);
+            let (spent, other) = (member.deposit(&[3]).await, member.deposit(&[3]).await);
             local.kill(Node::Reserve).unwrap();
+            // Without a later change, a kill may leave a log behind its guardian's row.
+            member.reissue(&other).await;
+            local.settled_status().unwrap();
+            stop(local, ALL);
+            copy_all(local, "", "old");
+            start(local, ALL);
             member.reissue(&spent).await;
             power_off(local);
             empty(local, ALL);
             copy_all(local, "old", "");
+            forget_anchors(local);
             local.start(Node::Reserve).unwrap();
             start(local, ALL);
-            local.wait_until_ready(Node::Reserve).unwrap();
+            let phase = |number| local.status(guardian(number)).map(|it| it.phase).ok();
+            let all_are = |it| ALL.map(phase).all(|phase| phase == Some(it));
+            wait_until(|| all_are(Phase::Waiting(Wait::Copy)) || all_are(Phase::Live));
+            if !all_are(Phase::Waiting(Wait::Copy)) {
+                member.reissue(&spent).await;
+                panic!("a note is spent twice");
+            }
             assert_stay_closed(local, &member, &spent).await;
-            let phase = |number| local.status(guardian(number)).unwrap().phase;
-            wait_until(|| ALL.map(phase).all(|it| it != Phase::Waiting(Wait::Reserve)));
         });
     });
 }
