@@ -48,8 +48,10 @@ fn false_signatures_on_checkpoints_mute_their_senders_until_they_are_repaired() 
         }
         member.deposit(&[0]).await;
         let metrics = local.get(guardian(0), "/metrics").unwrap();
-        let is_counted = |line: &&str| line.contains("peer_mutes_total{") && !line.ends_with(" 0");
-        assert_eq!(metrics.lines().filter(is_counted).count(), 2, "{metrics}");
+        for metric in ["peer_ignored_total{", "peer_mutes_total{"] {
+            let is_counted = |line: &&str| line.contains(metric) && !line.ends_with(" 0");
+            assert_eq!(metrics.lines().filter(is_counted).count(), 2, "{metrics}");
+        }
         let log = fs::read_to_string(local.layout().log(guardian(0))).unwrap();
         for said in ["on a checkpoint guardian=5", "that no quorum signed guardian=6"] {
             assert!(log.contains(said), "{log}");

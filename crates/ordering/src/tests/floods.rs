@@ -54,6 +54,7 @@ fn sum(world: &World, metric: &str) -> u64 {
 /// The cheat is muted and not convicted. Once it has stopped, it is needed and heard.
 async fn assert_muted_for_a_while(world: &mut World) {
     assert_eq!((world.muted(), world.convicted()), (BTreeSet::from([CHEAT]), BTreeSet::new()));
+    assert_eq!(world.named(), world.muted());
     world.network.links().tamper = Box::new(|_| true);
     world.context.sleep(MUTE_DURATION).await;
     world.cut_power(2);
@@ -101,6 +102,47 @@ fn a_false_vote_or_batch_mutes_its_sender() {
     }
 }
 
+fn deny_voting(world: &World) {
+    world.network.links().tamper = Box::new(|packet| {
+        if (packet.from, packet.channel) == (CHEAT, CONTROL)
+            && let Ok(Control::Report(mut report)) = borsh::from_slice(&packet.bytes)
+        {
+            report.voting = false;
+            packet.bytes = encode(&Control::Report(report)).into();
+        }
+        true
+    });
+}
+
+#[test]
+#[should_panic = "honest guardians were muted"]
+fn a_story_fails_if_an_honest_guardian_is_muted_without_being_named() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        deny_voting(world);
+        send(world, CERTIFICATES, vec![0xff]);
+        world.context.sleep(MUTE_DURATION + ms(500)).await;
+        world.network.links().tamper = Box::new(|_| true);
+        world.settle(10, &[CHEAT]).await;
+        assert_eq!(world.named(), BTreeSet::new());
+        world.settle(1, &[]).await;
+    });
+}
+
+#[test]
+fn a_cheat_that_says_that_it_does_not_vote_is_named_if_it_goes_on() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        deny_voting(world);
+        for named in [None, None, Some(CHEAT)] {
+            send(world, CERTIFICATES, vec![0xff]);
+            world.context.sleep(MUTE_DURATION + ms(500)).await;
+            assert_eq!(world.muted(), BTreeSet::from([CHEAT]));
+            assert_eq!(world.named(), BTreeSet::from_iter(named));
+        }
+    });
+}
+
 /// A guardian that has missed a restart can verify nothing of the others' engines, nor they of its.
 #[test]
 fn nobody_is_named_while_a_guardian_may_be_in_another_era() {
@@ -117,9 +159,9 @@ fn nobody_is_named_while_a_guardian_may_be_in_another_era() {
         });
         world.wait(4000).await;
         assert!(sum(world, "peer_discarded_total") > 0, "nothing false was read");
-        assert_eq!(world.muted(), BTreeSet::new());
+        assert_eq!(world.named(), BTreeSet::new());
         // By now a sound guardian has learnt of the era, so it names those who go on.
-        world.wait_until(10, "they are named", |world| !world.muted().is_empty()).await;
+        world.wait_until(10, "they are named", |world| !world.named().is_empty()).await;
     });
 }
 
@@ -134,7 +176,7 @@ fn nobody_is_named_while_a_sound_guardian_goes_on_voting_in_an_ended_era() {
         let mut named = BTreeSet::new();
         for _ in 0..20 {
             world.wait(1000).await;
-            named.extend(world.muted());
+            named.extend(world.named());
         }
         assert!(world.height() > 0, "the new era has not begun");
         named

@@ -253,7 +253,11 @@ impl World {
         let has_jumped = honest.iter().any(|node| self.memory(*node).jumps > 0);
         assert!(self.history().ordered_twice == 0 || has_jumped || !cheats.is_empty());
         assert!(self.convicted().iter().all(|culprit| cheats.contains(culprit)));
-        assert!(self.muted().iter().all(|peer| cheats.contains(peer)), "{:?}", self.muted());
+        let muted = self.muted();
+        assert!(
+            muted.iter().all(|it| cheats.contains(it)),
+            "honest guardians were muted: {muted:?}"
+        );
         for ((node, view), votes) in &self.network.links().votes {
             // Encodings start with the kind: 0 to notarize, 1 to nullify, 2 to finalize.
             let kinds: Vec<_> = votes.iter().map(|vote| vote[0]).collect();
@@ -262,10 +266,19 @@ impl World {
         }
     }
 
-    /// The guardians that some running node has ever muted.
+    /// The guardians that some running node has ever muted, whether or not it named them.
     pub fn muted(&self) -> BTreeSet<usize> {
+        self.counted_in("peer_ignored_total{")
+    }
+
+    /// Those of them that were named to an operator.
+    pub fn named(&self) -> BTreeSet<usize> {
+        self.counted_in("peer_mutes_total{")
+    }
+
+    fn counted_in(&self, metric: &str) -> BTreeSet<usize> {
         let metrics = self.context.encode();
-        let counted = |line: &&str| line.contains("peer_mutes_total{") && !line.ends_with(" 0");
+        let counted = |line: &&str| line.contains(metric) && !line.ends_with(" 0");
         let guardian =
             |line: &str| line.split("guardian=\"").nth(1)?.split('"').next()?.parse().ok();
         metrics.lines().filter(counted).map(|line| guardian(line).unwrap()).collect()

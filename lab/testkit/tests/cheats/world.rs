@@ -218,7 +218,7 @@ impl World {
         }
         assert!(self.client.convictions().iter().all(|it| liars.contains(&it.guardian)));
         let metrics = self.runtime.encode();
-        for mutes in metrics.lines().filter(|line| line.contains("peer_mutes_total{")) {
+        for mutes in metrics.lines().filter(|line| line.contains("peer_ignored_total{")) {
             let is_of = |cheat: &u8| mutes.contains(&format!("guardian=\"{cheat}\""));
             assert!(mutes.ends_with(" 0") || self.cheats.iter().any(is_of), "{mutes}");
         }
@@ -375,7 +375,7 @@ impl World {
         join(self.wait_until_live(), heal).await;
     }
 
-    /// Whether `judge` has muted `guardian`.
+    /// Whether `judge` has muted `guardian`, and named it.
     pub fn has_muted(&self, judge: u8, guardian: u8) -> bool {
         let labels = [format!("machine=\"{judge}\""), format!("guardian=\"{guardian}\"")];
         let metrics = self.runtime.encode();

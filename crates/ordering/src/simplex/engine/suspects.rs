@@ -12,11 +12,16 @@ use harbormint_transport::policer::Muter;
 
 use crate::wire::Report;
 
+/// A sound peer may be late to begin this era, and then early to begin the next.
+const MUTINGS_EXCUSED: u64 = 2;
+
 #[derive(Clone)]
 pub(crate) struct Suspects {
     /// For the engine's votes, certificates and resolver.
     muters: [Muter; 3],
     charges: Arc<Mutex<BTreeMap<PublicKey, Charge>>>,
+    /// How often each peer has been muted afresh. Nothing that it reports takes that back.
+    mutings: Arc<Mutex<BTreeMap<PublicKey, u64>>>,
 }
 
 struct Charge {
@@ -29,7 +34,7 @@ struct Charge {
 
 impl Suspects {
     pub fn new(muters: [Muter; 3]) -> Self {
-        Self { muters, charges: Arc::default() }
+        Self { muters, charges: Arc::default(), mutings: Arc::default() }
     }
 
     /// Whether the engine hears neither proposals nor votes of `guardian` for now.
@@ -73,8 +78,13 @@ impl Suspects {
     fn charge(&self, muters: &[Muter], peer: PublicKey, offence: &'static str) {
         let newly = muters.iter().filter(|muter| muter.ignore(&peer)).count();
         let mut charges = self.charges.lock();
-        if newly == muters.len() && charges.contains_key(&peer) {
-            self.muters[0].policer().blame(&peer, offence);
+        if newly == muters.len() {
+            let mut mutings = self.mutings.lock();
+            let count = mutings.entry(peer.clone()).or_default();
+            *count += 1;
+            if *count > MUTINGS_EXCUSED || charges.contains_key(&peer) {
+                self.muters[0].policer().blame(&peer, offence);
+            }
         }
         charges.entry(peer).or_insert(Charge { offence, our_height: None, its_height: None });
     }

@@ -63,6 +63,7 @@ struct Shared {
 struct Counters {
     discarded: Counter,
     delayed: Counter,
+    ignored: Counter,
     mutes: Counter,
 }
 
@@ -79,6 +80,7 @@ impl Policer {
             Counters {
                 discarded: peer.counter("discarded", "Its messages too long, too many or muted"),
                 delayed: peer.counter("delayed", "Times that it had used up its allowance"),
+                ignored: peer.counter("ignored", "Times that a channel shut it out, named or not"),
                 mutes: peer.counter("mutes", "Times that it was muted for invalid signed data"),
             }
         };
@@ -127,6 +129,7 @@ impl Muter {
     pub fn ignore(&self, peer: &PeerKey) -> bool {
         let Some(guardian) = self.policer.number(peer) else { return false };
         let now = (self.policer.0.now)();
+        self.policer.0.counters[guardian].ignored.inc();
         std::mem::replace(&mut self.muted_until.lock()[guardian], now + MUTE_DURATION) <= now
     }
 
