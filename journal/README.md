@@ -424,3 +424,4 @@ All are mended unless they say otherwise.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
 - [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
 - [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid.
+- [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits.

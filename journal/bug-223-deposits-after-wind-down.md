@@ -9,7 +9,7 @@
 **The fix.** The first deposit to a mint after a start waits until the reserve has asked that mint's guardians. `amend` brings a wind-down to the reserve itself, and says so if it cannot. Guardians try again after half a second.
 
 A reserve that reached no guardian still took deposits. If the guardians have stopped for good, such a deposit is lost.
-So a new deposit to a mint that has opened is rejected with 630 until more than f guardians have answered or called since the start. Calls count, since a reserve may be unable to call out.
+So a new deposit to a mint that has opened is rejected with 630 until more than f guardians have caught up and shown their links since the start: see [625](bug-625-any-call-counted-as-heard.md).
 
 **The cost.** The first deposit waits for a round trip, or for 3 s if guardians hang. A reserve that starts while a mint is down takes no deposit for it, where the member could not have claimed one anyway.
 

@@ -93,7 +93,7 @@ pub(crate) async fn remind_reserve<E: Runtime>(
         let shown = ledger.wait_for(|it| !it.chain.0.is_empty()).await;
         let amendments = shown.map_err(|_| Error::Stopped)?.clone();
         let length = amendments.chain.0.len();
-        let knows_all = show_links(&guardian, &reserve, &amendments.chain).await;
+        let knows_all = show_links(&guardian, &reserve, &amendments.chain).await == Some(true);
         let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { RESERVE_RETRY_INTERVAL };
         select! {
             _ = async { ledger.wait_for(|it| it.chain.0.len() > length).await.map(drop) } => {},
@@ -102,19 +102,19 @@ pub(crate) async fn remind_reserve<E: Runtime>(
     }
 }
 
-/// Returns whether the reserve says that it has the whole chain.
-async fn show_links<E: Runtime>(
+/// Returns whether the reserve says that it has the whole chain, or nothing if a call fails.
+pub(crate) async fn show_links<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Board,
     chain: &Chain,
-) -> bool {
+) -> Option<bool> {
     let mut next = chain.0.last();
     for _ in 0..=chain.0.len() {
         let Some(link) = next else { break };
-        let Ok(known) = guardian.ask_reserve(reserve.amend(link.clone())).await else { break };
+        let known = guardian.ask_reserve(reserve.amend(link.clone())).await.ok()?;
         next = chain.link(known.saturating_add(1));
     }
-    next.is_none()
+    Some(next.is_none())
 }
 
 /// This guardian's endorsement of what the ledger has carried, if the ledger lacks it.

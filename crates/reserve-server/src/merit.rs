@@ -28,11 +28,6 @@ impl Known {
         self.lock().iter().any(|((of, _), (at, _))| *of == mint && *at == source)
     }
 
-    /// How many of `mint`'s guardians have called.
-    pub fn count(&self, mint: FederationId) -> usize {
-        self.lock().keys().filter(|(of, _)| *of == mint).count()
-    }
-
     /// The address that it had before loses the merit.
     pub fn move_to(&self, holder: Holder, source: Source, merit: [Standing; 2]) {
         self.lock().insert(holder, (source, merit));

@@ -99,7 +99,7 @@ pub async fn serve_on(
     }
 
     let mints = Vec::from_iter(book.federations().cloned());
-    let asked = vec![Asked::default(); mints.len()];
+    let asked = mints.iter().map(|_| Asked::default()).collect();
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
@@ -166,7 +166,7 @@ pub(crate) struct Desk {
 /// One connection's means of paying.
 #[derive(Clone)]
 pub(crate) struct Caller {
-    source: Source,
+    pub source: Source,
     http: Allowance,
     pub book: Allowance,
 }

@@ -2,20 +2,36 @@
 
 mod common;
 
-use std::{ops::Range, path::Path};
+use std::{
+    future::pending,
+    ops::Range,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Instant,
+};
 
-use axum::{Router, http::Uri, routing::get};
+use axum::{
+    Router, extract,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use common::Cast;
+use futures::future::join_all;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
-    Approval, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position, Restart, decode,
-    encode,
+    Approval, Dealt, Digest, Era, Eras, GuardianId, JournalHead, LedgerHead, Motion, Nonce, Pin,
+    PinReport, Position, Restart, decode, encode,
 };
 use harbormint_reserve::{
     Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
-    Transfer, wire::Hex,
+    Transfer, limits::GUARDIAN_PATIENCE, wire::Hex,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use rusqlite::Connection;
 use tokio::{net::TcpListener, runtime::Runtime};
 
@@ -349,15 +365,92 @@ fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
     run(&cast, folder.path(), async |reserve, _| {
         reserve.transfer(cast.faucet(9, 1)).await.unwrap();
         reserve.transfer(cast.deposit(1, 0)).await.unwrap();
-        for (guardian, keys) in (0..3).zip(&cast.dealt.guardians) {
+        let guardians = (0..3).zip(&cast.dealt.guardians).map(|(number, keys)| {
+            (
+                reserve.clone().of_guardian(GuardianId(number), &keys.identity),
+                row(&cast, number, 5, 0),
+            )
+        });
+        // A guardian reads before it has its ledger, and a stranger can repeat its row.
+        for (guardian, row) in guardians.clone() {
+            reserve.put_row(row).await.unwrap();
+            guardian.rows().await.unwrap();
+        }
+        for (guardian, row) in guardians {
             assert_eq!(
                 reserve.transfer(cast.deposit(1, 1)).await,
                 Err(Rejection::MintUnheard.into())
             );
-            reserve.clone().of_guardian(GuardianId(guardian), &keys.identity).rows().await.unwrap();
+            guardian.put_row(row).await.unwrap();
         }
         reserve.transfer(cast.deposit(1, 1)).await.unwrap();
     });
+}
+
+/// A mint that has opened at the reserve in `folder`. Its guardians show `pages` while the runtime lasts.
+fn opened_mint(folder: &Path, pages: impl Fn(&Cast, usize) -> Router) -> (Cast, Runtime) {
+    let runtime = Runtime::new().expect("threads can be started");
+    let (listener, url) = runtime.block_on(listen());
+    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(1), |charter| {
+        for (number, guardian) in charter.guardians.iter_mut().enumerate() {
+            guardian.url = format!("{url}/{number}");
+        }
+    });
+    let cast = Cast { dealt: dealt.expect("7 fit"), ..Cast::new(1) };
+    run(&cast, folder, async |reserve, _| {
+        reserve.put_row(row(&cast, 0, 5, 0)).await.expect("the row is sound");
+    });
+    let all = (0..7).fold(Router::new(), |all, it| all.nest(&format!("/{it}"), pages(&cast, it)));
+    runtime.spawn(axum::serve(listener, all).into_future());
+    (cast, runtime)
+}
+
+#[test]
+fn guardians_that_show_a_pin_before_they_have_caught_up_let_no_deposit_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cast, _guardians) = opened_mint(folder.path(), |cast, number| {
+        let (key, mint) =
+            (cast.dealt.guardians[number].identity.clone(), cast.dealt.federation.id());
+        let pin = async move |extract::Path(nonce): extract::Path<Nonce>| {
+            encode(&PinReport::sign(
+                &key,
+                mint,
+                nonce,
+                Pin { generation: None, head: JournalHead::EMPTY },
+            ))
+        };
+        let behind = get(async || StatusCode::SERVICE_UNAVAILABLE);
+        Router::new().route("/pin/{nonce}", get(pin)).route("/report/{nonce}", behind)
+    });
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::MintUnheard.into()));
+    });
+}
+
+#[test]
+fn deposits_share_one_round_of_calls_to_guardians_that_hang() {
+    let (folder, rounds) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
+    let (cast, _guardians) = opened_mint(folder.path(), |_, number| {
+        let rounds = rounds.clone();
+        let hang = async move || {
+            rounds.fetch_add(u64::from(number == 0), SeqCst);
+            pending::<()>().await;
+        };
+        Router::new().route("/pin/{nonce}", get(hang))
+    });
+    let began = Instant::now();
+    run(&cast, folder.path(), async |reserve, _| {
+        // Callers that hang up, and then some that wait.
+        for number in 0..20 {
+            let call = reserve.transfer(cast.deposit(1, number));
+            _ = tokio::time::timeout(GUARDIAN_PATIENCE / 50, call).await;
+        }
+        let answers = join_all((0..20).map(|it| reserve.transfer(cast.deposit(1, it)))).await;
+        assert_eq!(answers, vec![Err(Rejection::MintUnheard.into()); 20]);
+    });
+    let by_the_clock = 1 + began.elapsed().as_secs() / GUARDIAN_PATIENCE.as_secs();
+    assert!((1..=by_the_clock + 1).contains(&rounds.load(SeqCst)), "{rounds:?}");
 }
 
 #[test]

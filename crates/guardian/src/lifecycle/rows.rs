@@ -5,12 +5,13 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use commonware_macros::select;
 use futures::future::try_join;
 use harbormint_ordering::{FinalBlock, Status};
-use harbormint_reserve::{Row, RowKeeper, Rows};
+use harbormint_reserve::{Board, Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
 use super::securing::Securing;
 use crate::{
     Error, Runtime,
+    amend::show_links,
     guardian::Guardian,
     limits::{RESERVE_RETRY_INTERVAL, ROW_PATIENCE, ROW_REPEAT_INTERVAL, ROW_RETRY_INTERVAL},
     metrics::Stage,
@@ -18,7 +19,7 @@ use crate::{
 
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
-    reserve: impl RowKeeper,
+    reserve: impl RowKeeper + Board,
     ordering: watch::Receiver<Status>,
     securing: Arc<Securing<E>>,
     heard: watch::Sender<Option<Arc<Rows>>>,
@@ -68,13 +69,13 @@ async fn read<E: Runtime>(
 /// the ledger, then leave no row that the true folders would conflict with.
 async fn write<E: Runtime>(
     guardian: &Guardian<E>,
-    reserve: &impl RowKeeper,
+    reserve: &(impl RowKeeper + Board),
     mut ordering: watch::Receiver<Status>,
     securing: &Securing<E>,
 ) -> Result<Infallible, Error> {
     let Guardian { context, federation, keys, me, monitor, .. } = guardian;
     let mut cover = proof_from(&mut ordering, 0).await?;
-    let mut repeat_at = context.current();
+    let (mut repeat_at, mut links_shown) = (context.current(), 0);
     loop {
         let due = async {
             let wanted = securing.until(|it| it.wanted > it.stored).await.wanted;
@@ -92,7 +93,15 @@ async fn write<E: Runtime>(
         }
         let began = context.current();
         let row = Row::sign(&keys.identity, federation.id(), *me, FinalBlock::clone(&cover));
-        let mut call = pin!(guardian.ask_reserve(reserve.put_row(row)));
+        let mut call = pin!(async {
+            // The reserve takes a row to mean that it has missed no wind-down.
+            let amendments = monitor.ballots.ledger.borrow().clone();
+            if amendments.chain.0.len() > links_shown {
+                show_links(guardian, reserve, &amendments.chain).await?;
+                links_shown = amendments.chain.0.len();
+            }
+            guardian.ask_reserve(reserve.put_row(row)).await.ok()
+        });
         let (answer, is_prompt) = select! {
             answer = &mut call => (answer, true),
             () = context.sleep(ROW_PATIENCE) => {
@@ -100,7 +109,7 @@ async fn write<E: Runtime>(
                 (call.await, false)
             },
         };
-        if answer.is_ok() {
+        if answer.is_some() {
             securing.note_row(cover.height(), is_prompt);
             repeat_at = began + if is_prompt { ROW_REPEAT_INTERVAL } else { ROW_RETRY_INTERVAL };
         } else {

@@ -36,8 +36,13 @@ async fn put_row(
     let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
-    let (signature, row) = (row.signature, ValidRow::verify(federation, row)?);
+    let (guardian, signature) = (row.guardian, row.signature);
+    let row = ValidRow::verify(federation, row)?;
     desk.call(payment, move |book| book.put_row(mint, row)).await??;
+    // Anybody can send an old row again.
+    if desk.known.is_at((mint, guardian), caller.source) {
+        desk.note_serving(federation, guardian);
+    }
     // A guardian of an earlier release sends no nonce, and takes only `null`.
     Ok(Json(query.ok().map(|it| desk.sign(StoredRow { mint, nonce: it.nonce, signature }))))
 }
