@@ -96,6 +96,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
+- [A record against 179 promises](record-against-179-promises.md): which were kept, broken or not reached.
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
 
@@ -424,4 +425,6 @@ All are mended unless they say otherwise.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
 - [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
 - [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid.
+- [615](bug-615-own-notice-hid-a-restore.md): the reissue after a loss hid another device's restore.
+- [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices pay a request.
 - [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits.
