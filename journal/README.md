@@ -427,4 +427,4 @@ All are mended unless they say otherwise.
 - [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid.
 - [615](bug-615-own-notice-hid-a-restore.md): the reissue after a loss hid another device's restore.
 - [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices pay a request.
-- [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits.
+- [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits. **Partly mended.**
