@@ -420,7 +420,7 @@ All are mended unless they say otherwise.
 - [601](bug-601-amendments-saved-only-once.md): a gateway never repeated a failed save of its amendments.
 - [602](bug-602-commands-wait-for-paused-guardians.md): the operators' commands waited out each paused guardian.
 - [603](bug-603-lost-ballot-is-not-sent-again.md): `amend` never sent a lost ballot again.
-- [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device.
+- [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device. **Partly mended.**
 - [611](bug-611-offer-counted-as-a-restore.md): an offer counted as a restore, and a request was paid twice.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
 - [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
@@ -429,3 +429,4 @@ All are mended unless they say otherwise.
 - [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices pay a request. **Open.**
 - [620](bug-620-vouching-closed-the-mint.md): the fix of bug 206 closed the mint after faults within f.
 - [621](bug-621-upgrade-tried-twice.md): an upgrade that was backed out made true folders count as copies.
+- [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits. **Partly mended.**
