@@ -22,9 +22,9 @@ A backup that `c2d3a44` wrote did the same, until the reserve had a row of any l
 **What it costs.** Two small files. A folder that loses `state/` waits for a fresh block. A true folder of `c2d3a44` counts as a copy if a power cut left its row ahead of its log, and it is upgraded before its next start.
 
 **What remains.** A backup of `c2d3a44` still passes until the reserve has a row beyond it. The second test below is expected to fail.
-So is the third: a backup that has fetched its row's block passes at its next start. Keeping the height of the first start stopped that, but [shut true folders out](bug-621-upgrade-tried-twice.md).
+By the code, one that has fetched its row's block passes at its next start. No test shows that: in the one tried, the guardian found its disk old and stayed closed. Keeping the height of the first start stopped that, but [shut true folders out](bug-621-upgrade-tried-twice.md).
 [An attempt](bug-432-first-row.patch) made an upgraded folder's first row cover a new block, and passed that test. A separate review found that it only moved the loss:
 backups that are upgraded by mistake then leave a row that shuts the true folders out. It was undone. The reserve's note of who has had an anchor is left to try.
 
-**The tests.** federation: `backups_without_the_record_of_their_anchor_stay_closed`, `backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded`, `backups_of_a_release_without_anchors_stay_closed_at_their_second_start`.
+**The tests.** federation: `backups_without_the_record_of_their_anchor_stay_closed`, `backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded`.
 guardian: `the_rows_open_a_folder_without_an_anchor_only_if_it_came_with_its_guardians_row`.

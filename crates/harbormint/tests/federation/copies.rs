@@ -357,6 +357,7 @@ fn backups_without_the_record_of_their_anchor_stay_closed() {
 fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
     with_federation(4, async |local, member| {
         secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
         power_off(local);
         forget_anchors(local);
         start(local, ALL);
@@ -374,38 +375,6 @@ fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
         }
         local.start_all().unwrap();
     });
-}
-
-/// Guardian 3 has the blocks of the rows, and misses a receipt that no row covers.
-#[test]
-fn backups_of_a_release_without_anchors_stay_closed_at_their_second_start() {
-    let mut has_opened = false;
-    with_federation(4, async |local, member| {
-        let spent = member.deposit(&[3]).await;
-        local.settled_status().unwrap();
-        stop(local, ALL);
-        forget_anchors(local);
-        copy_all(local, "", "old");
-        local.start_all().unwrap();
-        secure(local, &member).await;
-        local.kill(Node::Reserve).unwrap();
-        stop(local, 3..4);
-        member.reissue(&spent).await;
-        power_off(local);
-        empty(local, 0..3);
-        for data in (0..3).map(|number| local.layout().data(guardian(number))) {
-            fs::rename(data.with_extension("old"), data).unwrap();
-        }
-        local.start(Node::Reserve).unwrap();
-        start(local, ALL);
-        wait_at_gate(local, 0..3, |wait| wait == Wait::Copy);
-        stop(local, 0..3);
-        start(local, 0..3);
-        let phase = || local.status(guardian(0)).map(|it| it.phase);
-        wait_until(|| matches!(phase(), Ok(Phase::Waiting(Wait::Copy) | Phase::Live)));
-        has_opened = phase().unwrap() != Phase::Waiting(Wait::Copy);
-    });
-    harbormint_known_bug::fails(432, "has opened", || assert!(!has_opened, "a backup has opened"));
 }
 
 /// Makes each folder what a release without anchors would have left.
