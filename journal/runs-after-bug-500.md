@@ -31,6 +31,6 @@ The median is 11 to 14 ms longer, where it was 6 to 8 before. [Bug 475](bug-475-
 
 ## New tests under load
 
-Those on real processes ran 20 times, four runs at once, at loads of about 150. All passed but one.
+Those in Rust on real processes, up to bug 614, ran 20 times, four runs at once, at loads of about 150. All passed but one.
 The expected failure of [bug 432](bug-432-backup-without-state.md) failed twice for another reason. One backup's log ended before its guardian's row, so it counted as a copy.
 It led, so the mint opened late, and the second spend missed its short wait. The backups now reach every row, and the test waits for the mint to open or for all to call themselves copies.
