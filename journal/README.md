@@ -423,10 +423,11 @@ All are mended unless they say otherwise.
 - [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device. **Partly mended.**
 - [611](bug-611-offer-counted-as-a-restore.md): an offer counted as a restore, and a request was paid twice.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
-- [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
+- [613](bug-613-lost-redemption-of-the-last-release.md): a restore leaves out a lost redemption of `c2d3a44`. **Open.**
 - [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid. **Partly mended.**
 - [615](bug-615-own-notice-hid-a-restore.md): the reissue after a loss hid another device's restore.
 - [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices pay a request. **Open.**
 - [620](bug-620-vouching-closed-the-mint.md): the fix of bug 206 closed the mint after faults within f.
 - [621](bug-621-upgrade-tried-twice.md): an upgrade that was backed out made true folders count as copies.
 - [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits. **Partly mended.**
+- [630](bug-630-paid-during-a-restore.md): a request that is paid during a restore is paid again. **Open.**

@@ -14,7 +14,7 @@ It keeps the request too, in a table of its own, since `in_flight` means that th
 
 ## The cost
 
-A few kilobytes until the payout. A redemption that an earlier release began has no kept request, so it stays pending until [a restore takes it back](bug-613-lost-redemption-of-the-last-release.md).
+A few kilobytes until the payout. A redemption that an earlier release began has no kept request, so it stays pending: that is [bug 613](bug-613-lost-redemption-of-the-last-release.md).
 
 ## The test
 

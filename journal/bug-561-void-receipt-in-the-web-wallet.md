@@ -8,6 +8,6 @@
 
 **Fix.** It keeps each request until the reserve has paid it. If a receipt is from before a loss, and the reserve signs that it is not paid, the wallet makes that very request again. If the mint refuses it, the redemption has failed, and a restore gets back what is not spent.
 
-**Cost.** A waiting redemption stores its requests. One that `c2d3a44` left waiting has none, and waits until [a restore takes it back](bug-613-lost-redemption-of-the-last-release.md).
+**Cost.** A waiting redemption stores its requests. One that `c2d3a44` left waiting has none, and waits: that is [bug 613](bug-613-lost-redemption-of-the-last-release.md).
 
 **Test.** `web/test/losses.test.ts`.

@@ -104,3 +104,17 @@ test("known bug: after a restore that found nothing, both devices pay a request"
   const again = await world.run(ada.wallet.pay(request)).catch((error) => error);
   stillFails(() => assert.notEqual(again.progress, "done"));
 });
+
+test("known bug: a restore leaves out a lost redemption of an earlier release", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(1000n);
+  const loseIt = world.mint.backUpLedger();
+  ada.network = without(/payouts/);
+  const redemption = await world.run(ada.wallet.redeem(1000n));
+  await ada.disk.write((purse) => (delete purse!.operations[redemption.number]!.unpaid, purse!));
+  loseIt();
+  ada.network = SOUND;
+  await world.run(ada.wallet.restore());
+  const spendable = await ada.spendable();
+  stillFails(() => assert.equal(spendable, 1000n));
+});

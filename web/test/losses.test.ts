@@ -120,25 +120,6 @@ test("a restore gets back the notes of a redemption that was given up, and is no
   new Auditor(world.mint).auditAtRest(await ada.purse());
 });
 
-for (const isLost of [false, true])
-  test(`a restore ${isLost ? "takes back a lost" : "leaves a recorded"} redemption of an earlier release`, async (t) => {
-    const world = new Simulation(t);
-    const ada = await world.member(1000n);
-    const { token } = await world.run(ada.wallet.send(100n));
-    await world.run(ada.wallet.resume());
-    const loseIt = world.mint.backUpLedger();
-    ada.network = without(/payouts/);
-    const redemption = await world.run(ada.wallet.redeem(900n));
-    await ada.disk.write((purse) => (delete purse!.operations[redemption.number]!.unpaid, purse!));
-    (isLost ? loseIt : world.mint.backUpLedger())();
-    ada.network = SOUND;
-    await world.run(ada.wallet.restore());
-    const { status } = await world.run(ada.wallet.finish(redemption));
-    assert.deepEqual([status, await ada.spendable()], isLost ? ["failed", 900n] : ["done", 0n]);
-    new Auditor(world.mint).auditAtRest(await ada.purse());
-    assert.equal((await world.run((await world.member()).wallet.receive(token!))).progress, "done");
-  });
-
 test("a wallet that finds only the first tag of its series used after a loss goes on paying requests", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(1000n), await world.member()];

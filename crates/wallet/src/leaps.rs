@@ -5,12 +5,12 @@
 //! shorter than the wallet has read. The mint's positions leap, which is how the wallet can tell.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Position, Receipt, Serial};
+use harbormint_protocol::{Position, Receipt};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Cause, Destination, Error, Kind, Network, Operation, RedeemStep, Status, Wallet,
-    counters::Counters, finish::foreign, search::Past, store::State,
+    Destination, Error, Kind, Network, Operation, RedeemStep, Wallet, counters::Counters,
+    finish::foreign, store::State,
 };
 
 impl Wallet {
@@ -36,43 +36,6 @@ impl Wallet {
 
     pub(crate) fn is_before_loss(&self, receipt: &Receipt) -> Result<bool, Error> {
         Ok(receipt.fact.position.leaps() < self.store.leaps()?)
-    }
-
-    /// The redemptions that the ledger has lost unpaid, and whose requests an earlier release did not keep.
-    ///
-    /// Each comes as it ends, not yet saved, with the notes that are unspent again.
-    pub(crate) async fn given_up(
-        &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        past: &[Past],
-    ) -> Result<Vec<(Operation, Vec<Serial>)>, Error> {
-        let mut ended = Vec::new();
-        for mut op in self.pending()? {
-            if !matches!(op.kind, Kind::Redeem(_, RedeemStep::Delivering)) {
-                continue;
-            }
-            let mut void = Vec::new();
-            for receipt in &op.receipts {
-                let id = receipt.fact.id;
-                if self.is_before_loss(receipt)?
-                    && self.store.unpaid_request(id)?.is_none()
-                    && past.iter().all(|it| it.record.acceptance.id != id)
-                    && matches!(network.is_paid(receipt).await, Ok(false))
-                {
-                    void.push(id);
-                }
-            }
-            if !void.is_empty() {
-                op.receipts.retain(|receipt| !void.contains(&receipt.fact.id));
-                op.status = Status::Failed(Cause::GivenUp);
-                let notes = self.store.notes_of(op.number, State::Spent)?;
-                let mut serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
-                let spent = network.spent_of(serials.clone()).await?;
-                serials.retain(|serial| !spent.contains(serial));
-                ended.push((op, serials));
-            }
-        }
-        Ok(ended)
     }
 
     /// Puts a request of this `redemption` in flight again, if the ledger may have lost it unpaid.

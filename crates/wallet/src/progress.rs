@@ -55,8 +55,6 @@ pub enum Failure {
          meanwhile. Restore again to bring it here"
     )]
     DepositMissed(Amount),
-    #[error("the mint lost its record of this redemption. A restore took back what was not spent")]
-    GivenUp,
 }
 
 /// Why an operation has neither succeeded nor failed here, and will not.
@@ -133,7 +131,6 @@ impl Failure {
     pub fn code(&self) -> u16 {
         match self {
             Self::Reserve(refusal) => harbormint_reserve::Error::from(*refusal).code(),
-            Self::GivenUp => 736,
             Self::Spent { .. } | Self::DepositMissed(_) => Conflict::InputSpent.code(),
             Self::Closed(why) => why.code(),
             Self::PartlyPaid { .. } => 723,

@@ -192,7 +192,6 @@ impl Wallet {
                 .await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
         found.sort_by_key(|it| matches!(it, Found::Locked { is_claimed: false, .. }));
-        let given_up = self.given_up(network, &past).await?;
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
@@ -205,12 +204,6 @@ impl Wallet {
             self.store.set_met_other_device(false)?;
             // After a loss the notices are read again, and those of these requests are then no news.
             past.iter().try_for_each(|it| self.store.add_own_notice(it.tag.notice_id()))?;
-            for (redemption, serials) in given_up {
-                for serial in serials {
-                    self.store.move_note(serial, State::Received, operation.number)?;
-                }
-                self.store.save(&redemption)?;
-            }
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
             self.end_deposits(&others.map(|it| it.record.inputs_digest).collect())?;
             match transfers {

@@ -1,14 +1,12 @@
 // The last step of a redemption. Guardians deliver the receipts too, but the wallet wants the reserve's word.
 
-import { believe, Code, ignoreSilence } from "../errors.ts";
+import { believe } from "../errors.ts";
 import { LEAP_POSITIONS } from "../limits.ts";
-import type { Hex } from "../protocol/borsh.ts";
 import { notesIn } from "../protocol/request.ts";
 import type { Context } from "./context.ts";
 import { fail } from "./endings.ts";
 import { moveTo, paidOut, type Operation } from "./operation.ts";
-import { markSeen, operationAt, operationsBetween } from "./past.ts";
-import { gather } from "./pile.ts";
+import { markSeen } from "./past.ts";
 import type { Consequence } from "./steps.ts";
 
 /** The reserve pays no request that the mint has given up in a loss. That very request is then made again. */
@@ -47,44 +45,6 @@ export async function deliver(
     moveTo(it, { status: "done" });
   };
 }
-
-/**
- * Ends the redemptions that are not `filed` or paid, and whose requests an earlier release did not keep. Their
- * notes are among the `unspent` ones that the wallet no longer has. It forgets those, so that a search collects them.
- */
-export async function endGivenUp(
-  { reserve, mint, store }: Context,
-  filed: Set<Hex>,
-  unspent: Hex[],
-): Promise<void> {
-  const { losses = 0, operations } = await store.read();
-  for (const { number, receipts, unpaid } of operations.filter((it) => it.step === "delivering")) {
-    const lost = new Set<Hex>();
-    for (const receipt of receipts) {
-      const { id, position } = receipt.fact;
-      if (position / LEAP_POSITIONS >= losses || unpaid?.[id] || filed.has(id)) continue;
-      const isPaid = await reserve.impatient.payOut(mint.id, receipt, true).catch(ignoreSilence);
-      if (isPaid === false) lost.add(id);
-    }
-    if (lost.size === 0) continue;
-    await store.update((purse) => {
-      const redemption = operationAt(purse, number);
-      if (redemption.status !== "pending") return;
-      const dropped = new Set(unspent);
-      for (const { serial } of gather(purse).notes) dropped.delete(serial);
-      for (const { notes, padding = [] } of operationsBetween(purse, 0))
-        for (const { serial } of [...notes, ...padding]) dropped.delete(serial);
-      markSeen(purse, dropped, false);
-      redemption.revision++;
-      redemption.receipts = redemption.receipts.filter(({ fact }) => !lost.has(fact.id));
-      redemption.lost = redemption.amount - paidOut(redemption);
-      fail(purse, redemption, Code.givenUp, TAKEN_BACK);
-    });
-  }
-}
-
-const TAKEN_BACK =
-  "The mint lost its record of this redemption. The restore takes back what is not spent.";
 
 const GIVEN_UP =
   "The mint lost its record of this redemption, and refuses it now. Restore the wallet to get back what is not spent.";
