@@ -45,7 +45,9 @@ fn assert_serves_without(stage: &mut Stage, kinds: &[&str], bytes: u64) {
     assert!(compiler.status().unwrap().success());
 
     let mut inodes = String::from(",");
-    for file in kinds.iter().flat_map(|kind| folder::files(&data.join(kind))) {
+    let files = kinds.iter().flat_map(|kind| folder::files(&data.join(kind)));
+    // A kill can leave a new file empty, and so with no sector to go bad.
+    for file in files.filter(|file| fs::metadata(file).unwrap().len() > 0) {
         let inode = fs::metadata(&file).unwrap().ino();
         // Or a new file could get its number.
         fs::hard_link(file, data.with_extension(inode.to_string())).unwrap();
