@@ -431,3 +431,4 @@ All are mended unless they say otherwise.
 - [621](bug-621-upgrade-tried-twice.md): an upgrade that was backed out made true folders count as copies.
 - [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits. **Partly mended.**
 - [630](bug-630-paid-during-a-restore.md): a request that is paid during a restore is paid again. **Open.**
+- [631](bug-631-busy-backup-of-a-shop.md): a shop's backup says `spent` if deliveries overlap. **Open.**

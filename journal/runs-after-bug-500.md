@@ -34,6 +34,7 @@ The median is 11 to 14 ms longer, where it was 6 to 8 before. [Bug 475](bug-475-
 Those in Rust on real processes, up to bug 614, ran 20 times, four runs at once, at loads of about 150. All passed but one.
 The expected failure of [bug 432](bug-432-backup-without-state.md) failed twice for another reason. One backup's log ended before its guardian's row, so it counted as a copy.
 It led, so the mint opened late, and the second spend missed its short wait. The backups now reach every row, and the test waits for the mint to open or for all to call themselves copies.
+A separate review found its assertions as strict, but its story narrower: no original is upgraded in it. A fix of 432 must test that too.
 
 `a_guardian_starts_although_a_files_header_cannot_be_read` passed those 20 runs, and then failed in CI, and in 22 of 120 runs with 30 at once. The guardian came back, but as a lost disk.
 The kill had left its newest file of votes empty. The test's bad disk then failed the header that the guardian had just written there, and so it distrusted its votes. The test now spares empty files, and asserts what it did.
