@@ -38,3 +38,5 @@ A separate review found its assertions as strict, but its story narrower: no ori
 
 `a_guardian_starts_although_a_files_header_cannot_be_read` passed those 20 runs, and then failed in CI, and in 22 of 120 runs with 30 at once. The guardian came back, but as a lost disk.
 The kill had left its newest file of votes empty. The test's bad disk then failed the header that the guardian had just written there, and so it distrusted its votes. The test now spares empty files, and asserts what it did.
+
+The browser test of a closed keyset failed once in CI, with "port 17536 is taken". It let go of its block of ports while it restarted its mint, and another test could take that. It now holds the lock throughout.

@@ -1,7 +1,10 @@
 // A mint that went back to a disk image together with its reserve and every other witness, so that its keyset is overdrawn.
 
 import assert from "node:assert/strict";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
 import { cpSync, linkSync } from "node:fs";
+import { createServer } from "node:net";
 import { basename, join } from "node:path";
 import { after, test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
@@ -19,7 +22,7 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   };
   const spendable = async (wallet: Wallet) => (await wallet.overview()).balance.spendable;
 
-  await mint.start();
+  await mint.start("--first-port", String((await lockPorts()) + 1));
   await mint.restart("mint", () =>
     takeImage(join(mint.folder, "mint"), join(mint.folder, "backup")),
   );
@@ -60,4 +63,13 @@ function takeImage(original: string, image: string): void {
     return !isAnchor;
   };
   cpSync(original, image, { recursive: true, filter });
+}
+
+/** Locks one of the blocks of `crates/devnet/src/ports.rs`, so that no other test takes it during a restart. */
+async function lockPorts(): Promise<number> {
+  for (;;) {
+    const first = 128 * randomInt(80, 187);
+    const lock = createServer().listen(first, "127.0.0.1").unref();
+    if (await once(lock, "listening").catch(() => false)) return first;
+  }
 }
