@@ -47,7 +47,8 @@ async def restart_from_a_moved_survivor(s: Stage) -> None:
     await s.traffic(2, 10)
     await s.ledger_is_whole(3, what := "the survivor has moved")
     lose_disks(s, others)
-    if await approve(s, s.some(T), "seal", 0) and await approve(s, s.some(T), "restart", 0):
+    restart = ("restart", 0, "--accept-risk")
+    if await approve(s, s.some(T), "seal", 0) and await approve(s, s.some(T), *restart):
         await all_go_live(s, 33, "after a signed restart all go live", what)
         await s.ledger_is_whole(3, what)
 

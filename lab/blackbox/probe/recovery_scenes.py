@@ -124,11 +124,12 @@ async def signed_restarts(s):
         await s.denies_nothing(1, what := f"{count} disks lost", 5)
         if not await approve(s, s.some(T), "seal", era):
             return
-        await approve(s, (operators := s.some(T))[1:], "restart", era)
+        restart = ["restart", era] + ["--accept-risk"] * (count >= T)
+        await approve(s, (operators := s.some(T))[1:], *restart)
         s.ok(33, "four operators cannot restart", await s.rig.unready(within=3), what)
         s.rig.reboot(*EVERYONE, "reserve")
         s.rig.start(*EVERYONE, "reserve")
-        if not (await approve(s, operators[:1], "restart", era) and await is_sound(s, what)):
+        if not (await approve(s, operators[:1], *restart) and await is_sound(s, what)):
             return
     balances = [await old.spendable(), await new.spendable()]
     s.ok(52, "a restore notice outlasts signed restarts", balances == [0, 1000], balances)

@@ -26,6 +26,8 @@ pub struct Survey {
 pub struct Choices {
     /// To go on although the ledger lacks something that the mint has signed for.
     pub accept_loss: bool,
+    /// To go on although nothing rules that out. It writes nothing off, so a lost receipt still halts the mint.
+    pub accept_risk: bool,
     /// The guardians whose silence, longer ledger or halt is not to hold up the restart. They may be lying.
     pub without: BTreeSet<GuardianId>,
 }
@@ -91,6 +93,13 @@ pub enum Objection {
          backups are left, add `--accept-loss`"
     )]
     NoOriginal,
+    #[error(
+        "the ledger may lack receipts that the reserve has not heard of, so spent notes may be spent \
+         again. It takes {needed} original folders to rule that out, and this mint has {originals}. \
+         Start any other that is left. If there is none, add `--accept-risk`: a lost receipt that \
+         turns up then halts the mint. `--accept-loss` would give it up unseen"
+    )]
+    FewOriginals { originals: usize, needed: usize },
 }
 
 impl Survey {
@@ -145,6 +154,10 @@ impl Survey {
         if let Some(loss) = self.loss(own, &choices.without).filter(|_| !choices.accept_loss) {
             return Err(loss);
         }
+        let accepts_risk = choices.accept_risk || choices.accept_loss;
+        if let Some(risk) = self.risk(&choices.without).filter(|_| !accepts_risk) {
+            return Err(risk);
+        }
         let Inventory { era: previous, height, block, ledger, .. } = *own;
         let writes_off = choices.accept_loss;
         Ok(Motion::Restart(Restart { previous, height, block, ledger, writes_off }))
@@ -166,14 +179,23 @@ impl Survey {
     /// Emptied folders fetch their ledger from any other. So with no original it does not help that
     /// the copy is left out, or has been stopped.
     fn copies(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
-        let originals = self.heeded(without).filter(|it| it.1.provenance == Provenance::Original);
-        let (originals, needed) = (originals.count(), self.originals_min);
+        let (originals, needed) = (self.count_originals(without), self.originals_min);
         match self.heeded(without).find(|(_, it)| it.provenance == Provenance::Copy) {
             Some((guardian, _)) if originals < needed => {
                 Some(Objection::Copies { guardian, originals, needed })
             }
             _ => (originals == 0).then_some(Objection::NoOriginal),
         }
+    }
+
+    /// Why a loss cannot be ruled out, though there is no sign of one.
+    fn risk(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
+        let (originals, needed) = (self.count_originals(without), self.originals_min);
+        (originals < needed).then_some(Objection::FewOriginals { originals, needed })
+    }
+
+    fn count_originals(&self, without: &BTreeSet<GuardianId>) -> usize {
+        self.heeded(without).filter(|it| it.1.provenance == Provenance::Original).count()
     }
 
     /// Who has the longest ledger, and its height.
@@ -253,10 +275,28 @@ mod tests {
 
     fn restart(survey: &Survey, accept_loss: bool, without: &[u8]) -> Result<u64, Objection> {
         let without = without.iter().copied().map(GuardianId).collect();
-        match survey.restart(GuardianId(0), &Choices { accept_loss, without })? {
+        match survey
+            .restart(GuardianId(0), &Choices { accept_loss, accept_risk: false, without })?
+        {
             Motion::Restart(restart) => Ok(restart.height),
             other => panic!("{other:?}"),
         }
+    }
+
+    fn restart_at_risk(survey: &Survey) -> Result<Motion, Objection> {
+        survey.restart(GuardianId(0), &Choices { accept_risk: true, ..Choices::default() })
+    }
+
+    const ONE_ORIGINAL: Objection = Objection::FewOriginals { originals: 1, needed: 2 };
+
+    #[test]
+    fn at_most_f_originals_are_a_risk_whose_acceptance_writes_nothing_off() {
+        let survivor = survey(true, &[6; 4], |id, it| {
+            it.provenance = if id == 3 { Provenance::Original } else { Provenance::Blank };
+        });
+        assert_eq!(restart(&survivor, false, &[]), Err(ONE_ORIGINAL));
+        assert_eq!(restart(&survivor, true, &[]), Ok(6));
+        assert!(matches!(restart_at_risk(&survivor), Ok(Motion::Restart(it)) if !it.writes_off));
     }
 
     /// W14 of the model.
@@ -313,12 +353,12 @@ mod tests {
         };
         let copies = Objection::Copies { guardian: GuardianId(3), originals: 1, needed: 2 };
         let one = of([Original, Blank, Blank, Copy]);
-        assert_eq!(restart(&one, false, &[]), Err(copies));
+        assert_eq!(restart(&one, false, &[]), Err(copies.clone()));
+        assert_eq!(restart_at_risk(&one), Err(copies));
         assert_eq!(restart(&one, true, &[]), Ok(6));
-        assert_eq!(restart(&one, false, &[3]), Ok(6));
+        assert_eq!(restart(&one, false, &[3]), Err(ONE_ORIGINAL));
         assert_eq!(restart(&of([Blank; 4]), false, &[]), Err(Objection::NoOriginal));
         let survivor = of([Blank, Blank, Blank, Original]);
-        assert_eq!(restart(&survivor, false, &[]), Ok(6));
         assert_eq!(restart(&survivor, false, &[3]), Err(Objection::NoOriginal));
         assert_eq!(restart(&of([Copy, Copy, Original, Original]), false, &[]), Ok(6));
     }

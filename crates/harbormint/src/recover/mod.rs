@@ -42,6 +42,9 @@ enum Step {
         /// Go on although receipts are lost. The notes that they spent can then be spent again.
         #[arg(long)]
         accept_loss: bool,
+        /// Go on although a loss cannot be ruled out. A lost receipt that turns up halts the mint.
+        #[arg(long)]
+        accept_risk: bool,
         /// Do not wait for these guardians, nor heed their longer ledgers or their halts.
         #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
         without: Vec<u8>,
@@ -60,9 +63,10 @@ impl Command {
             match self.step {
                 None => restart::show(&operator).await,
                 Some(Step::Seal { era }) => restart::seal(&operator, era).await,
-                Some(Step::Restart { era, accept_loss, without }) => {
+                Some(Step::Restart { era, accept_loss, accept_risk, without }) => {
                     let without = without.into_iter().map(GuardianId).collect();
-                    restart::restart(&operator, era, &Choices { accept_loss, without }).await
+                    let choices = Choices { accept_loss, accept_risk, without };
+                    restart::restart(&operator, era, &choices).await
                 }
                 Some(Step::Adopt) => adopt::adopt(&operator).await,
                 Some(Step::Withdraw) => operator.approve(None).await.map(drop),

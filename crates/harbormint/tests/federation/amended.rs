@@ -247,15 +247,10 @@ fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved(
         for page in ["/amendments/1", "/ballots"] {
             assert!(local.get(guardian(0), page).unwrap_err().to_string().contains("503"));
         }
-        let recover = |operator, step: &str| {
-            let mut command = Command::new(PROGRAM);
-            command
-                .args(["recover", step, "0", "--keys"])
-                .arg(local.layout().keys(guardian(operator)));
-            String::from_utf8(command.output().unwrap().stdout).unwrap()
-        };
-        for (step, done) in [("seal", "Era 0 is sealed"), ("restart", "has begun")] {
-            wait_until(|| (0..3).any(|operator| recover(operator, step).contains(done)));
+        let steps = [("seal 0", "Era 0 is sealed"), ("restart 0 --accept-risk", "has begun")];
+        for (step, done) in steps {
+            let take = |operator| crate::restart::recover(local, operator, step);
+            wait_until(|| (0..3).any(|operator| take(operator).is_ok_and(|it| it.contains(done))));
         }
         member.reissue(&notes).await;
     });

@@ -308,8 +308,7 @@ fn a_signed_restart_from_the_only_backup_takes_an_accepted_loss_though_that_is_l
 
 /// Guardian 3 and the reserve miss a receipt, and then its three signers lose their disks.
 #[test]
-fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_loss_is_accepted() {
-    let mut is_lost = false;
+fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_risk_is_accepted() {
     with_federation(4, async |local, member| {
         let spent = member.deposit(&[3]).await;
         secure(local, &member).await;
@@ -323,14 +322,14 @@ fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_loss_is_accept
         start(local, ALL);
 
         (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
-        let ask = || recover(local, 0, "restart 0");
-        wait_until(|| ask().err().is_none_or(|said| said.contains("--accept-loss")));
-        if !ask().is_err_and(|said| said.contains("--accept-loss")) {
-            restart(local, 0, ALL, "");
-            is_lost = member.are_spent(&spent).await == [false];
+        for operator in ALL {
+            wait_until(|| {
+                let said = recover(local, operator, "restart 0").expect_err("it is approved");
+                said.contains("takes 2 original folders") && said.contains("--accept-risk")
+            });
         }
+        restart(local, 0, ALL, "--accept-risk");
     });
-    harbormint_known_bug::fails(210, "unspent again", || assert!(!is_lost, "it is unspent again"));
 }
 
 #[test]

@@ -71,7 +71,7 @@ fn six_disks_of_seven_are_lost_and_then_six_again() {
             lose(local, lost.clone());
             start(local, lost.clone());
             assert_closed(local, &member, lost, &history.spent).await;
-            restart(local, era, 1..6, "");
+            restart(local, era, 1..6, "--accept-risk");
             assert_eq!(local.settled_status().unwrap().mark, before);
             history.check(&member).await;
         }
@@ -285,7 +285,7 @@ fn a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it() {
         lose(local, 1..3);
         local.start(Node::Reserve).unwrap();
         start(local, 0..3);
-        restart(local, 0, 0..3, "--without 3");
+        restart(local, 0, 0..3, "--accept-risk --without 3");
 
         let receipt = lost.served.last().unwrap().1.receipt.clone();
         let show = Query::Show(Box::new(receipt.clone().into()));

@@ -76,9 +76,10 @@ impl Cluster {
         }
         let survey =
             Survey::new(&federation, minutes.eras.clone(), &ready(reserve.rows()), inventories);
+        let choices = Choices { accept_risk: true, ..Choices::default() };
         for id in signers {
             let motion = match minutes.eras.is_sealed() {
-                true => survey.restart(id, &Choices::default()).ok(),
+                true => survey.restart(id, &choices).ok(),
                 false => survey.seal().ok(),
             };
             if motion.is_some() && minutes.approval_of(id).is_none_or(|it| it.motion != motion) {
