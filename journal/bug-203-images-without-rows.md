@@ -23,7 +23,7 @@ So every guardian does in B what it does in A. One of three promises must give w
 We keep the first two, since the brief promises safety only up to f. The same pair fits a reserve that goes back to T with the images, if it is an image too, or a copy that its keeper has confirmed.
 One that knows that it is a copy [opens nobody](bug-431-rows-of-a-copied-reserve.md).
 
-A backup that `c2d3a44` wrote has no anchor, and passes as an image does. Somebody outside may have heard of the upgrade, so it could be told apart, but it is not: [bug 432](bug-432-backup-without-state.md) is open for it.
+A backup that `c2d3a44` wrote has no anchor, and passes as an image does. That ends once the reserve has heard of the upgrade: [bug 432](bug-432-backup-without-state.md).
 
 Only a witness that does not go back helps: a member's receipt, which [halts the mint however late it is shown](bug-202-late-receipt.md), a gateway's, or a counter in hardware.
 

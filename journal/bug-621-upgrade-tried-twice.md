@@ -9,7 +9,7 @@
 **The fix.** That part is undone, and kept as [a patch](bug-432-first-height.patch). A folder without an anchor is judged by the height of this start, unless it first came empty.
 The folder does not say which program added its blocks. A record of each block that this one fetches might, and has not been built.
 
-**What it costs.** A backup of `c2d3a44` that fetches the block of its row passes at its next start. It takes more than f of them to lose a receipt.
+**What it costs.** A backup of `c2d3a44` that fetches the block of its row passes at its next start, unless that row came from an upgraded folder. It takes more than f of them to lose a receipt.
 
 **What remains.** A folder that was empty at the first try, and that `c2d3a44` then filled, still waits for a fresh block or `--confirm-copy` after a reboot.
 

@@ -94,6 +94,33 @@ fn each_guardians_highest_row_outlasts_a_restart() {
     });
 }
 
+#[test]
+fn only_its_guardian_says_that_a_row_is_anchored_and_only_a_higher_row_takes_that_back() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let anchored = |branch, signer: usize| {
+        row(&cast, 0, 5, branch).with_anchor(&cast.dealt.guardians[signer].identity)
+    };
+    let [plain, higher] = [5, 6].map(|height| row(&cast, 0, height, 0));
+    run(&cast, folder.path(), async |reserve, url| {
+        assert_eq!(reserve.put_row(anchored(0, 1)).await, Err(Rejection::BadSignature.into()));
+        for (put, kept) in [
+            (&plain, &plain),
+            (&anchored(1, 0), &plain),
+            (&anchored(0, 0), &anchored(0, 0)),
+            (&plain, &anchored(0, 0)),
+            (&higher, &higher),
+        ] {
+            reserve.put_row(put.clone()).await.unwrap();
+            assert_eq!(reserve.rows().await.unwrap().of(GuardianId(0)), Some(kept));
+            // An earlier release could not verify a longer statement.
+            let (mint, nonce) = (cast.dealt.federation.id(), Nonce([0; 32]));
+            let answer = reqwest::get(format!("{url}/mints/{mint}/rows?nonce={nonce}")).await;
+            let answer = answer.unwrap().text().await.unwrap();
+            assert!(answer.contains("signature") && !answer.contains("anchored"), "{answer}");
+        }
+    });
+}
+
 /// The reserve stops as soon as it has taken the row.
 #[test]
 fn a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder() {

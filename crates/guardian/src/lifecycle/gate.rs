@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     lineage::{BlockId, Fit, Lineage},
-    securing::{Anchored, provenance},
+    securing::{Anchored, OwnRow, provenance},
 };
 use crate::{Error, era::Provenance};
 
@@ -112,12 +112,13 @@ impl Testimony<'_> {
         }
         // Both may be stale, since a guardian that cannot reach the reserve goes on.
         // A row may be ahead of what a kill left in the log, and a run file never is.
-        let own_row = self.own_row().filter(|_| opener == Witness::Reserve);
+        let own_row = self.own_row().filter(|it| opener == Witness::Reserve || it.is_anchored);
         let folder = provenance(self.origin, (self.eras.current(), lineage.height()), own_row);
+        let has_row = own_row.is_some_and(|it| it.height > 0);
         Ok(match verdict {
             Ok(_) if folder == Provenance::Copy => Err(Wait::Copy),
             // The guardian has answered from another folder, maybe beyond its row.
-            Ok(_) if folder == Provenance::Blank && own_row > Some(0) => Err(Wait::Copy),
+            Ok(Witness::Reserve) if folder == Provenance::Blank && has_row => Err(Wait::Copy),
             Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
                 Err(Wait::ReserveCopy)
             }
@@ -147,8 +148,8 @@ impl Testimony<'_> {
         self.run_file.is_none() && self.rows.is_some_and(|it| !it.has_opened && it.rows.is_empty())
     }
 
-    fn own_row(&self) -> Option<u64> {
-        self.rows.map(|rows| rows.height_of(self.me))
+    fn own_row(&self) -> Option<OwnRow> {
+        self.rows.map(|rows| OwnRow::among(rows, self.me))
     }
 
     /// The blocks of the rows, and the one at which the era began.

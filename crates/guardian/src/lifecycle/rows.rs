@@ -8,7 +8,7 @@ use harbormint_ordering::{FinalBlock, Status};
 use harbormint_reserve::{Board, Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
-use super::securing::Securing;
+use super::securing::{OwnRow, Securing};
 use crate::{
     Error, Runtime,
     amend::show_links,
@@ -42,7 +42,7 @@ async fn read<E: Runtime>(
                 // The era takes no more answers, and the operators choose what the next begins
                 // with. So no folder is more current than the one that they have started.
                 if rows.is_frozen && rows.era == guardian.eras.current() {
-                    securing.anchor_for_next_era(rows.height_of(guardian.me)).await?;
+                    securing.anchor_for_next_era(OwnRow::among(&rows, guardian.me)).await?;
                 }
                 let federation = guardian.federation.clone();
                 let valid = guardian.pool.run(Stage::Chore, move |_| {
@@ -93,6 +93,7 @@ async fn write<E: Runtime>(
         }
         let began = context.current();
         let row = Row::sign(&keys.identity, federation.id(), *me, FinalBlock::clone(&cover));
+        let row = row.with_anchor(&keys.identity);
         let mut call = pin!(async {
             // The reserve takes a row to mean that it has missed no wind-down.
             let amendments = monitor.ballots.ledger.borrow().clone();

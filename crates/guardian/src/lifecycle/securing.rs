@@ -10,7 +10,8 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Anchoring, Folder, Origin};
 use harbormint_ordering::{Handle, Status};
-use harbormint_protocol::Era;
+use harbormint_protocol::{Era, GuardianId};
+use harbormint_reserve::Rows;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
@@ -26,19 +27,36 @@ use crate::{
 /// if it was empty then.
 pub(crate) type Anchored = (Era, u64, Provenance);
 
+/// What the reserve says of this guardian.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnRow {
+    /// How far it has come, or 0 if it has no row.
+    pub height: u64,
+    /// Whether its data folder had an anchor by then.
+    pub is_anchored: bool,
+}
+
+impl OwnRow {
+    pub fn among(rows: &Rows, me: GuardianId) -> Self {
+        let is_anchored = rows.of(me).is_some_and(|row| row.anchored.is_some());
+        Self { height: rows.height_of(me), is_anchored }
+    }
+}
+
 /// What a folder of this `origin` is, once its ledger has come to `height` in `era`.
 ///
-/// `own_row` is how far the reserve says that this guardian has come, if it has answered.
+/// `own_row` is `None` until the reserve has answered.
 pub(crate) fn provenance(
     origin: Origin<Anchored>,
     (era, height): (Era, u64),
-    own_row: Option<u64>,
+    own_row: Option<OwnRow>,
 ) -> Provenance {
     match origin {
         Origin::Unanchored((_, 0, _)) => Provenance::Blank,
         // An earlier release wrote it. What it has fetched in this run does not count.
         Origin::Unanchored((its_era, brought, _)) => match own_row {
-            Some(row) if row > brought || row > 0 && its_era != era => Provenance::Copy,
+            Some(row) if row.is_anchored || row.height > brought => Provenance::Copy,
+            Some(row) if row.height > 0 && its_era != era => Provenance::Copy,
             Some(_) => Provenance::Original,
             None => Provenance::Blank,
         },
@@ -139,7 +157,7 @@ impl<E: Runtime> Securing<E> {
     }
 
     /// Makes this folder the original of the next era. In this one it stays what it is.
-    pub(super) async fn anchor_for_next_era(&self, own_row: u64) -> Result<(), Error> {
+    pub(super) async fn anchor_for_next_era(&self, own_row: OwnRow) -> Result<(), Error> {
         let (anchor, _) = &mut *self.anchor.lock().await;
         let provenance = match anchor.origin()? {
             Origin::Original(_) => return Ok(()),

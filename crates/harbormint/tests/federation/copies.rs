@@ -372,12 +372,18 @@ fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
             ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
             fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
         }
+        forget_anchors_in_rows(local);
         local.start_all().unwrap();
     });
 }
 
-/// Makes each folder what a release without anchors would have left.
-fn forget_anchors(local: &Local) {
+fn forget_anchors_in_rows(local: &mut Local) {
+    change_reserve(local, "UPDATE guardian_rows SET row = substr(row, 1, length(row) - 64)");
+}
+
+/// Makes each folder and row what a release without anchors would have left.
+fn forget_anchors(local: &mut Local) {
+    forget_anchors_in_rows(local);
     for data in local.guardians().map(|node| local.layout().data(node)) {
         ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
         let standing = fs::read_dir(data.join("ordering-standing")).unwrap().flatten();
@@ -390,33 +396,69 @@ fn forget_anchors(local: &Local) {
 /// The backups reach every row, as when no request comes between the upgrade and the reserve's outage.
 #[test]
 fn backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded() {
-    harbormint_known_bug::fails(432, "a note is spent twice", || {
-        with_federation(4, async |local, member| {
-            let (spent, other) = (member.deposit(&[3]).await, member.deposit(&[3]).await);
-            local.kill(Node::Reserve).unwrap();
-            // Without a later change, a kill may leave a log behind its guardian's row.
-            member.reissue(&other).await;
-            local.settled_status().unwrap();
-            stop(local, ALL);
-            copy_all(local, "", "old");
-            start(local, ALL);
-            member.reissue(&spent).await;
-            power_off(local);
-            empty(local, ALL);
-            copy_all(local, "old", "");
-            forget_anchors(local);
-            local.start(Node::Reserve).unwrap();
-            start(local, ALL);
-            let phase = |number| local.status(guardian(number)).map(|it| it.phase).ok();
-            let all_are = |it| ALL.map(phase).all(|phase| phase == Some(it));
-            wait_until(|| all_are(Phase::Waiting(Wait::Copy)) || all_are(Phase::Live));
-            if !all_are(Phase::Waiting(Wait::Copy)) {
-                member.reissue(&spent).await;
-                panic!("a note is spent twice");
-            }
-            assert_stay_closed(local, &member, &spent).await;
-        });
+    with_federation(4, async |local, member| {
+        let spent = back_up_without_anchors(local, &member).await;
+        local.start_all().unwrap();
+        wait_until(|| count_unsecured(local) == 0);
+        local.kill(Node::Reserve).unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        move_all(local, "", "true");
+        copy_all(local, "old", "");
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+        assert_stay_closed(local, &member, &spent).await;
+        power_off(local);
+        start(local, ALL);
+        wait_at_gate(local, ALL, |wait| wait == Wait::Copy);
+
+        power_off(local);
+        empty(local, ALL);
+        move_all(local, "true", "");
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&spent).await, [true]);
     });
+}
+
+#[test]
+fn backups_of_a_release_without_anchors_stay_closed_though_the_reserve_has_missed_the_upgrade() {
+    let mut is_lost = false;
+    with_federation(4, async |local, member| {
+        let spent = back_up_without_anchors(local, &member).await;
+        start(local, ALL);
+        member.reissue(&spent).await;
+        power_off(local);
+        empty(local, ALL);
+        copy_all(local, "old", "");
+        local.start(Node::Reserve).unwrap();
+        is_lost = opens(local);
+        if is_lost {
+            member.reissue(&spent).await;
+        }
+    });
+    harbormint_known_bug::fails(432, "spent twice", || assert!(!is_lost, "it is spent twice"));
+}
+
+/// Starts all guardians. Returns whether they open, or else wait as copies.
+fn opens(local: &mut Local) -> bool {
+    start(local, ALL);
+    let phase = |number| local.status(guardian(number)).map(|it| it.phase).ok();
+    let all_are = |it| ALL.map(phase).all(|phase| phase == Some(it));
+    wait_until(|| all_are(Phase::Waiting(Wait::Copy)) || all_are(Phase::Live));
+    all_are(Phase::Live)
+}
+
+/// Leaves the servers off, with folders and backups of an earlier release. Returns unspent notes.
+async fn back_up_without_anchors(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let (notes, other) = (member.deposit(&[3]).await, member.deposit(&[3]).await);
+    local.kill(Node::Reserve).unwrap();
+    // Without a later change, a kill may leave a log behind its guardian's row.
+    member.reissue(&other).await;
+    local.settled_status().unwrap();
+    stop(local, ALL);
+    forget_anchors(local);
+    copy_all(local, "", "old");
+    notes
 }
 
 /// Leaves the reserve and the guardians off. Returns notes whose spend no row or folder holds.

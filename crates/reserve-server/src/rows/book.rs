@@ -1,5 +1,6 @@
 //! The rules for rows, and their tables.
 
+use borsh::BorshDeserialize;
 use harbormint_protocol::{Deposit, Eras, Federation, FederationId, TransferId, decode, encode};
 use harbormint_reserve::{Rejection, Row, Rows};
 use rusqlite::{Connection, Result};
@@ -23,6 +24,15 @@ impl ValidRow {
     pub fn verify(federation: &Federation, row: Row) -> Result<Self, Rejection> {
         row.verify(federation).then_some(Self(row)).ok_or(Rejection::BadSignature)
     }
+}
+
+fn to_stored(row: &Row) -> Vec<u8> {
+    encode(row).into_iter().chain(row.anchored.into_iter().flat_map(|it| it.0)).collect()
+}
+
+fn from_stored(mut bytes: &[u8]) -> Option<Row> {
+    let row = Row::deserialize(&mut bytes).ok()?;
+    Some(Row { anchored: decode(bytes).ok(), ..row })
 }
 
 /// Migrates a database from before there were rows. Any mint that has had a deposit may have opened.
@@ -57,7 +67,7 @@ impl Book {
         let mut rows = Vec::new();
         for bytes in self.tables.0.prepare_cached(query)?.query_map([mint.0], |it| it.get(0))? {
             let bytes: Vec<u8> = bytes?;
-            rows.extend(decode::<Row>(&bytes).ok().filter(|row| row.block.era == era));
+            rows.extend(from_stored(&bytes).filter(|row| row.block.era == era));
         }
         let opened = self.tables.read("SELECT 1 FROM opened WHERE mint = ?", [mint.0], |_| Ok(()));
         // A copy may be from before the mint opened.
@@ -70,6 +80,7 @@ impl Book {
     }
 
     /// Keeps the higher of `row` and its guardian's earlier one, which gives way if it has rotted.
+    /// Of two for one block, it keeps the one that is anchored.
     ///
     /// A guardian takes success to mean that a stored row covers its block.
     pub(super) fn put_row(
@@ -82,9 +93,13 @@ impl Book {
             return Ok(Err(Rejection::ClosedEra));
         }
         let is_sound = |kept: &Row| self.federations().any(|it| it.id() == mint && kept.verify(it));
+        let adds_anchor = |kept: &Row| {
+            kept.block.cut == row.block.cut && kept.anchored.is_none() && row.anchored.is_some()
+        };
         let stays = |kept: &Row| {
             kept.guardian == row.guardian
                 && kept.block.height() >= row.block.height()
+                && !adds_anchor(kept)
                 && (*kept == row || is_sound(kept))
         };
         if rows.iter().any(stays) {
@@ -92,6 +107,6 @@ impl Book {
         }
         self.note_opened(mint)?;
         let insert = "INSERT OR REPLACE INTO guardian_rows VALUES (?, ?, ?)";
-        self.tables.write(insert, (mint.0, row.guardian.0, encode(&row))).map(Ok)
+        self.tables.write(insert, (mint.0, row.guardian.0, to_stored(&row))).map(Ok)
     }
 }

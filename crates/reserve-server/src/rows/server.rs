@@ -10,11 +10,13 @@ use axum::{
     },
     routing::post,
 };
+use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::FederationId;
 use harbormint_reserve::{
     FreshRows, Row, StoredRow,
     wire::{Challenge, Hex, Signed},
 };
+use serde::Deserialize;
 
 use super::book::ValidRow;
 use crate::{
@@ -26,14 +28,22 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new().route("/mints/{mint}/rows", post(put_row).get(rows))
 }
 
+/// The part of a row that comes in the query, where a reserve of an earlier release overlooks it.
+#[derive(Deserialize)]
+struct Beside {
+    anchored: Option<Signature>,
+}
+
 async fn put_row(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
     path: Result<Path<FederationId>, PathRejection>,
     query: Result<Query<Challenge>, QueryRejection>,
+    beside: Result<Query<Beside>, QueryRejection>,
     body: Result<Json<Hex<Row>>, JsonRejection>,
 ) -> Reply<Option<Signed<StoredRow>>> {
     let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let row = Row { anchored: beside.map_err(malformed)?.anchored, ..row };
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
     let (guardian, signature) = (row.guardian, row.signature);
@@ -57,5 +67,5 @@ async fn rows(
         (path.map_err(malformed)?, query.map_err(malformed)?);
     let payment = caller.book.pay(price::page(desk.federation(mint)?.n(), 1)).await;
     let rows = desk.call(payment, move |book| book.rows(mint)).await?;
-    Ok(Json(desk.sign(FreshRows { mint, nonce, rows })))
+    Ok(Json(desk.sign(FreshRows::new(mint, nonce, rows))))
 }

@@ -2,13 +2,14 @@
 
 use harbormint_protocol::Nonce;
 
-use super::{FreshRows, Row, RowKeeper, Rows, StoredRow};
+use super::{ASKS_FOR_ANCHORS, FreshRows, Row, RowKeeper, Rows, StoredRow};
 use crate::{Error, HttpReserve, client::forged, wire::Hex};
 
 impl RowKeeper for HttpReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
         let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
-        let path = format!("/mints/{mint}/rows?nonce={nonce}");
+        let anchored = row.anchored.map(|it| format!("&anchored={it}")).unwrap_or_default();
+        let path = format!("/mints/{mint}/rows?nonce={nonce}{anchored}");
         if let Some(signed) = self.post(&path, &Hex(row.clone())).await? {
             let stored = StoredRow { mint, nonce, signature: row.signature };
             return self.open(signed, |said: &StoredRow| *said == stored).map(drop);
@@ -21,9 +22,11 @@ impl RowKeeper for HttpReserve {
     }
 
     async fn rows(&self) -> Result<Rows, Error> {
-        let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
+        let (mint, mut nonce) = (self.federation.id(), Nonce(rand::random()));
+        nonce.0[..ASKS_FOR_ANCHORS.len()].copy_from_slice(ASKS_FOR_ANCHORS);
         let signed = self.get(format!("/mints/{mint}/rows?nonce={nonce}")).await?;
         // A recording of an earlier answer would let an old data folder pass.
-        Ok(self.open(signed, |said: &FreshRows| said.mint == mint && said.nonce == nonce)?.rows)
+        let is_fresh = |said: &FreshRows| said.mint == mint && said.nonce == nonce;
+        Ok(self.open(signed, is_fresh)?.into_rows())
     }
 }

@@ -38,6 +38,10 @@ pub struct Row {
     pub block: FinalBlock,
     /// By the guardian's identity key, so that nobody else can replace its row.
     pub signature: Signature,
+    /// The guardian's word that its data folder had an anchor. Earlier releases read rows too, so
+    /// this travels beside the row.
+    #[borsh(skip)]
+    pub anchored: Option<Signature>,
 }
 
 /// All that the reserve knows of a mint's history.
@@ -67,6 +71,27 @@ pub struct FreshRows {
     /// As they were after the call came.
     #[serde(with = "hex_borsh")]
     pub rows: Rows,
+    /// Each row's [`Row::anchored`], if the nonce asks for them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(serialize_with = "trailing::serialize")]
+    anchored: Vec<Option<Signature>>,
+}
+
+/// How such a nonce begins. The reserve signs it, so nobody on the way can drop the question.
+const ASKS_FOR_ANCHORS: &[u8] = b"anchors?";
+
+impl FreshRows {
+    /// The answer to a call with `nonce`.
+    pub fn new(mint: FederationId, nonce: Nonce, rows: Rows) -> Self {
+        let asked_for = rows.rows.iter().filter(|_| nonce.0.starts_with(ASKS_FOR_ANCHORS));
+        Self { mint, nonce, anchored: asked_for.map(|row| row.anchored).collect(), rows }
+    }
+
+    fn into_rows(self) -> Rows {
+        let Self { mut rows, anchored, .. } = self;
+        rows.rows.iter_mut().zip(anchored).for_each(|(row, it)| row.anchored = it);
+        rows
+    }
 }
 
 impl Statement for FreshRows {
@@ -89,9 +114,14 @@ impl Statement for StoredRow {
 }
 
 impl Rows {
+    /// The row of `guardian`.
+    pub fn of(&self, guardian: GuardianId) -> Option<&Row> {
+        self.rows.iter().find(|row| row.guardian == guardian)
+    }
+
     /// The height of `guardian`'s row, or 0 if it has none.
     pub fn height_of(&self, guardian: GuardianId) -> u64 {
-        self.rows.iter().find(|row| row.guardian == guardian).map_or(0, |row| row.block.height())
+        self.of(guardian).map_or(0, |row| row.block.height())
     }
 }
 
@@ -103,14 +133,26 @@ impl Row {
         guardian: GuardianId,
         block: FinalBlock,
     ) -> Self {
-        Self { guardian, signature: identity.sign(&message(mint, &block)), block }
+        Self { guardian, signature: identity.sign(&message(mint, &block)), block, anchored: None }
+    }
+
+    /// Adds its guardian's word that it comes from a data folder with an anchor.
+    pub fn with_anchor(self, identity: &SigningKey) -> Self {
+        Self { anchored: Some(identity.sign(&self.anchored_message())), ..self }
+    }
+
+    fn anchored_message(&self) -> [u8; 32] {
+        hash("harbormint/1/anchored-row", &self.signature).0
     }
 
     /// Whether its guardian has signed it, and its block is final.
     pub fn verify(&self, federation: &Federation) -> bool {
         let message = message(federation.id(), &self.block);
         let guardian = federation.guardian(self.guardian);
-        guardian.is_some_and(|it| it.identity.verify(&message, &self.signature))
+        let has_signed =
+            |said, signature| guardian.is_some_and(|it| it.identity.verify(&said, &signature));
+        has_signed(message, self.signature)
+            && self.anchored.is_none_or(|it| has_signed(self.anchored_message(), it))
             && self.block.verify(federation)
     }
 }

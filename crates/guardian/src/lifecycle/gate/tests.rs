@@ -21,7 +21,12 @@ fn id(at: (u64, u8)) -> BlockId {
 
 fn rows(blocks: &[(u64, u8)]) -> Rows {
     let signature = Signature([0; 64]);
-    let row = |(id, at): (u8, &_)| Row { guardian: GuardianId(id), block: block(*at), signature };
+    let row = |(id, at): (u8, &_)| Row {
+        guardian: GuardianId(id),
+        block: block(*at),
+        signature,
+        anchored: None,
+    };
     let rows = (0..).zip(blocks).map(row).collect();
     Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows, is_copy: false }
 }
@@ -138,6 +143,21 @@ fn the_rows_open_a_folder_without_an_anchor_only_if_it_came_with_its_guardians_r
         assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
         assert_eq!(judge(10, Testimony { me: GuardianId(2), ..with(None) }), Ok(Reserve));
     }
+}
+
+#[test]
+fn a_folder_without_an_anchor_is_a_copy_if_its_guardians_row_came_from_one_with() {
+    let mut rows = rows(&[(8, OURS), (8, OURS)]);
+    rows.rows[0].anchored = Some(Signature([0; 64]));
+    let with = |brought, file| Testimony {
+        origin: Origin::Unanchored((Era::FIRST, brought, Provenance::Blank)),
+        ..heard(file, Some(&rows))
+    };
+    let file = Some((8, OURS));
+    assert_eq!(judge(10, with(10, None)), Err(Wait::Copy));
+    assert_eq!(judge(10, with(10, file)), Err(Wait::Copy));
+    assert_eq!(judge(10, with(0, file)), Ok(RunFile));
+    assert_eq!(judge(10, Testimony { me: GuardianId(1), ..with(10, None) }), Ok(Reserve));
 }
 
 #[test]
