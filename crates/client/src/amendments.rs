@@ -13,6 +13,9 @@ use crate::gateway::Failure;
 /// With a guardian's ballots, the id of the amendment that its ledger has carried, and that is no link yet.
 pub const CARRIED_HEADER: &str = "harbormint-carried";
 
+/// How long the last guardians of a closed mint may take, before the reserve is asked in their place.
+const GRACE: Duration = Duration::from_secs(1);
+
 /// Has `federation` follow every later link that the server at `url` shows. It needs a Tokio runtime.
 ///
 /// It fails if the server does not answer, or shows a false link. The links before that stay.
@@ -35,32 +38,74 @@ pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.
 pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) {
-    follow_quorum(federation, proxy, patience).await;
+    follow_quorum(federation, proxy, patience, None).await;
 }
 
-/// Returns whether t guardians have answered.
-async fn follow_quorum(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
-    let ask = async |(guardian, url): (usize, String)| {
-        matches!(timeout(patience, follow(federation, &url, proxy)).await, Ok(Ok(())))
-            .then_some(guardian)
+/// How the guardians have answered.
+#[derive(PartialEq)]
+enum Heard {
+    /// t have shown all that they have.
+    Quorum,
+    /// Fewer have, and each has had its time.
+    Few,
+    /// t have answered, but not all of them have caught up. The rest were not waited out.
+    Behind,
+}
+
+/// Once t have answered, if only that they have not caught up, it waits `grace` for each further answer.
+async fn follow_quorum(
+    federation: &Federation,
+    proxy: &Proxy,
+    patience: Duration,
+    grace: Option<Duration>,
+) -> Heard {
+    let ask = async |(guardian, url): (usize, String)| match timeout(
+        patience,
+        follow(federation, &url, proxy),
+    )
+    .await
+    .ok()?
+    {
+        Ok(()) => Some((guardian, true)),
+        Err(failure) => is_behind(&failure).then_some((guardian, false)),
     };
     // A round may run out of patience in the middle of a long chain.
     loop {
         let known = federation.amendments().0.len();
-        let (mut asked, mut answered) = (BTreeSet::new(), BTreeSet::new());
+        let (mut asked, mut answered, mut current) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let mut calls = FuturesUnordered::new();
-        while answered.len() < federation.t() {
+        while current.len() < federation.t() {
             // Each answer may say where the guardians are that have not answered.
             let roster = federation.roster().into_iter().map(|it| it.url).enumerate();
             calls.extend(roster.filter(|it| asked.insert(it.clone())).map(ask));
-            let Some(answer) = calls.next().await else { break };
-            answered.extend(answer);
+            let links = federation.amendments().0.len();
+            let next = match grace.filter(|_| answered.len() >= federation.t()) {
+                Some(grace) => timeout(grace, calls.next()).await,
+                None => Ok(calls.next().await),
+            };
+            match next {
+                Ok(Some(Some((guardian, is_current)))) => {
+                    answered.insert(guardian);
+                    current.extend(is_current.then_some(guardian));
+                }
+                Ok(None) => break,
+                Err(_) if federation.amendments().0.len() == links => return Heard::Behind,
+                Ok(Some(None)) | Err(_) => {}
+            }
         }
-        let is_quorum = answered.len() >= federation.t();
-        if is_quorum || federation.amendments().0.len() == known {
-            return is_quorum;
+        if current.len() >= federation.t() {
+            return Heard::Quorum;
+        }
+        if federation.amendments().0.len() == known {
+            return Heard::Few;
         }
     }
+}
+
+fn is_behind(failure: &Failure) -> bool {
+    let status = failure.downcast_ref().and_then(reqwest::Error::status);
+    status == Some(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 /// Gets today's roster from whoever is still where `federation` says: the guardians, or else the reserve.
@@ -72,8 +117,10 @@ pub async fn follow_mint(
     patience: Duration,
 ) -> bool {
     let proxy = Proxy::default();
+    let ask_guardians = |grace| follow_quorum(federation, &proxy, patience, grace);
     // The reserve comes last, since it keeps a link that a signed restart has lost.
-    if follow_quorum(federation, &proxy, patience).await {
+    let heard = ask_guardians(Some(GRACE)).await;
+    if heard == Heard::Quorum {
         return true;
     }
     let known = federation.amendments().0.len();
@@ -81,5 +128,8 @@ pub async fn follow_mint(
     let url = format!("{}/mints/{}", url.trim_end_matches('/'), federation.id());
     let answer = timeout(patience, follow(federation, &url, &proxy)).await;
     let has_learnt = federation.amendments().0.len() > known;
-    has_learnt && follow_quorum(federation, &proxy, patience).await || matches!(answer, Ok(Ok(())))
+    let has_reserve = matches!(answer, Ok(Ok(())));
+    // Without the reserve, a slow guardian may be the only one that knows.
+    let asks_again = has_learnt || heard == Heard::Behind && !has_reserve;
+    asks_again && ask_guardians(has_reserve.then_some(GRACE)).await == Heard::Quorum || has_reserve
 }

@@ -2,10 +2,14 @@
 
 use std::{fs, time::Instant};
 
+use harbormint_client::amendments::follow_mint;
+use harbormint_guardian::Wait;
 use harbormint_protocol::encode;
+use tokio::time::timeout;
 
 use crate::{
-    harness::{guardian, with_federation},
+    gate::wait_at_gate,
+    harness::{PATIENCE, guardian, with_federation},
     restart::insist,
     shell::Shell,
 };
@@ -38,6 +42,10 @@ fn no_command_waits_out_a_paused_guardian_that_it_can_do_without() {
         insist(local, 0, "seal 0", "it was not waited for").unwrap();
         insist(local, 1, "seal 0", "it was not waited for").unwrap();
         before_its_timeout(|| insist(local, 2, "seal 0", "Era 0 is sealed")).unwrap();
+        // Each command begins with this, and no guardian of a closed mint has caught up.
+        wait_at_gate(local, 0..3, |wait| wait == Wait::Restart);
+        let followed = timeout(PATIENCE, follow_mint(local.federation(), None, 2 * PATIENCE)).await;
+        assert_eq!(followed, Ok(true), "the paused guardian was waited out");
         // Its ledger may be the longest.
         let said = insist(local, 0, "restart 0", "guardian 3 does not answer").unwrap_err();
         assert!(!said.contains("it was not waited for"), "{said}");
