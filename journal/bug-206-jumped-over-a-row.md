@@ -22,7 +22,11 @@ With fewer left the mint stays closed. A separate test [showed that](bug-620-vou
 This bug takes a fork, and so more than f faults. The cure was worse, and was undone.
 
 **What is left to try.** The third option above: a replaced disk would then have no gap.
-A signed restart does not object to rows in a gap, since emptied folders jump to a lone survivor's checkpoint. guardian: `a_restart_objects_to_a_row_of_another_history_that_the_ledger_has_jumped_over` is expected to fail.
+
+**A signed restart is mended.** It passed such rows too, since emptied folders jump to a survivor's checkpoint. An inventory now lists the frozen rows that its guardian cannot check.
+`recover restart` wants each found by a guardian that ends at the same block. Otherwise it asks for `--accept-risk`, or for `--accept-loss` if such a guardian disputes the rows.
+One guardian's word is enough, so a cheat can hide the risk. With f+1, a plain restart would need the option once a few disks had been replaced. `recover` of `c2d3a44` cannot read an inventory with such a list.
+federation: `a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_over`. guardian: `a_row_that_was_jumped_over_takes_the_word_of_a_guardian_with_the_same_ledger`.
 
 **The tests** are expected to fail. federation: `the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another`.
 guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it`.

@@ -100,6 +100,12 @@ pub enum Objection {
          turns up then halts the mint. `--accept-loss` would give it up unseen"
     )]
     FewOriginals { originals: usize, needed: usize },
+    #[error(
+        "the reserve has a row for block {0}, which every guardian with your ledger has jumped over. \
+         If the history has forked, that row may hold receipts that the ledger lacks. Try again when \
+         all have caught up. If this stays, add `--accept-risk`"
+    )]
+    UncheckedRow(u64),
 }
 
 impl Survey {
@@ -155,7 +161,7 @@ impl Survey {
             return Err(loss);
         }
         let accepts_risk = choices.accept_risk || choices.accept_loss;
-        if let Some(risk) = self.risk(&choices.without).filter(|_| !accepts_risk) {
+        if let Some(risk) = self.risk(own, &choices.without).filter(|_| !accepts_risk) {
             return Err(risk);
         }
         let Inventory { era: previous, height, block, ledger, .. } = *own;
@@ -170,7 +176,9 @@ impl Survey {
             halt.or((it.answered_height > own.height)
                 .then_some(Objection::LostBlock(id, it.answered_height)))
         };
-        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch);
+        let is_disputed = self.unchecked_row(own, without).is_some()
+            && self.alike(own, without).any(|it| !it.holds_rows);
+        let other_branch = (!own.holds_rows || is_disputed).then_some(Objection::OtherBranch);
         self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
     }
 
@@ -189,9 +197,27 @@ impl Survey {
     }
 
     /// Why a loss cannot be ruled out, though there is no sign of one.
-    fn risk(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
+    fn risk(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<Objection> {
         let (originals, needed) = (self.count_originals(without), self.originals_min);
-        (originals < needed).then_some(Objection::FewOriginals { originals, needed })
+        let few = (originals < needed).then_some(Objection::FewOriginals { originals, needed });
+        few.or_else(|| self.unchecked_row(own, without).map(Objection::UncheckedRow))
+    }
+
+    /// The height of a row that neither `own` nor any guardian with the same ledger has found in it.
+    fn unchecked_row(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<u64> {
+        let is_found = |height| {
+            self.alike(own, without).any(|it| it.holds_rows && !it.unchecked_rows.contains(height))
+        };
+        own.unchecked_rows.iter().find(|height| !is_found(height)).copied()
+    }
+
+    /// Those that end at the same block as `own`, and so have the same history.
+    fn alike(
+        &self,
+        own: &Inventory,
+        without: &BTreeSet<GuardianId>,
+    ) -> impl Iterator<Item = &Inventory> {
+        self.heeded(without).map(|(_, it)| it).filter(|it| it.block == own.block)
     }
 
     fn count_originals(&self, without: &BTreeSet<GuardianId>) -> usize {
@@ -265,6 +291,7 @@ mod tests {
                 holds_rows: true,
                 halted_for: None,
                 provenance: Provenance::Original,
+                unchecked_rows: Vec::new(),
             };
             change(id.0, &mut it);
             (id, it)
@@ -361,6 +388,25 @@ mod tests {
         let survivor = of([Blank, Blank, Blank, Original]);
         assert_eq!(restart(&survivor, false, &[3]), Err(Objection::NoOriginal));
         assert_eq!(restart(&of([Copy, Copy, Original, Original]), false, &[]), Ok(6));
+    }
+
+    #[test]
+    fn a_row_that_was_jumped_over_takes_the_word_of_a_guardian_with_the_same_ledger() {
+        let beside = |height, last: fn(&mut Inventory)| {
+            survey(true, &[6, 6, 6, height], |id, it| match id {
+                3 => last(it),
+                _ => it.unchecked_rows = vec![5],
+            })
+        };
+        let unchecked = Err(Objection::UncheckedRow(5));
+        assert_eq!(restart(&beside(6, |it| it.unchecked_rows = vec![4]), false, &[]), Ok(6));
+        assert_eq!(restart(&beside(6, |_| ()), false, &[3]), unchecked);
+        assert_eq!(restart(&beside(5, |_| ()), false, &[]), unchecked);
+        let all = beside(6, |it| it.unchecked_rows = vec![5]);
+        assert_eq!(restart(&all, false, &[]), unchecked);
+        assert!(restart_at_risk(&all).is_ok());
+        let disputed = beside(6, |it| it.holds_rows = false);
+        assert_eq!(restart_at_risk(&disputed), Err(Objection::OtherBranch));
     }
 
     #[test]

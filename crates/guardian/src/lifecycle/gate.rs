@@ -107,7 +107,7 @@ impl Testimony<'_> {
                 Fit::Ahead if height > furthest => {
                     (furthest, verdict) = (height, Err(Wait::Block { height, witness }));
                 }
-                Fit::Ahead | Fit::Contained => {}
+                Fit::Ahead | Fit::Contained | Fit::Unknown => {}
             }
         }
         // Both may be stale, since a guardian that cannot reach the reserve goes on.
@@ -133,9 +133,23 @@ impl Testimony<'_> {
     ) -> Result<bool, Error> {
         let mut holds = self.rows.is_some_and(|it| it.is_frozen && it.era == self.eras.current());
         for block in self.secured() {
-            holds = holds && lineage.fit(block).await? == Fit::Contained;
+            holds = holds && matches!(lineage.fit(block).await?, Fit::Contained | Fit::Unknown);
         }
         Ok(holds)
+    }
+
+    /// The heights of the frozen rows that the ledger has passed, and cannot compare with its own blocks.
+    pub async fn unchecked_rows(
+        &self,
+        lineage: &Lineage<impl commonware_runtime::Storage>,
+    ) -> Result<Vec<u64>, Error> {
+        let mut heights = Vec::new();
+        for block in self.blocks().filter(|_| self.rows.is_some_and(|it| it.is_frozen)) {
+            if lineage.fit(BlockId::of(&block.anchor())).await? == Fit::Unknown {
+                heights.push(block.height());
+            }
+        }
+        Ok(heights)
     }
 
     /// The highest block in the rows. After a power cut, nobody else may know that it is final.

@@ -36,6 +36,8 @@ pub(crate) enum Fit {
     Contained,
     Ahead,
     Conflicting,
+    /// The ledger is past it, and has no entry for its height.
+    Unknown,
 }
 
 pub(crate) struct Lineage<S> {
@@ -88,8 +90,11 @@ impl<S: Storage> Lineage<S> {
                 read => read?,
             },
         };
-        let is_ours = ours.is_none_or(|ours| ours == entry(height, &digest));
-        Ok(if is_ours { Fit::Contained } else { Fit::Conflicting })
+        Ok(match ours {
+            Some(ours) if ours == entry(height, &digest) => Fit::Contained,
+            Some(_) => Fit::Conflicting,
+            None => Fit::Unknown,
+        })
     }
 
     /// Makes the entries up to `height` durable.
@@ -178,8 +183,9 @@ mod tests {
             lineage.extend(block(edge + 9, "ours"));
             for height in (1..10).chain(edge - 2..edge + 9) {
                 let is_known = applied.contains(&height) && height != rotten;
-                let other = if is_known { Fit::Conflicting } else { Fit::Contained };
-                assert_eq!(lineage.fit(block(height, "ours")).await, Ok(Fit::Contained));
+                let [own, other] =
+                    if is_known { [Fit::Contained, Fit::Conflicting] } else { [Fit::Unknown; 2] };
+                assert_eq!(lineage.fit(block(height, "ours")).await, Ok(own));
                 assert_eq!(lineage.fit(block(height, "theirs")).await, Ok(other), "{height}");
             }
             assert_eq!(lineage.fit(block(edge + 10, "ours")).await, Ok(Fit::Ahead));

@@ -18,6 +18,7 @@ use crate::{
         Folder, Member, PATIENCE, PROGRAM, guardian, persist, with_federation, with_new_member,
         with_rules,
     },
+    restart::recover,
     shell::wait_until,
 };
 
@@ -287,9 +288,41 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
     });
 }
 
-/// The reserve is down all through the longer history, so it has rows of the shorter one only.
 #[test]
 fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another() {
+    let mut has_opened = false;
+    after_jumps_over_another_history(async |local, member, notes| {
+        let phase = || local.status(guardian(0)).map(|it| it.phase);
+        wait_until(|| match phase() {
+            Ok(Phase::Waiting(Wait::Reserve | Wait::Ledger | Wait::Block { .. })) => false,
+            other => matches!(other, Ok(Phase::Waiting(_) | Phase::Live)),
+        });
+        has_opened = !matches!(phase().unwrap(), Phase::Waiting(_));
+        if !has_opened {
+            assert_closed(local, member, 0..3, notes).await;
+        }
+    });
+    harbormint_known_bug::fails(206, "the other history has opened", || {
+        assert!(!has_opened, "the other history has opened");
+    });
+}
+
+#[test]
+fn a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_over() {
+    after_jumps_over_another_history(async |local, _, _| {
+        (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
+        for operator in 0..3 {
+            wait_until(|| {
+                let said = recover(local, operator, "restart 0 --without 3");
+                said.expect_err("it is approved").contains("has jumped over")
+            });
+        }
+    });
+}
+
+/// The reserve is down all through the longer history, so it has rows of the shorter one only.
+/// `then` finds guardians 0 to 2 started on the longer one, and is given notes of the shorter.
+fn after_jumps_over_another_history(then: impl AsyncFnOnce(&mut Local, &Member, &[OwnedNote])) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let found = Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = TWO_BLOCKS);
@@ -305,7 +338,6 @@ fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_ano
     });
     save(local, 0..4, "other");
     load(local, 0..4, "old");
-    let mut has_opened = false;
     with_new_member(local, async |local, member| {
         let notes = member.reissue(&contested).await;
         secure(local, &member).await;
@@ -314,18 +346,7 @@ fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_ano
         lose_gateway(local);
         load(local, 0..3, "other");
         start(local, 0..3);
-        let phase = || local.status(guardian(0)).map(|it| it.phase);
-        wait_until(|| match phase() {
-            Ok(Phase::Waiting(Wait::Reserve | Wait::Ledger | Wait::Block { .. })) => false,
-            other => matches!(other, Ok(Phase::Waiting(_) | Phase::Live)),
-        });
-        has_opened = !matches!(phase().unwrap(), Phase::Waiting(_));
-        if !has_opened {
-            assert_closed(local, &member, 0..3, &notes).await;
-        }
-    });
-    harbormint_known_bug::fails(206, "the other history has opened", || {
-        assert!(!has_opened, "the other history has opened");
+        then(local, &member, &notes).await;
     });
 }
 

@@ -84,15 +84,12 @@ fn a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it() {
 }
 
 #[test]
-fn a_restart_objects_to_a_row_of_another_history_that_the_ledger_has_jumped_over() {
-    harbormint_known_bug::fails(206, "it passes for its own", || {
-        deterministic::Runner::default().start(async |context| {
-            let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
-            [0, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
-            let frozen = Rows { is_frozen: true, ..rows(&[(5, THEIRS)]) };
-            let holds = heard(None, Some(&frozen)).holds_frozen_rows(&lineage).await;
-            assert!(!holds.unwrap(), "it passes for its own");
-        });
+fn a_frozen_row_that_the_ledger_has_jumped_over_is_told_to_the_operators() {
+    deterministic::Runner::default().start(async |context| {
+        let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
+        [0, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
+        let frozen = Rows { is_frozen: true, ..rows(&[(5, THEIRS), (10, OURS)]) };
+        assert_eq!(heard(None, Some(&frozen)).unchecked_rows(&lineage).await.unwrap(), [5]);
     });
 }
 
