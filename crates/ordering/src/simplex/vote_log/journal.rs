@@ -45,6 +45,11 @@ impl Journal {
         Ok(())
     }
 
+    /// Whether it has another section than that.
+    pub async fn is_used(storage: &impl Storage) -> Result<bool, Error> {
+        Ok(PARTITION.names(storage).await?.iter().any(|name| *name != 0_u64.to_be_bytes()))
+    }
+
     /// Reads the journal of guardian `me`. A section that has rotted outright is added to `synced`.
     pub async fn read<E: Runtime>(
         context: E,
