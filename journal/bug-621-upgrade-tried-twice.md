@@ -11,6 +11,7 @@ The folder does not say which program added its blocks. A record of each block t
 
 **What it costs.** A backup of `c2d3a44` that fetches the block of its row passes at its next start, unless that row came from an upgraded folder. It takes more than f of them to lose a receipt.
 
-**What remains.** A folder that was empty at the first try, and that `c2d3a44` then filled, still waits for a fresh block or `--confirm-copy` after a reboot.
+**A folder that was empty at the first try,** and that `c2d3a44` then filled, still counted as a copy. It is now judged like any other once it has votes: a guardian fetches blocks at the gate, but votes only behind it.
+If its row does not vouch for it, it stays blank, as before.
 
-**The test.** federation: `true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out`.
+**The tests.** federation: `true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out`, `true_folders_open_at_an_upgrade_that_was_first_tried_while_they_were_empty`.

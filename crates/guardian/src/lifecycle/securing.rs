@@ -23,8 +23,8 @@ use crate::{
 };
 
 /// The era in which the folder was anchored, a height that its log had durably reached, and what it
-/// counts as until that era ends. Until it is anchored, they are those of this start, or of the first
-/// if it was empty then.
+/// counts as until that era ends. Until it is anchored: the era and the height that it has come with, and
+/// what it counts as unless its guardian's row vouches for it.
 pub(crate) type Anchored = (Era, u64, Provenance);
 
 /// What the reserve says of this guardian.
@@ -54,9 +54,9 @@ pub(crate) fn provenance(
     match origin {
         Origin::Unanchored((_, 0, _)) => Provenance::Blank,
         // An earlier release wrote it. What it has fetched in this run does not count.
-        Origin::Unanchored((its_era, brought, _)) => match own_row {
-            Some(row) if row.is_anchored || row.height > brought => Provenance::Copy,
-            Some(row) if row.height > 0 && its_era != era => Provenance::Copy,
+        Origin::Unanchored((its_era, brought, otherwise)) => match own_row {
+            Some(row) if row.is_anchored || row.height > brought => otherwise,
+            Some(row) if row.height > 0 && its_era != era => otherwise,
             Some(_) => Provenance::Original,
             None => Provenance::Blank,
         },
@@ -106,12 +106,17 @@ impl<E: Runtime> Securing<E> {
         ordering: &Handle<Checked>,
         metrics: Arc<Metrics>,
     ) -> Result<Self, Error> {
-        let brought = (era, ordering.recalled_height(), Provenance::Blank);
-        let (anchor, ordering) =
-            (Anchoring::open(&context, folder, brought).await?, ordering.status());
+        let brought = |otherwise| (era, ordering.recalled_height(), otherwise);
+        let has_voted = harbormint_ordering::has_voted(&context).await?;
+        let (anchor, ordering) = (
+            Anchoring::open(&context, folder, brought(Provenance::Blank)).await?,
+            ordering.status(),
+        );
         let origin = match anchor.origin()? {
             // The release that wrote it may have served from it again since then.
-            Origin::Unanchored((_, 1.., _)) => Origin::Unanchored(brought),
+            Origin::Unanchored((_, 1.., _)) => Origin::Unanchored(brought(Provenance::Copy)),
+            // It came empty. To fetch blocks takes no vote, so a gate has opened for it since.
+            Origin::Unanchored(_) if has_voted => Origin::Unanchored(brought(Provenance::Blank)),
             origin => origin,
         };
         let anchor = AsyncMutex::new((anchor, None));

@@ -351,7 +351,6 @@ fn backups_without_the_record_of_their_anchor_stay_closed() {
     });
 }
 
-/// The earlier release serves, and leaves the record of the first try as it is.
 #[test]
 fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
     with_federation(4, async |local, member| {
@@ -363,18 +362,39 @@ fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
         wait_at_gate(local, ALL, |wait| wait == Wait::Reserve);
         stop(local, ALL);
         copy_all(local, "", "old");
-
-        local.start_all().unwrap();
-        secure(local, &member).await;
-        local.settled_status().unwrap();
-        power_off(local);
-        for data in local.guardians().map(|node| local.layout().data(node)) {
-            ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
-            fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
-        }
-        forget_anchors_in_rows(local);
-        local.start_all().unwrap();
+        serve_and_upgrade_again(local, &member).await;
     });
+}
+
+#[test]
+fn true_folders_open_at_an_upgrade_that_was_first_tried_while_they_were_empty() {
+    with_federation(4, async |local, member| {
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        power_off(local);
+        move_all(local, "", "true");
+        start(local, ALL);
+        let is_held = |node| local.status(node).is_ok_and(|it| is_held_back(it.phase));
+        wait_until(|| local.guardians().all(is_held));
+        stop(local, ALL);
+        move_all(local, "", "old");
+        move_all(local, "true", "");
+        serve_and_upgrade_again(local, &member).await;
+    });
+}
+
+/// The earlier release leaves the record of the first try as it is in the folders named "old".
+async fn serve_and_upgrade_again(local: &mut Local, member: &Member) {
+    local.start_all().unwrap();
+    secure(local, member).await;
+    local.settled_status().unwrap();
+    power_off(local);
+    for data in local.guardians().map(|node| local.layout().data(node)) {
+        ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
+        fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
+    }
+    forget_anchors_in_rows(local);
+    assert!(opens(local), "the true folders count as copies");
 }
 
 fn forget_anchors_in_rows(local: &mut Local) {

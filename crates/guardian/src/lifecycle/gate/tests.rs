@@ -114,7 +114,7 @@ fn rows_that_have_been_heard_overrule_a_stale_run_file() {
 fn only_a_fresh_block_opens_a_copy() {
     let rows = rows(&[(9, OURS)]);
     for (origin, verdict) in [
-        (Origin::Unanchored((Era::FIRST, 9, Provenance::Blank)), Ok(Reserve)),
+        (Origin::Unanchored((Era::FIRST, 9, Provenance::Copy)), Ok(Reserve)),
         (Origin::Original((Era::FIRST, 10, Provenance::Original)), Ok(Reserve)),
         (Origin::Original((Era([1; 32]), 11, Provenance::Original)), Ok(Reserve)),
         (Origin::Original((Era::FIRST, 11, Provenance::Original)), Err(Wait::Copy)),
@@ -134,7 +134,7 @@ fn only_a_fresh_block_opens_a_copy() {
 fn the_rows_open_a_folder_without_an_anchor_only_if_it_came_with_its_guardians_row() {
     let rows = rows(&[(8, OURS), (10, OURS)]);
     for (brought, verdict) in [(0, Err(Wait::Copy)), (7, Err(Wait::Copy)), (8, Ok(Reserve))] {
-        let origin = Origin::Unanchored((Era::FIRST, brought, Provenance::Blank));
+        let origin = Origin::Unanchored((Era::FIRST, brought, Provenance::Copy));
         let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
         assert_eq!(judge(10, with(None)), verdict, "{brought}");
         assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
@@ -147,7 +147,7 @@ fn a_folder_without_an_anchor_is_a_copy_if_its_guardians_row_came_from_one_with(
     let mut rows = rows(&[(8, OURS), (8, OURS)]);
     rows.rows[0].anchored = Some(Signature([0; 64]));
     let with = |brought, file| Testimony {
-        origin: Origin::Unanchored((Era::FIRST, brought, Provenance::Blank)),
+        origin: Origin::Unanchored((Era::FIRST, brought, Provenance::Copy)),
         ..heard(file, Some(&rows))
     };
     let file = Some((8, OURS));
