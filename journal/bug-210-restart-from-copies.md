@@ -35,6 +35,8 @@ both are cut off for a minute, and then the other disks are lost. In one, the ot
 
 **What it costs.** A restart from a lone survivor takes one more option. The motion is the same as before.
 
+It counts what passes for an original: [an image](bug-203-images-without-rows.md), a cheat, or [a folder that `c2d3a44` has filled](bug-432-backup-without-state.md).
+
 **The tests.** federation: `a_signed_restart_of_backups_loses_no_receipt_unless_the_loss_is_accepted`, and `a_signed_restart_opens_a_mint_of_copies_of_which_more_than_f_are_confirmed`, which replaces a test that asserted the bug.
 Also `a_signed_restart_from_the_only_backup_takes_an_accepted_loss_though_that_is_left_out`. guardian: `a_copy_is_a_loss_unless_more_than_f_folders_are_originals`.
 For too few originals, federation: `a_signed_restart_from_one_original_loses_no_receipt_unless_the_risk_is_accepted`, and `a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it`.

@@ -250,6 +250,12 @@ pub const ENTRY_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How often a guardian tells its peers where it stands.
 pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
+/// Between questions about the lineage, and between answers. The news leave room for no more.
+pub const LINEAGE_INTERVAL: Duration = Duration::from_secs(1);
+/// How many blocks such an answer names, in 9 kB. A file of the lineage holds whole pages.
+pub const LINEAGE_PAGE_BLOCKS: u64 = 512;
+/// How many pages are searched for a gap in each interval.
+pub const LINEAGE_PAGES_SEARCHED: usize = 8;
 /// How often a guardian asks itself whether it is behind.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 /// While the mint is quiet, what polls for the effects of blocks waits this many times as long.

@@ -44,7 +44,7 @@ use crate::{
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
-    lifecycle::{lineage::Lineage, rows, securing::Securing},
+    lifecycle::{gaps::Gaps, lineage::Lineage, rows, securing::Securing},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         SHARED_QUEUE_REQUESTS_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
@@ -251,12 +251,14 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
+    let lineage = Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?);
+    let gaps = Gaps::new(lineage.clone(), federation.clone());
     let shelf = Shelf {
         kept,
         files: files.clone(),
         ordering: ordering.clone(),
         offers,
-        lineage: Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?),
+        lineage,
         quarantine: quarantine.clone(),
     };
     let shelf = Arc::new(AsyncMutex::new(shelf));
@@ -272,7 +274,7 @@ pub async fn run_on<E: Runtime>(
         gathered: guardian.eras.clone(),
         told: 0,
     };
-    let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
+    let inquiries = lost_history::peers::run(rng, gossip, gaps, roster.clone(), channels.receipts);
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };

@@ -3,11 +3,9 @@
 //! A row at the reserve may be years old, such as a dead guardian's. To compare only its height
 //! would let a ledger of another history pass. So each block that is applied leaves 20 bytes here.
 //!
-//! A guardian has none for the blocks that it jumped over, and takes its certified checkpoint's word
-//! for those. But the t guardians that certified an epoch have applied its blocks, and every quorum
-//! includes an honest one of them.
+//! A guardian has none for the blocks that it jumped over, until `gaps.rs` has fetched them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::{Blob, Storage, WriteOptions};
@@ -22,6 +20,8 @@ const BLOCKS_PER_FILE: u64 = 1 << 20;
 /// An entry is so much of the block's digest, and then a checksum of that and the height.
 const DIGEST_BYTES: usize = 16;
 const ENTRY_BYTES: usize = DIGEST_BYTES + 4;
+
+pub(crate) type ShortDigest = [u8; DIGEST_BYTES];
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +46,8 @@ pub(crate) struct Lineage<S> {
     quarantine: Quarantine,
     /// The last block that was saved, and all since.
     recent: Mutex<BTreeMap<u64, Digest>>,
+    /// The height of the last checkpoint that was loaded, until the search for gaps has heard of it.
+    jump: Mutex<Option<u64>>,
 }
 
 impl BlockId {
@@ -60,11 +62,19 @@ impl<S: Storage> Lineage<S> {
         for name in PARTITION.names(&disk).await? {
             quarantine.open_or_replace(&disk, PARTITION, &name).await?;
         }
-        Ok(Self { disk: AsyncMutex::new(disk), quarantine, recent: Mutex::default() })
+        Ok(Self {
+            disk: AsyncMutex::new(disk),
+            quarantine,
+            recent: Mutex::default(),
+            jump: Mutex::default(),
+        })
     }
 
     /// Notes that the ledger has applied `block`, or has loaded a checkpoint that ends with it.
     pub fn extend(&self, block: BlockId) {
+        if block.height > self.height() + 1 {
+            *self.jump.lock() = Some(block.height);
+        }
         self.recent.lock().insert(block.height, block.digest);
     }
 
@@ -82,46 +92,72 @@ impl<S: Storage> Lineage<S> {
         if height > self.height() {
             return Ok(Fit::Ahead);
         }
-        let recent = self.recent.lock().get(&height).map(|ours| entry(height, ours));
-        let ours = match recent {
-            Some(ours) => Some(ours),
-            None => match self.read(height).await.map_err(|it| self.quarantine.judge(it)) {
-                Err(Error::Damaged { .. }) => None,
-                read => read?,
-            },
-        };
-        Ok(match ours {
-            Some(ours) if ours == entry(height, &digest) => Fit::Contained,
+        Ok(match self.digests(height..height + 1).await?[0] {
+            Some(ours) if ours == shorten(&digest) => Fit::Contained,
             Some(_) => Fit::Conflicting,
             None => Fit::Unknown,
         })
     }
 
+    /// The ledger's blocks at these heights, which are of one file. An entry may be missing, or have rotted.
+    pub async fn digests(&self, heights: Range<u64>) -> Result<Vec<Option<ShortDigest>>, Error> {
+        let recent = |height| self.recent.lock().get(&height).map(|it| shorten(it));
+        let mut digests = Vec::from_iter(heights.clone().map(recent));
+        if digests.contains(&None) {
+            let saved = match self.read(&heights).await.map_err(|it| self.quarantine.judge(it)) {
+                Err(Error::Damaged { .. }) => Vec::new(),
+                read => read?,
+            };
+            for ((height, ours), found) in heights.zip(&mut digests).zip(saved.chunks(ENTRY_BYTES))
+            {
+                if found.len() == ENTRY_BYTES && entry(height, found) == found {
+                    ours.get_or_insert(shorten(found));
+                }
+            }
+        }
+        Ok(digests)
+    }
+
+    /// Where the ledger has jumped to since the last call.
+    pub fn take_jump(&self) -> Option<u64> {
+        self.jump.lock().take()
+    }
+
     /// Makes the entries up to `height` durable.
     pub async fn save(&self, height: u64) -> Result<(), Error> {
-        let disk = self.disk.lock().await;
-        let blocks = Vec::from_iter(self.recent.lock().range(..=height).map(|(at, it)| (*at, *it)));
-        for run in blocks.chunk_by(|a, b| a.0 + 1 == b.0 && !b.0.is_multiple_of(BLOCKS_PER_FILE)) {
-            let (name, offset) = locate(run[0].0);
-            let (file, _) = self.quarantine.open_or_replace(&*disk, PARTITION, &name).await?;
-            let entries = Vec::from_iter(run.iter().flat_map(|(at, digest)| entry(*at, digest)));
-            let failed = |cause| PARTITION.error(&name, cause);
-            file.write_at(offset, entries, WriteOptions::default()).await.map_err(failed)?;
-            file.sync().await.map_err(failed)?;
-        }
+        let blocks =
+            Vec::from_iter(self.recent.lock().range(..=height).map(|(at, it)| (*at, shorten(it))));
+        self.fill(&blocks).await?;
         self.recent.lock().retain(|kept, _| *kept >= height);
         Ok(())
     }
 
-    /// `None` if the entry was never written, or has rotted.
-    async fn read(&self, height: u64) -> Result<Option<Vec<u8>>, Error> {
-        let (disk, (name, offset)) = (self.disk.lock().await, locate(height));
-        let (file, len) = self.quarantine.open_or_replace(&*disk, PARTITION, &name).await?;
-        if offset + ENTRY_BYTES as u64 > len {
-            return Ok(None);
+    /// Durably notes that the ledger contains `blocks`, which are in the order of their heights.
+    pub async fn fill(&self, blocks: &[(u64, ShortDigest)]) -> Result<(), Error> {
+        let disk = self.disk.lock().await;
+        for blocks in blocks.chunk_by(|a, b| locate(a.0).0 == locate(b.0).0) {
+            let (name, _) = locate(blocks[0].0);
+            let (file, _) = self.quarantine.open_or_replace(&*disk, PARTITION, &name).await?;
+            let failed = |cause| PARTITION.error(&name, cause);
+            for run in blocks.chunk_by(|a, b| a.0 + 1 == b.0) {
+                let entries =
+                    Vec::from_iter(run.iter().flat_map(|(at, digest)| entry(*at, digest)));
+                let (_, offset) = locate(run[0].0);
+                file.write_at(offset, entries, WriteOptions::default()).await.map_err(failed)?;
+            }
+            file.sync().await.map_err(failed)?;
         }
-        let found = PARTITION.read(&name, &file, offset, ENTRY_BYTES).await?;
-        Ok(Some(entry(height, &found)).filter(|sound| *sound == found))
+        Ok(())
+    }
+
+    /// As much of these entries as their file has.
+    async fn read(&self, heights: &Range<u64>) -> Result<Vec<u8>, Error> {
+        let (disk, (name, offset)) = (self.disk.lock().await, locate(heights.start));
+        let (file, len) = self.quarantine.open_or_replace(&*disk, PARTITION, &name).await?;
+        match len.saturating_sub(offset).min((heights.end - heights.start) * ENTRY_BYTES as u64) {
+            0 => Ok(Vec::new()),
+            bytes => Ok(PARTITION.read(&name, &file, offset, bytes as usize).await?.into()),
+        }
     }
 }
 
@@ -145,6 +181,10 @@ pub(crate) async fn forget_above(
 /// The name of a height's file, and its offset there.
 fn locate(height: u64) -> ([u8; 8], u64) {
     ((height / BLOCKS_PER_FILE).to_be_bytes(), height % BLOCKS_PER_FILE * ENTRY_BYTES as u64)
+}
+
+fn shorten(digest: &[u8]) -> ShortDigest {
+    std::array::from_fn(|nth| digest[nth])
 }
 
 fn entry(height: u64, digest: &[u8]) -> Vec<u8> {

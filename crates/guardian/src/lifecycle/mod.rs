@@ -4,10 +4,11 @@
 //! vouch for each other. So every start waits at a gate (`gate.rs`) for a witness that no backup
 //! carries back: the reserve's rows (`rows.rs`), a file in the machine's memory (`run_file.rs`), or
 //! a block that the others have finalized since. `lineage.rs` says which blocks the ledger contains,
-//! and `securing.rs` keeps the witnesses ahead of the answers.
+//! with the peers' help (`gaps.rs`), and `securing.rs` keeps the witnesses ahead of the answers.
 //!
 //! The task in `follow.rs` gathers the facts into one [`Lifecycle`], which all others only read.
 
+pub(crate) mod gaps;
 pub(crate) mod gate;
 pub(crate) mod lineage;
 pub(crate) mod rows;

@@ -1,5 +1,5 @@
 //! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
-//! The dashboard's roll call and the news of eras go the same way.
+//! The dashboard's roll call, the news of eras and the talk about gaps in the lineage go the same way.
 //!
 //! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
 
@@ -10,6 +10,7 @@ use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
 use commonware_utils::NZU32;
+use futures::{FutureExt, future::try_join};
 use harbormint_protocol::{Nonce, Position, ShownReceipt, decode, encode};
 use harbormint_transport::{keys::PeerKey, policer::Tariff};
 use rand_core::Rng;
@@ -19,10 +20,12 @@ use crate::{
     Error, Runtime,
     era::gossip::{EraNews, Gossip, Part},
     guardian::Guardian,
+    lifecycle::gaps::{Gaps, Talk},
     limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
 };
 
-/// What a peer may send on the channel. An honest one sends five messages in each interval.
+/// What a peer may send on the channel. An honest one sends five messages in each interval,
+/// and two a second about the lineage.
 pub(crate) const TARIFF: Tariff = Tariff {
     quota: Quota::per_second(NZU32!(24)).allow_burst(NZU32!(8)),
     message_bytes_max: SHOWN_BYTES_MAX,
@@ -41,11 +44,13 @@ enum Message {
     Proof(Arc<ShownReceipt>),
     Era(EraNews),
     EarlierEras(EraNews),
+    Lineage(Talk),
 }
 
 struct Inquirer<E: Runtime, S> {
     guardian: Arc<Guardian<E>>,
     gossip: Gossip<E>,
+    gaps: Arc<Gaps<E>>,
     roster: Vec<PeerKey>,
     sender: S,
     /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
@@ -54,15 +59,30 @@ struct Inquirer<E: Runtime, S> {
 }
 
 pub(crate) async fn run<E: Runtime>(
-    mut rng: E,
+    rng: E,
     gossip: Gossip<E>,
+    gaps: Gaps<E>,
     roster: Vec<PeerKey>,
-    (sender, mut receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+    (sender, receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
 ) -> Result<Infallible, Error> {
     let guardian = gossip.guardian.clone();
     let is_saved = guardian.lost_history.proof().is_some();
-    let mut inquirer =
-        Inquirer { guardian: guardian.clone(), gossip, roster, sender, inquiry: None, is_saved };
+    let (gaps, peers, mut talker) = (Arc::new(gaps), roster.clone(), sender.clone());
+    let filling = gaps.run(&guardian, |peer, talk| {
+        let to = peer.map_or(Recipients::All, |peer| Recipients::One(peers[peer].clone()));
+        talker.send(to, encode(&Message::Lineage(talk)), false);
+    });
+    let (guardian, gaps) = (guardian.clone(), gaps.clone());
+    let inquirer = Inquirer { guardian, gossip, gaps, roster, sender, inquiry: None, is_saved };
+    Ok(try_join(converse(inquirer, rng, receiver), filling.map(Ok)).await?.0)
+}
+
+async fn converse<E: Runtime>(
+    mut inquirer: Inquirer<E, impl Sender<PublicKey = PeerKey>>,
+    mut rng: E,
+    mut receiver: impl Receiver<PublicKey = PeerKey>,
+) -> Result<Infallible, Error> {
+    let guardian = inquirer.guardian.clone();
     let mut tick = pin!(guardian.context.sleep(NEWS_INTERVAL));
     loop {
         select! {
@@ -150,6 +170,11 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
             Message::Answer(nonce, position) => {
                 if let Ok(peer) = self.roster.binary_search(&peer) {
                     self.count(peer, nonce, position);
+                }
+            }
+            Message::Lineage(talk) => {
+                if let Ok(peer) = self.roster.binary_search(&peer) {
+                    self.gaps.hear(peer, talk);
                 }
             }
             Message::Era(news) => self.gossip.hear(news, Part::Last).await,

@@ -290,8 +290,25 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
 
 #[test]
 fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another() {
+    assert_the_other_history_waits(Gaps::Filled);
+}
+
+#[test]
+fn the_rows_of_one_history_hold_back_guardians_that_have_not_yet_filled_their_gaps() {
+    harbormint_known_bug::fails(206, "the other history has opened", || {
+        assert_the_other_history_waits(Gaps::Left);
+    });
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Gaps {
+    Filled,
+    Left,
+}
+
+fn assert_the_other_history_waits(gaps: Gaps) {
     let mut has_opened = false;
-    after_jumps_over_another_history(async |local, member, notes| {
+    after_jumps_over_another_history(gaps, async |local, member, notes| {
         let phase = || local.status(guardian(0)).map(|it| it.phase);
         wait_until(|| match phase() {
             Ok(Phase::Waiting(Wait::Reserve | Wait::Ledger | Wait::Block { .. })) => false,
@@ -302,14 +319,12 @@ fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_ano
             assert_closed(local, member, 0..3, notes).await;
         }
     });
-    harbormint_known_bug::fails(206, "the other history has opened", || {
-        assert!(!has_opened, "the other history has opened");
-    });
+    assert!(!has_opened, "the other history has opened");
 }
 
 #[test]
 fn a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_over() {
-    after_jumps_over_another_history(async |local, _, _| {
+    after_jumps_over_another_history(Gaps::Left, async |local, _, _| {
         (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
         for operator in 0..3 {
             wait_until(|| {
@@ -322,7 +337,10 @@ fn a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_ov
 
 /// The reserve is down all through the longer history, so it has rows of the shorter one only.
 /// `then` finds guardians 0 to 2 started on the longer one, and is given notes of the shorter.
-fn after_jumps_over_another_history(then: impl AsyncFnOnce(&mut Local, &Member, &[OwnedNote])) {
+fn after_jumps_over_another_history(
+    gaps: Gaps,
+    then: impl AsyncFnOnce(&mut Local, &Member, &[OwnedNote]),
+) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let found = Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = TWO_BLOCKS);
@@ -334,8 +352,19 @@ fn after_jumps_over_another_history(then: impl AsyncFnOnce(&mut Local, &Member, 
         stop(local, 0..4);
         save(local, 0..4, "old");
         start(local, 0..4);
-        jump_and_cut_the_power(local, &member, &contested, 0..3).await;
+        spend_and_prune(local, &member, &contested).await;
+        for number in 0..3 {
+            replace_disk(local, number);
+            let has_searched =
+                |log: String| log.rfind("has been searched") > log.rfind("opened the gate");
+            wait_until(|| gaps == Gaps::Left || has_searched(log(local, guardian(number))));
+        }
+        cut_the_power(local);
     });
+    // A power cut just after the jumps would race with the filling.
+    for number in (0..3).filter(|_| gaps == Gaps::Left) {
+        fs::remove_dir_all(local.layout().data(guardian(number)).join("lineage")).unwrap();
+    }
     save(local, 0..4, "other");
     load(local, 0..4, "old");
     with_new_member(local, async |local, member| {
@@ -372,6 +401,12 @@ async fn jump_and_cut_the_power(
     notes: &[OwnedNote],
     numbers: Range<u8>,
 ) {
+    spend_and_prune(local, member, notes).await;
+    numbers.for_each(|number| replace_disk(local, number));
+    cut_the_power(local);
+}
+
+async fn spend_and_prune(local: &Local, member: &Member, notes: &[OwnedNote]) {
     let mut notes = member.reissue(notes).await;
     let status = |number| local.status(guardian(number)).unwrap();
     wait_until(|| (0..3).all(|it| local.status(guardian(it)).is_ok()));
@@ -379,13 +414,17 @@ async fn jump_and_cut_the_power(
     while (0..3).any(|it| status(it).certified_epoch < goal) {
         notes = member.reissue(&notes).await;
     }
-    for number in numbers {
-        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
-        stop(local, number..number + 1);
-        empty(local, number..number + 1);
-        start(local, number..number + 1);
-        local.wait_until_ready(guardian(number)).unwrap();
-    }
+}
+
+fn replace_disk(local: &mut Local, number: u8) {
+    local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+    stop(local, number..number + 1);
+    empty(local, number..number + 1);
+    start(local, number..number + 1);
+    local.wait_until_ready(guardian(number)).unwrap();
+}
+
+fn cut_the_power(local: &mut Local) {
     stop(local, 0..4);
     reboot(local, 0..4);
     lose_gateway(local);
