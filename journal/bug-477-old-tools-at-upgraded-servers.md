@@ -16,3 +16,5 @@ The old `status` asks for a password file, which is its fixed text for any guard
 The changelog has the step: run both commands from the new program.
 
 **The test.** reserve-server: `an_approval_of_another_series_is_rejected`.
+
+**Expected to fail.** guardian: `the_last_releases_recover_reads_the_inventory_of_an_emptied_folder`, which decodes as that release does. No test has the old `status`.

@@ -1,17 +1,19 @@
-//! How eras fit the messages that tell a peer of them.
+//! How eras fit the messages that tell a peer of them, and inventories those for operators.
 
 use std::sync::Arc;
 
+use harbormint_checkpoint::SignedInventory;
+use harbormint_crypto::ed25519::Signature;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
-    Approval, Carried, Dealt, Digest, Eras, LedgerHead, Motion, Position, Restart, encode,
-    limits::GUARDIANS_MAX,
+    Approval, Carried, Dealt, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position,
+    Restart, decode, encode, limits::GUARDIANS_MAX,
 };
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
 
-use super::gossip::EraNews;
-use crate::lost_history::peers::TARIFF;
+use super::{Inventory, Provenance, gossip::EraNews};
+use crate::{fixtures::DEALT, lost_history::peers::TARIFF};
 
 #[test]
 fn seven_guardians_can_tell_each_other_of_a_hundred_restarts() {
@@ -50,4 +52,42 @@ fn tell(n: usize, restarts: u64) {
         assert!(encode(&news).len() < TARIFF.message_bytes_max, "the eras fit no message");
     }
     assert_eq!(gathered, eras);
+}
+
+/// The bytes of a signed inventory, once this release has read it back whole.
+fn inventory(provenance: Provenance, unchecked_rows: Vec<u64>) -> Vec<u8> {
+    let (block, nonce, federation) = (Digest([0; 32]), Nonce([0; 32]), &DEALT.federation);
+    let it = Inventory {
+        era: Era::FIRST,
+        is_sealed: true,
+        height: 9,
+        block,
+        ledger: LedgerHead { position: Position(0), head: block },
+        answered_height: 0,
+        holds_rows: true,
+        halted_for: None,
+        provenance,
+        unchecked_rows,
+    };
+    let signed = SignedInventory::new(&DEALT.guardians[0].identity, federation, nonce, it.clone());
+    let read = decode::<SignedInventory>(&encode(&signed)).unwrap();
+    assert_eq!(read.open(federation, GuardianId(0), nonce), Some(it));
+    encode(&signed)
+}
+
+#[test]
+fn an_inventory_grows_only_by_what_an_earlier_release_could_not_say() {
+    let plain = inventory(Provenance::Original, Vec::new());
+    assert!(decode::<(Inventory, Signature)>(&plain).is_ok());
+    assert_eq!(inventory(Provenance::Copy, Vec::new()).len(), plain.len() + 1);
+    assert_eq!(inventory(Provenance::Original, vec![5]).len(), plain.len() + 13);
+}
+
+/// `c2d3a44` reads an inventory and its signature, and nothing more.
+#[test]
+fn the_last_releases_recover_reads_the_inventory_of_an_emptied_folder() {
+    let bytes = inventory(Provenance::Blank, Vec::new());
+    harbormint_known_bug::fails(477, "it takes that for no answer", || {
+        assert!(decode::<(Inventory, Signature)>(&bytes).is_ok(), "it takes that for no answer");
+    });
 }

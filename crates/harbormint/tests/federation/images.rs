@@ -1,14 +1,14 @@
 //! The open bugs that come of disk images, which no guardian can tell from its own disk.
 
-use std::ops::Range;
+use std::{fs, ops::Range};
 
-use harbormint_guardian::Phase;
+use harbormint_guardian::{Phase, Wait};
 use harbormint_testkit::local::Node;
 
 use crate::{
     backups::{change_reserve, log},
     copies::power_off,
-    gate::{TEMPTATION, load, save, start, stop},
+    gate::{TEMPTATION, load, save, secure, start, stop},
     harness::{guardian, with_federation},
     shell::wait_until,
 };
@@ -31,6 +31,35 @@ fn disk_images_from_before_an_outage_of_the_reserve_stay_closed() {
             load(local, ALL, "old");
             local.start_all().unwrap();
             assert_eq!(member.are_spent(&spent).await, [true], "the images have opened");
+        });
+    });
+}
+
+/// A snapshot with memory brings its run file back too. The receipt here has its row.
+#[test]
+fn snapshots_with_memory_stay_closed_while_the_reserve_is_down() {
+    harbormint_known_bug::fails(661, "the snapshots have opened", || {
+        with_federation(4, async |local, member| {
+            let spent = member.deposit(&[3]).await;
+            local.settled_status().unwrap();
+            stop(local, ALL);
+            save(local, ALL, "old");
+            let memories = Vec::from_iter(local.guardians().flat_map(|it| local.run_folder(it)));
+            memories.iter().for_each(|it| fs::rename(it, it.with_extension("old")).unwrap());
+            local.start_all().unwrap();
+            member.reissue(&spent).await;
+            secure(local, &member).await;
+            power_off(local);
+            local.kill(Node::Reserve).unwrap();
+            load(local, ALL, "old");
+            memories.iter().for_each(|it| fs::rename(it.with_extension("old"), it).unwrap());
+            start(local, ALL);
+            let phase = || local.status(guardian(0)).map(|it| it.phase);
+            wait_until(|| match phase() {
+                Ok(Phase::Waiting(Wait::Reserve | Wait::Block { .. })) => false,
+                other => matches!(other, Ok(Phase::Waiting(_) | Phase::Live)),
+            });
+            assert!(matches!(phase(), Ok(Phase::Waiting(_))), "the snapshots have opened");
         });
     });
 }
