@@ -30,8 +30,8 @@ By those limits, a guardian fills at most 512 blocks a second, and after each st
 **What remains.** A gap that is not filled yet, or that fewer than f+1 upgraded peers can fill, or fill promptly. It is tried again after the next start or jump. Checkpoints that certify the lineage are left to try.
 
 **A signed restart is mended.** It passed such rows too, since emptied folders jump to a survivor's checkpoint. An inventory now lists the frozen rows that its guardian cannot check.
-`recover restart` wants each found by a guardian that ends at the same block. Otherwise it asks for `--accept-risk`, or for `--accept-loss` if such a guardian disputes the rows.
-One guardian's word is enough, so a cheat can hide the risk. With f+1, a plain restart would need the option once a few disks had been replaced. `recover` of `c2d3a44` cannot read an inventory with such a list.
+`recover restart` wants each found by a guardian that ends at the same block. Otherwise it asks for `--accept-risk`. If such a guardian disputes the rows, it names that one for `--without`: a separate review found that a cheat could otherwise force `--accept-loss`.
+One guardian's word is enough, so a cheat, or one that runs `c2d3a44`, can hide the risk. With f+1, a plain restart would need the option once a few disks had been replaced. `recover` of `c2d3a44` cannot read an inventory with such a list.
 federation: `a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_over`. guardian: `a_row_that_was_jumped_over_takes_the_word_of_a_guardian_with_the_same_ledger`.
 
 **The tests** of the filling. federation: `the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another`, which now waits for it. guardian: `a_gap_is_filled_only_by_more_than_f_peers_of_the_same_history`.

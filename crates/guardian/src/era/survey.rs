@@ -70,6 +70,12 @@ pub enum Objection {
     )]
     OtherBranch,
     #[error(
+        "guardian {0} has your ledger, and has not found all of the reserve's rows in it. No other \
+         can check them all. Try again in a moment. If it cannot reach the reserve, or may be lying, \
+         add `--without {0}`. Otherwise the history has forked"
+    )]
+    Disputed(GuardianId),
+    #[error(
         "guardian {0} has halted for a receipt at position {1}, which it does not find in its \
          ledger. Look for a data folder that holds it. If there is none, add `--accept-loss`"
     )]
@@ -176,9 +182,10 @@ impl Survey {
             halt.or((it.answered_height > own.height)
                 .then_some(Objection::LostBlock(id, it.answered_height)))
         };
-        let is_disputed = self.unchecked_row(own, without).is_some()
-            && self.alike(own, without).any(|it| !it.holds_rows);
-        let other_branch = (!own.holds_rows || is_disputed).then_some(Objection::OtherBranch);
+        let doubter = self.alike(own, without).find(|(_, it)| !it.holds_rows);
+        let dispute =
+            self.unchecked_row(own, without).and(doubter).map(|it| Objection::Disputed(it.0));
+        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch).or(dispute);
         self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
     }
 
@@ -206,7 +213,8 @@ impl Survey {
     /// The height of a row that neither `own` nor any guardian with the same ledger has found in it.
     fn unchecked_row(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<u64> {
         let is_found = |height| {
-            self.alike(own, without).any(|it| it.holds_rows && !it.unchecked_rows.contains(height))
+            self.alike(own, without)
+                .any(|(_, it)| it.holds_rows && !it.unchecked_rows.contains(height))
         };
         own.unchecked_rows.iter().find(|height| !is_found(height)).copied()
     }
@@ -216,8 +224,8 @@ impl Survey {
         &self,
         own: &Inventory,
         without: &BTreeSet<GuardianId>,
-    ) -> impl Iterator<Item = &Inventory> {
-        self.heeded(without).map(|(_, it)| it).filter(|it| it.block == own.block)
+    ) -> impl Iterator<Item = (GuardianId, &Inventory)> {
+        self.heeded(without).filter(|(_, it)| it.block == own.block)
     }
 
     fn count_originals(&self, without: &BTreeSet<GuardianId>) -> usize {
@@ -406,7 +414,8 @@ mod tests {
         assert_eq!(restart(&all, false, &[]), unchecked);
         assert!(restart_at_risk(&all).is_ok());
         let disputed = beside(6, |it| it.holds_rows = false);
-        assert_eq!(restart_at_risk(&disputed), Err(Objection::OtherBranch));
+        assert_eq!(restart_at_risk(&disputed), Err(Objection::Disputed(GuardianId(3))));
+        assert_eq!(restart(&disputed, false, &[3]), unchecked);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::FutureExt;
 use harbormint_guardian::{
     Phase,
-    era::{Choices, Survey},
+    era::{Choices, Inventory, Provenance, Survey},
 };
 use harbormint_protocol::{Era, GuardianId};
 use harbormint_reserve::{Board, Error, RowKeeper};
@@ -61,7 +61,7 @@ impl Cluster {
             federation.guardian_ids().map(inventory).collect();
         let Some(inventories) = inventories else { return };
         let minutes = ready(reserve.minutes());
-        let is_informed = |it: &harbormint_guardian::era::Inventory| {
+        let is_informed = |it: &Inventory| {
             (it.era, it.is_sealed) == (minutes.eras.current(), minutes.eras.is_sealed())
         };
         if !inventories.values().all(is_informed) {
@@ -74,9 +74,11 @@ impl Cluster {
             }
             return;
         }
+        // After a needless objection, the mint stays closed.
+        let accept_risk = is_risky(&inventories, federation.f());
+        let choices = Choices { accept_risk, ..Choices::default() };
         let survey =
             Survey::new(&federation, minutes.eras.clone(), &ready(reserve.rows()), inventories);
-        let choices = Choices { accept_risk: true, ..Choices::default() };
         for id in signers {
             let motion = match minutes.eras.is_sealed() {
                 true => survey.restart(id, &choices).ok(),
@@ -88,6 +90,15 @@ impl Cluster {
             }
         }
     }
+}
+
+/// Whether at most `f` folders are originals, or all the longest ledgers have jumped over one row.
+fn is_risky(inventories: &BTreeMap<GuardianId, Inventory>, f: usize) -> bool {
+    let height = inventories.values().map(|it| it.height).max();
+    let longest = || inventories.values().filter(|it| Some(it.height) == height);
+    let is_unchecked = |row| longest().all(|it| it.unchecked_rows.contains(row));
+    inventories.values().filter(|it| it.provenance == Provenance::Original).count() <= f
+        || longest().flat_map(|it| &it.unchecked_rows).any(is_unchecked)
 }
 
 fn ready<T>(call: impl Future<Output = Result<T, Error>>) -> T {
