@@ -1,0 +1,162 @@
+use std::ops::Range;
+
+use super::*;
+
+const CAPACITY_PER_MS: usize = 18;
+const NETWORK_MS: u64 = 250;
+const STRAIN_MS: u64 = 200;
+
+/// A mint that is one queue behind a fixed delay, and is strained while that queue is long.
+struct Model {
+    throttle: Throttle,
+    now_ms: u64,
+    /// When each call in flight was let in.
+    in_flight: VecDeque<u64>,
+    delay_ms: u64,
+    is_always_strained: bool,
+}
+
+#[derive(Default)]
+struct Seen {
+    served: usize,
+    firsts_refused: usize,
+    laters_admitted: usize,
+    slowest_ms: u64,
+}
+
+impl Model {
+    fn warm() -> Self {
+        let (throttle, in_flight) = (Throttle::new(SystemTime::UNIX_EPOCH), VecDeque::new());
+        let mut model = Self {
+            throttle,
+            now_ms: 0,
+            in_flight,
+            delay_ms: NETWORK_MS,
+            is_always_strained: false,
+        };
+        model.run(5_000, 15, 0, 0..0);
+        model
+    }
+
+    /// Offers so many first and later tries in each millisecond. Serves none during `stall`.
+    fn run(&mut self, ms: u64, firsts: usize, laters: usize, stall: Range<u64>) -> Seen {
+        let mut seen = Seen::default();
+        for tick in 0..ms {
+            self.now_ms += 1;
+            for (attempt, count) in [(Attempt::Later, laters), (Attempt::First, firsts)] {
+                for _ in 0..count {
+                    let is_in = self.throttle.admit(attempt, self.in_flight.len()).is_ok();
+                    self.in_flight.extend(is_in.then_some(self.now_ms));
+                    seen.firsts_refused += usize::from(!is_in && attempt == Attempt::First);
+                    seen.laters_admitted += usize::from(is_in && attempt == Attempt::Later);
+                }
+            }
+            let age_ms = self.in_flight.front().map_or(0, |at| self.now_ms - at);
+            seen.slowest_ms = seen.slowest_ms.max(age_ms);
+            let is_due = |at: &mut u64| *at + self.delay_ms <= self.now_ms;
+            let capacity = if stall.contains(&tick) { 0 } else { CAPACITY_PER_MS };
+            let served = (0..capacity).filter_map(|_| self.in_flight.pop_front_if(is_due));
+            let served = served.count();
+            seen.served += served;
+            self.throttle.served(served);
+            let now = SystemTime::UNIX_EPOCH + Duration::from_millis(self.now_ms);
+            let is_strained = self.is_always_strained || age_ms > self.delay_ms + STRAIN_MS;
+            self.throttle.observe(now, is_strained, self.in_flight.len());
+        }
+        seen
+    }
+}
+
+#[test]
+fn a_burst_keeps_the_mint_busy_and_quick_and_its_retries_take_only_spare_room() {
+    let mut model = Model::warm();
+    assert!(model.run(5_000, 36, 36, 0..0).served >= 4_700 * CAPACITY_PER_MS);
+    let burst = model.run(25_000, 36, 36, 0..0);
+    assert_eq!(burst.served, 25_000 * CAPACITY_PER_MS);
+    assert!(burst.slowest_ms < 1_000, "{}", burst.slowest_ms);
+    assert!(burst.laters_admitted > burst.served / (2 * FIRSTS_PER_LATER));
+
+    model.run(1_000, 15, 36, 0..0);
+    let after = model.run(20_000, 15, 36, 0..0);
+    assert_eq!(after.firsts_refused, 0);
+    assert!(after.slowest_ms < 500, "{}", after.slowest_ms);
+    assert!(after.laters_admitted > 20_000 * 2, "{}", after.laters_admitted);
+
+    let later_limit = model.throttle.later.calls;
+    model.run(2_000, 15, 36, 0..600);
+    assert!(model.throttle.later.calls <= later_limit, "strain must not make room for them");
+
+    model.run(5_000, 15, 0, 0..0);
+    assert_eq!((model.throttle.first.calls, model.throttle.later.calls), (None, None));
+}
+
+#[test]
+fn the_first_moments_of_a_burst_wait_little_longer_than_the_rest() {
+    let onset = Model::warm().run(3_000, 60, 0, 0..0);
+    assert!(onset.slowest_ms < 1_600, "{}", onset.slowest_ms);
+}
+
+#[test]
+fn a_far_mint_that_always_seems_strained_is_kept_busy() {
+    let mut model = Model { delay_ms: 700, is_always_strained: true, ..Model::warm() };
+    model.throttle.expect(Duration::from_millis(700));
+    model.run(10_000, 36, 0, 0..0);
+    assert_eq!(model.run(10_000, 36, 0, 0..0).served, 10_000 * CAPACITY_PER_MS);
+}
+
+/// With f dead, one busy guardian is strain. And a cold gateway has only guessed the latency.
+#[test]
+fn a_mint_that_is_slower_than_was_known_when_the_limit_came_is_not_starved() {
+    let mut model = Model { delay_ms: 700, is_always_strained: true, ..Model::warm() };
+    model.run(1_000, 0, 0, 0..0);
+    model.throttle = Throttle::new(SystemTime::UNIX_EPOCH);
+    model.run(1_200, 15, 0, 0..1_200);
+    for _ in 0..200 {
+        model.throttle.expect(Duration::from_millis(700));
+        model.run(100, 15, 0, 0..0);
+    }
+    let served = model.run(10_000, 15, 0, 0..0).served;
+    harbormint_known_bug::fails(584, "starved", || assert_eq!(served, 10_000 * 15, "starved"));
+}
+
+#[test]
+fn a_short_stall_turns_nobody_away() {
+    for start in (0..500).step_by(50) {
+        assert_eq!(Model::warm().run(10_000, 15, 0, start..start + 600).firsts_refused, 0);
+    }
+}
+
+#[test]
+fn a_stall_sends_nobody_away_for_longer_than_it_has_lasted() {
+    let mut model = Model::warm();
+    for lasted_ms in [3_000, 6_000] {
+        model.run(3_000, 15, 0, 0..3_000);
+        let refusal = model.throttle.admit(Attempt::First, model.in_flight.len());
+        let Err(Error::Busy { retry_after }) = refusal else { panic!("{refusal:?}") };
+        let hint_ms = retry_after.as_millis();
+        assert!((lasted_ms / 3..=lasted_ms).contains(&hint_ms), "{hint_ms}");
+    }
+}
+
+#[test]
+fn slowness_without_strain_sets_no_limit_and_outgrows_an_old_one() {
+    let mut model = Model::warm();
+    model.delay_ms = 2_000;
+    assert_eq!(model.run(20_000, 15, 0, 0..0).firsts_refused, 0);
+
+    let mut model = Model::warm();
+    model.run(10_000, 36, 0, 0..0);
+    model.delay_ms = 2_000;
+    model.run(10_000, 15, 0, 0..0);
+    assert_eq!(model.run(10_000, 15, 0, 0..0).firsts_refused, 0);
+}
+
+#[test]
+fn later_tries_find_the_spare_room_of_a_mint_that_has_become_slower() {
+    let mut model = Model::warm();
+    model.run(10_000, 36, 36, 0..0);
+    model.delay_ms = 700;
+    model.run(10_000, 5, 1, 0..0);
+    model.run(10_000, 10, 1, 0..0);
+    assert_eq!(model.run(5_000, 10, 1, 0..0).laters_admitted, 5_000);
+}
