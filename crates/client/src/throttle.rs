@@ -33,6 +33,8 @@ pub struct Throttle {
     period: Period,
     /// Calls served in each of the last few periods.
     served: VecDeque<usize>,
+    /// The most that those have added up to since `work_min` was set.
+    served_most: usize,
     /// The limit is at least what the mint serves in this time.
     work_min: Duration,
     /// In a row.
@@ -67,6 +69,7 @@ impl Throttle {
             firsts_in_a_row: 0,
             period: Period::new(now),
             served: VecDeque::from([0; CALM_PERIODS]),
+            served_most: 0,
             work_min: LIMIT_WORK_MIN,
             strained_periods: 0,
             rises: 0,
@@ -106,10 +109,15 @@ impl Throttle {
     ///
     /// Guardians bound their own queues, so at the mint's limit some are always busy. To cut below
     /// what is under way at them would leave them idle, and the next cut would follow from that.
-    /// Only the latency from before the limit counts, since a high limit raises it.
+    /// A high limit raises the latency, so that from before the limit counts. But it was a guess if
+    /// nothing had been served, and is out of date after a stall, or once the rate has halved.
     pub fn expect(&mut self, latency: Duration) {
-        if self.first.calls.is_none() {
+        let served = self.served.iter().sum();
+        self.served_most = self.served_most.max(served);
+        let is_stale = self.served.contains(&0) || served < self.served_most / 2;
+        if self.first.calls.is_none() || is_stale {
             self.work_min = (latency * 5 / 4).clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
+            self.served_most = served;
         }
     }
 

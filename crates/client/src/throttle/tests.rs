@@ -1,4 +1,4 @@
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::*;
 
@@ -14,6 +14,9 @@ struct Model {
     in_flight: VecDeque<u64>,
     delay_ms: u64,
     is_always_strained: bool,
+    capacity_per_ms: usize,
+    /// What the last call that was served took.
+    latency_ms: u64,
 }
 
 #[derive(Default)]
@@ -33,9 +36,35 @@ impl Model {
             in_flight,
             delay_ms: NETWORK_MS,
             is_always_strained: false,
+            capacity_per_ms: CAPACITY_PER_MS,
+            latency_ms: NETWORK_MS,
         };
         model.run(5_000, 15, 0, 0..0);
         model
+    }
+
+    /// A gateway whose first calls meet a stall, and which has only guessed the latency.
+    /// With f dead, one busy guardian is strain.
+    fn cold(delay_ms: u64, stall_ms: u64) -> Self {
+        let mut model = Self { delay_ms, is_always_strained: true, ..Self::warm() };
+        model.run(5_000, 0, 0, 0..0);
+        model.throttle = Throttle::new(SystemTime::UNIX_EPOCH);
+        model.latency_ms = NETWORK_MS;
+        model.run(stall_ms, 15, 0, 0..stall_ms);
+        model
+    }
+
+    /// Offers first tries, and tells the throttle what they take, as the event loop does.
+    fn run_timed(&mut self, ms: u64, firsts: usize) -> Seen {
+        let mut all = Seen::default();
+        for _ in 0..ms {
+            self.throttle.expect(Duration::from_millis(self.latency_ms));
+            let seen = self.run(1, firsts, 0, 0..0);
+            all.served += seen.served;
+            all.firsts_refused += seen.firsts_refused;
+            all.slowest_ms = all.slowest_ms.max(seen.slowest_ms);
+        }
+        all
     }
 
     /// Offers so many first and later tries in each millisecond. Serves none during `stall`.
@@ -54,9 +83,9 @@ impl Model {
             let age_ms = self.in_flight.front().map_or(0, |at| self.now_ms - at);
             seen.slowest_ms = seen.slowest_ms.max(age_ms);
             let is_due = |at: &mut u64| *at + self.delay_ms <= self.now_ms;
-            let capacity = if stall.contains(&tick) { 0 } else { CAPACITY_PER_MS };
+            let capacity = if stall.contains(&tick) { 0 } else { self.capacity_per_ms };
             let served = (0..capacity).filter_map(|_| self.in_flight.pop_front_if(is_due));
-            let served = served.count();
+            let served = served.inspect(|at| self.latency_ms = self.now_ms - at).count();
             seen.served += served;
             self.throttle.served(served);
             let now = SystemTime::UNIX_EPOCH + Duration::from_millis(self.now_ms);
@@ -115,8 +144,82 @@ fn a_mint_that_is_slower_than_was_known_when_the_limit_came_is_not_starved() {
         model.throttle.expect(Duration::from_millis(700));
         model.run(100, 15, 0, 0..0);
     }
-    let served = model.run(10_000, 15, 0, 0..0).served;
-    harbormint_known_bug::fails(584, "starved", || assert_eq!(served, 10_000 * 15, "starved"));
+    assert_eq!(model.run(10_000, 15, 0, 0..0).served, 10_000 * 15);
+}
+
+#[test]
+fn a_cold_gateway_soon_lets_in_all_that_a_slow_mint_can_serve() {
+    for (delay_ms, stall_ms) in [(600, 1_200), (700, 4_000), (1_000, 0), (1_150, 1_200)] {
+        let mut model = Model::cold(delay_ms, stall_ms);
+        model.run_timed(4_000, 15);
+        assert_eq!(model.run_timed(10_000, 15).firsts_refused, 0, "{delay_ms}");
+    }
+}
+
+/// What is served in 10 s, long after an overloaded mint has become slower without a stall.
+fn served_once_slower(delay_ms: u64) -> usize {
+    let mut model = Model { is_always_strained: true, ..Model::warm() };
+    model.run_timed(10_000, 36);
+    model.delay_ms = delay_ms;
+    model.run_timed(20_000, 15);
+    model.run_timed(10_000, 15).served
+}
+
+#[test]
+fn a_mint_that_becomes_slower_under_a_limit_is_not_starved() {
+    assert_eq!(served_once_slower(700), 10_000 * 15);
+}
+
+#[test]
+fn nor_does_one_lose_any_of_its_rate_that_becomes_a_little_or_far_slower() {
+    for served in [600, 1_500].map(served_once_slower) {
+        assert!(served > 10_000 * 15 / 2, "{served}");
+        harbormint_known_bug::fails(584, "too few", || assert_eq!(served, 10_000 * 15, "too few"));
+    }
+}
+
+#[test]
+fn a_mint_whose_capacity_swings_in_overload_stays_quick() {
+    let mut model = Model::warm();
+    model.run_timed(10_000, 36);
+    for capacity_per_ms in [12, CAPACITY_PER_MS].repeat(8) {
+        model.capacity_per_ms = capacity_per_ms;
+        assert!(model.run_timed(3_000, 36).slowest_ms < 1_000);
+    }
+}
+
+/// Bug 581. Those who are turned away pause as a wallet does, and give up after 30 s.
+#[test]
+fn after_a_burst_only_its_own_crowd_is_turned_away_and_only_while_the_mint_is_full() {
+    let (mut model, mut due, mut draw) = (Model::warm(), BTreeMap::<u64, Vec<_>>::new(), 0);
+    for second in 0..40 {
+        let (mut served, mut refused) = (0, Vec::new());
+        for _ in 0..1_000 {
+            let now = model.now_ms;
+            let new = vec![(now, Attempt::First); if second < 8 { 80 } else { 5 }];
+            for (began, attempt) in due.remove(&now).into_iter().flatten().chain(new) {
+                let answer = model.throttle.admit(attempt, model.in_flight.len());
+                let Err(Error::Busy { retry_after }) = answer else {
+                    model.in_flight.push_back(now);
+                    continue;
+                };
+                refused.push(attempt);
+                let believed = if attempt == Attempt::First { 1_000 } else { 10_000 };
+                let pause = (retry_after.as_millis() as u64).min(believed);
+                draw += 7_919;
+                let again = now + pause + draw % pause;
+                if again < began + 30_000 {
+                    due.entry(again).or_default().push((began, Attempt::Later));
+                }
+            }
+            served += model.run_timed(1, 0).served;
+        }
+        if second >= 8 && !refused.is_empty() {
+            assert!(!refused.contains(&Attempt::First), "in second {second}");
+            assert!(served >= 900 * CAPACITY_PER_MS, "{served} in second {second}");
+        }
+    }
+    assert!(due.is_empty() && model.throttle.later.calls.is_none());
 }
 
 #[test]
