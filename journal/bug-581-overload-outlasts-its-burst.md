@@ -1,19 +1,19 @@
 # Bug 581: overload outlasts its burst
 
-**Open.** [The attempt](bug-581-price-of-a-body.patch) made refusals quick, but the mint recovered no sooner, so it is not in.
+**Its one known cause is mended.** We could not run it on many machines again.
 
-**Found by** `overload.toml` on many machines, in [work that did not land](refused-work.md). The attempt is that work's.
+**Found by** `overload.toml` on many machines, in [work that did not land](refused-work.md). The fix is that work's.
 
 **How it showed.** Each gateway stopped at 21,000 calls a second with idle cores. Calls took 15 s to be read, members asked every gateway at once, and the mint never recovered.
 
-**One cause.** A refused call earns nothing, and without earnings HTTP/2 is read a kibibyte at a time, at the price of its smallest frames. So a gateway could not refuse calls as fast as they came.
+**The cause.** A refused call earns nothing, and without earnings HTTP/2 is read a kibibyte at a time, at the price of its smallest frames. So a gateway could not refuse calls as fast as they came.
 
-**The attempt.** Bytes that prove to be a large piece of a body get the difference back, for the connection's next read. That costs one atomic update for each piece.
+**The fix.** Bytes that prove to be a large piece of a body get the difference back, for the connection's next read. That costs one atomic update for each piece.
 
-**No test shows it,** since it takes a machine's whole speed. The script below does.
+**The test.** transport: `the_body_of_a_call_that_earns_nothing_is_not_priced_as_small_frames`. The server's clock stands, and one budget must pay for 100 refusals. It paid for 47.
 
 **On real processes.** [`bug-581-loads.sh target/release overload`](bug-581-loads.sh) offers 12,000 a second for 8 s, between spells of 800, to four guardians and two gateways of two threads each.
-It had 16 of a quiet machine's 32 EPYC cores, with AVX2, while the load of bug 583 had the others. `33179d7f` and `5a53f5fd` ran in turn. The second also had the attempts at 583 and 584, and this one was not run alone. No answer was wrong.
+It had 16 of a quiet machine's 32 EPYC cores, with AVX2, while the load of bug 583 had the others. `33179d7f` and `5a53f5fd` ran in turn. The second had this fix and the attempts at 583 and 584, and this one was not run alone. No answer was wrong.
 
 | | `33179d7f` | `5a53f5fd` |
 |---|---|---|
@@ -30,5 +30,9 @@ It had 16 of a quiet machine's 32 EPYC cores, with AVX2, while the load of bug 5
 
 The last pair had the quietest host, and is the fairest. `thin_links` did not fit in the time, so the script's `thin` has never run.
 
-**What is left.** Both versions still turned retries away 19 s after the burst, and neither showed a recovery in the 22 s that followed it. Both were serving about all that they could, so the full collapse did not show here.
-On many machines, with this attempt and more network threads, that work's p99 came back 16 s after the burst, where the workload allows 5. We did not run it on many machines again.
+**A wrong verdict.** We first left the fix out, since both versions still turned retries away 19 s after the burst. No version could do otherwise.
+The burst left about 75,000 members waiting, who ask for 30 s each, and the mint had room for 2,000 of them a second. So the overload had not ended.
+client: `after_a_burst_only_its_own_crowd_is_turned_away_and_only_while_the_mint_is_full` gives the throttle's model such a crowd. No new member is refused after the burst, and a retry only while the mint is nearly full.
+
+**What is left.** One who was turned away twice may pause for 20 s, even if there is room sooner. A shorter pause would bring more calls to refuse.
+On many machines, with this fix and more network threads, that work's p99 came back 16 s after the burst, where the workload allows 5. We did not run it on many machines again.

@@ -34,9 +34,9 @@ CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331]
 | The guide ended at a web wallet that could not deposit | [386](bug-386-guide-lacks-the-web-wallet.md), mended |
 | A browser test took a piece of an invite for an id | [330](bug-330-id-in-an-invite.md), mended |
 | After a thaw, two more failures stalled the mint for 14 s | [332](bug-332-asking-each-other.md), not seen again |
-| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md), open |
+| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md), one cause mended |
 | `--memory-mb 512` reached 825 MB | [583](bug-583-memory-is-no-bound.md), open |
-| With two dead, gateways refused what a cold mint could serve | [584](bug-584-limit-starves-a-cold-mint.md), open |
+| With two dead, gateways refused what a cold mint could serve | [584](bug-584-limit-starves-a-cold-mint.md), partly mended |
 | A cheat costs a leader on a slow link its term | [65](bug-65-hindered-repair.md), open |
 | Two small limits of ordering, and a leader that paces itself | [118](bug-118-lucky-seeds.md), open |
 

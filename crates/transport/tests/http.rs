@@ -386,3 +386,34 @@ async fn assert_taken_in_unpaid_at_most(calls: u32) {
         (taken_in.load(Relaxed), 25.0 * (1.0 + began.elapsed().as_secs_f64()));
     assert!(f64::from(taken_in) < paid_for + f64::from(calls), "{taken_in} calls");
 }
+
+/// Bug 581. Refusals earn nothing, and an overloaded server must give them as fast as calls come.
+#[tokio::test(start_paused = true)]
+async fn the_body_of_a_call_that_earns_nothing_is_not_priced_as_small_frames() {
+    const CALLS: u8 = 100;
+    const BODY_BYTES: usize = 2_000;
+    let refused = Arc::new(AtomicU32::new(0));
+    let count = refused.clone();
+    let refuse = async move |_: Bytes| _ = count.fetch_add(1, Relaxed);
+    // Small frames cost eight times the price of their bytes.
+    let burst = (price::MESSAGE + 3 * price::bytes(BODY_BYTES)) * CALLS.into();
+    let address = serve(Router::new().fallback(refuse), usize::MAX, burst);
+
+    let [.., high, low] = BODY_BYTES.to_be_bytes();
+    let mut frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(4, b"")].concat();
+    for number in 0..CALLS {
+        frames.extend(posts(number..number + 1, false));
+        frames.extend([0, high, low, 0, 1, 0, 0, 0, 2 * number + 1]);
+        frames.extend([0; BODY_BYTES]);
+    }
+    let _stream = tokio::spawn(async move {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(&frames).await.map(|()| stream)
+    });
+    // The server's clock stands while this task is busy, so the burst must pay for all.
+    let began = Instant::now();
+    while refused.load(Relaxed) < CALLS.into() {
+        assert!(began.elapsed() < Duration::from_secs(20), "only {refused:?} were refused");
+        tokio::task::yield_now().await;
+    }
+}

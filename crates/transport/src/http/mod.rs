@@ -311,12 +311,14 @@ impl Connection {
             seat.excuse();
         }
 
-        let (pieces, taken_in) = mpsc::unbounded();
+        let ((pieces, taken_in), memory) = (mpsc::unbounded(), self.memory.clone());
         let take_in = async move {
             let mut body = Body::new(body).into_data_stream();
             while let Some(piece) = body.next().await {
                 let piece = piece.map(|piece| Bytes::copy_from_slice(&piece));
-                permit.grow(PIECE_BYTES + piece.as_ref().map_or(0, Bytes::len));
+                let bytes = piece.as_ref().map_or(0, Bytes::len);
+                permit.grow(PIECE_BYTES + bytes);
+                memory.note_body(bytes);
                 if has_earnings {
                     permit.excuse();
                 }
