@@ -1,13 +1,14 @@
-# Bug 404: a guardian on a link of 0.5 Mbit/s cannot fetch a checkpoint
+# Bug 404: a guardian on a link of 0.5 Mbit/s could not fetch a checkpoint
 
-**Open.** It is what [bug 105](bug-105-late-chunks.md) left, and is shown in simulation only.
+**Mended.** It is what [bug 105](bug-105-late-chunks.md) left.
 
-## The cause
+**The cause.** A connection ended when no whole message came in 10 s, though its bytes kept coming. A fetch asks for three chunks at once, and at 0.5 Mbit/s they take 12.6 s together.
 
-A fetch asks for at least three chunks at once. At 0.5 Mbit/s they take 12.6 s together, and a connection ends when no whole message comes in 10 s. Bug 105 tells of an attempt to space the asks.
+**The fix.** Each 16 KiB of a message counts as a sign of life. That serves every long message, and not only chunks. A dead connection still ends after 10 s. A cheat gains nothing, since pings kept its connection open already.
 
-We also tried [two chunks at once](bug-404-two-asks.patch). The test still failed, and so did `lost_messages_are_asked_for_again`, which ran out of time.
+Asking for less lost twice: bug 105 spaced the asks, and we tried [two chunks at once](bug-404-two-asks.patch).
 
-## The test
+**The cost.** A peer's message of over 16 KiB is read in pieces, and copied once more. We did not measure the peak rate again. A write that takes 60 s still ends its connection.
 
-store: `a_chunk_comes_before_its_connection_ends_on_a_link_of_half_that` is expected to fail.
+**The tests.** transport: `a_connection_lasts_while_a_long_message_trickles_in_and_no_longer`. It replaces the store's expected failure, which had the old rule written into it.
+store: `a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need` now has 0.5 Mbit/s too, where the bytes need 131 s and take 161.

@@ -25,6 +25,9 @@ pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer's connection that has carried nothing for this long, not even a ping, is replaced.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// So much of a longer message ends a silence too. A connection thus needs 13 kbit/s.
+pub const SIGN_OF_LIFE_BYTES: usize = 16 << 10;
+
 /// A missing peer is dialled again after one to two times this long.
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -22,6 +22,8 @@ struct State {
     held_until: SystemTime,
     /// Whether the target is called only once the caller's first bytes are here.
     is_lazy: bool,
+    /// How long each connection takes to carry a KiB, if it is thin.
+    time_per_kib: Option<Duration>,
 }
 
 impl Link {
@@ -38,6 +40,7 @@ impl Link {
             frozen_before: SystemTime::UNIX_EPOCH,
             held_until: SystemTime::UNIX_EPOCH,
             is_lazy: false,
+            time_per_kib: None,
         })));
         let mut listener = context.bind(front).await.unwrap();
         let proxy = link.clone();
@@ -69,6 +72,11 @@ impl Link {
         self.0.lock().frozen_before = context.current();
     }
 
+    /// Lets bytes trickle from now on.
+    pub fn narrow(&self, bytes_per_s: u32) {
+        self.0.lock().time_per_kib = Some(Duration::from_secs(1 << 10) / bytes_per_s);
+    }
+
     /// Holds all bytes back until `time`, as a short partition does.
     pub fn hold(&self, time: SystemTime) {
         self.0.lock().held_until = time;
@@ -96,12 +104,24 @@ impl Link {
                 }
             }
         });
-        context.child("write").spawn(|context| async move {
+        let link = self.clone();
+        context.child("write").spawn(move |context| async move {
             while let Some((arrival, read)) = in_flight.next().await {
                 context.sleep_until(arrival).await;
-                let Some(bytes) = read else { return };
-                if to.send(bytes).await.is_err() {
-                    return;
+                let Some(mut bytes) = read else { return };
+                let time_per_kib = link.0.lock().time_per_kib;
+                while !bytes.is_empty() {
+                    let mut len = bytes.len();
+                    if let Some(time) = time_per_kib {
+                        len = len.min(1 << 10);
+                        context.sleep(time * len as u32 / (1 << 10)).await;
+                        if opened < link.0.lock().frozen_before {
+                            return std::future::pending().await;
+                        }
+                    }
+                    if to.send(bytes.split_to(len)).await.is_err() {
+                        return;
+                    }
                 }
             }
         });

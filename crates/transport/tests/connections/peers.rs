@@ -142,6 +142,30 @@ fn a_connection_that_died_in_silence_is_replaced() {
     });
 }
 
+/// Bug 404. Six donors share 0.5 Mbit/s, so each takes 25 s over a chunk.
+#[test]
+fn a_connection_lasts_while_a_long_message_trickles_in_and_no_longer() {
+    simulate(|context| async move {
+        let (mut guardians, links) = federation(&context, 2, Duration::from_millis(40)).await;
+        context.sleep(Duration::from_secs(1)).await;
+        links[1].narrow(62_500 / 6);
+        for (from, to) in [(0, 1), (1, 0)] {
+            let chunk: Vec<_> = (0..MIB / 4).map(|at| (at % 251) as u8).collect();
+            guardians[from].sender.send(Recipients::All, chunk.clone(), false);
+            select! {
+                message = guardians[to].receiver.recv() => assert!(message.unwrap().1.as_ref() == chunk),
+                () = context.sleep(Duration::from_secs(27)) => panic!("no whole chunk came"),
+            }
+        }
+
+        guardians[0].sender.send(Recipients::All, vec![0; MIB / 4], false);
+        context.sleep(Duration::from_secs(15)).await;
+        links[1].freeze(&context);
+        assert!(!connected(&context, &mut guardians, 5).await);
+        assert!(connected(&context, &mut guardians, 7).await);
+    });
+}
+
 #[test]
 fn what_piled_up_during_a_short_partition_arrives_at_once() {
     simulate(|context| async move {
