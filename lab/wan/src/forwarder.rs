@@ -39,6 +39,7 @@ pub struct Forwarder {
     paths: Vec<Path>,
     pub counts: Counts,
     pub udp_loss: f64,
+    pub udp_bytes_max: usize,
 }
 
 #[derive(Default)]
@@ -70,7 +71,7 @@ pub fn run(forwarder: &Mutex<Forwarder>, is_over: &AtomicBool) {
 impl Forwarder {
     pub fn new(hosts: Arc<[Host]>, sender: usize) -> Self {
         let paths = hosts.iter().map(|_| Path::default()).collect();
-        Self { hosts, sender, paths, counts: Counts::default(), udp_loss: 0.0 }
+        Self { hosts, sender, paths, counts: Counts::default(), udp_loss: 0.0, udp_bytes_max: MTU }
     }
 
     pub fn set(&mut self, to: usize, conditions: Conditions) {
@@ -97,7 +98,7 @@ impl Forwarder {
     }
 
     fn depart(&mut self, bytes: &[u8], now: Instant) {
-        if is_udp(bytes) && rand::random_bool(self.udp_loss) {
+        if is_udp(bytes) && (bytes.len() > self.udp_bytes_max || rand::random_bool(self.udp_loss)) {
             return;
         }
         let Some(path) = destination(bytes).and_then(|host| self.paths.get_mut(host)) else {

@@ -113,6 +113,11 @@ impl Wan {
         self.forwarders.iter().for_each(|it| it.lock().udp_loss = share);
     }
 
+    /// Has longer UDP packets dropped in silence from now on, as by a tunnel that fits only TCP to its MTU.
+    pub fn narrow_udp(&self, bytes_max: usize) {
+        self.forwarders.iter().for_each(|it| it.lock().udp_bytes_max = bytes_max);
+    }
+
     /// One of the hosts.
     pub fn host(&self, number: usize) -> &Host {
         &self.hosts[number]

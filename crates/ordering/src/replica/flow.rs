@@ -53,6 +53,8 @@ struct Link {
     acknowledged_bytes: u64,
     last_ack: SystemTime,
     last_report: SystemTime,
+    /// When its last long silence ended.
+    heard_since: SystemTime,
     /// The shortest round trips of this period and of the one before, and when this one began.
     shortest: ([Duration; 2], SystemTime),
     queueing: Duration,
@@ -82,6 +84,7 @@ impl Flow {
             acknowledged_bytes: 0,
             last_ack: UNIX_EPOCH,
             last_report: UNIX_EPOCH,
+            heard_since: UNIX_EPOCH,
             shortest: ([Duration::MAX; 2], UNIX_EPOCH),
             queueing: Duration::ZERO,
         };
@@ -192,14 +195,19 @@ impl Window {
 impl Link {
     /// Only a push that arrives tells of a queue, since one that does not may have been lost. And it
     /// is known to have waited only until the report before, since reports may be lost too.
+    /// After a freeze or a partition old reports come all at once, so that time is no queue either.
     fn acknowledge(&mut self, ack: Ack, now: SystemTime) {
         let report_before = std::mem::replace(&mut self.last_report, now);
+        if report_before + FLOW_MEMORY <= now {
+            self.heard_since = now;
+        }
         if let Some(index) = self.unacknowledged.iter().position(|push| push.ack == ack) {
             let Push { at, end, .. } = self.unacknowledged[index];
             self.unacknowledged.drain(..=index);
             (self.acknowledged_bytes, self.last_ack) = (end, now);
             self.time(elapsed(at, now), now);
-            self.queueing = elapsed(at, report_before).saturating_sub(self.round_trip());
+            let waited = elapsed(at.max(self.heard_since), report_before);
+            self.queueing = waited.saturating_sub(self.round_trip());
         } else if self.unacknowledged.is_empty() || self.last_ack + FLOW_MEMORY <= now {
             self.queueing = Duration::ZERO;
         }

@@ -23,6 +23,7 @@ mod salvage;
 mod steady;
 mod storms;
 mod stragglers;
+mod thaws;
 mod vouching;
 mod waiting;
 mod window;

@@ -88,6 +88,24 @@ fn where_udp_is_throttled_the_link_ends_and_the_next_one_serves_over_tcp() {
 }
 
 #[test]
+fn a_link_serves_on_when_its_path_gets_a_lower_mtu() {
+    if ran_in_a_user_namespace() {
+        return;
+    }
+    let wan = far_apart(0.02);
+    with_echo(&wan, Some(Trust::Known), async |context| {
+        let mut call = Call::on_quic(&context).await;
+        for mtu in [1_500, 1_280] {
+            wan.narrow_udp(mtu);
+            for _ in 0..10 {
+                call.exchange().await.unwrap();
+            }
+        }
+        assert_eq!(call.transport(), Transport::Quic);
+    });
+}
+
+#[test]
 fn a_caller_that_has_not_earned_quic_stays_on_tcp() {
     if ran_in_a_user_namespace() {
         return;
