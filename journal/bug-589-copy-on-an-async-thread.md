@@ -6,7 +6,6 @@
 
 **The fix.** If the quarantine has a copy, the search is offloaded, as the salvage is, and holds the file's turn in the same way. It costs a listing of the quarantine for each fetched file.
 
-**A lead.** We first offloaded it for every file. The store's `lost_messages_are_asked_for_again` then ran out of its 300 simulated seconds. The extra task probably changed which messages are lost.
-If so, that test holds only for some schedules, and a fetch on a lossy link can take longer than it allows. This was not looked into.
+We first offloaded it for every file, which brought [bug 700](bug-700-lost-asks-held-the-window.md) to light.
 
-**The test.** None shows the stall, since that would take a limit on time. The store's tests of repair run the changed call.
+**The test.** store: `a_fetch_opens_no_copy_in_the_quarantine_on_its_own_thread`. It notes which threads open a copy, so it needs no clock. It fails if the search is not offloaded.

@@ -19,7 +19,7 @@ const HEADER_BYTES: u64 = 4096;
 const HEADER_FIELDS_BYTES: usize = 12;
 
 /// The most that one bad sector makes unreadable.
-const SECTOR_BYTES: usize = 4096;
+pub const SECTOR_BYTES: usize = 4096;
 
 /// What the system says of a sector that the disk cannot read.
 const EIO: i32 = 5;

@@ -21,7 +21,7 @@ pub mod whole;
 
 pub use anchoring::{Anchoring, Origin};
 pub use error::Error;
-pub use folder::Folder;
+pub use folder::{Folder, SECTOR_BYTES};
 pub use partition::Partition;
 pub use quarantine::{Entry, Quarantine, Size};
 pub use register::Register;

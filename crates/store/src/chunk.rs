@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, ReadOptions};
-use harbormint_disk::flipped_bit;
+use harbormint_disk::{SECTOR_BYTES, flipped_bit};
 
 use crate::limits::{CHUNK_BYTES, PAGE_BYTES};
 use crate::{Error, Files, Hash, Runtime, segment};
@@ -37,11 +37,8 @@ impl Chunk {
         let end = len.min(offset + CHUNK_BYTES as u64);
         let mut rotten = None;
         for &(blob, stored_len) in sources {
-            if stored_len >= end
-                && let Ok(bytes) =
-                    segment::read(blob, offset, CHUNK_BYTES, len, ReadOptions::default()).await
-            {
-                match Self::judge(bytes, hash) {
+            if stored_len >= end {
+                match Self::judge(read_what_is_left(blob, offset, end).await, hash) {
                     sound @ Some(Self::Sound(_)) => return sound,
                     other => rotten = rotten.or(other),
                 }
@@ -49,6 +46,31 @@ impl Chunk {
         }
         rotten
     }
+}
+
+/// Sectors that cannot be read come as zeros, so that one does not cost its neighbours.
+async fn read_what_is_left(blob: &impl Blob, offset: u64, end: u64) -> Bytes {
+    let read = |offset, most| segment::read(blob, offset, most, end, ReadOptions::default());
+    if let Ok(bytes) = read(offset, CHUNK_BYTES).await {
+        return bytes;
+    }
+    let mut bytes = vec![0; (end - offset) as usize];
+    for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((offset..).step_by(SECTOR_BYTES)) {
+        if let Ok(read) = read(offset, SECTOR_BYTES).await {
+            sector.copy_from_slice(&read);
+        }
+    }
+    bytes.into()
+}
+
+/// `own`, without the damage that most of all these copies are free of.
+pub(crate) fn outvoted(own: &[u8], others: &[Bytes]) -> Bytes {
+    let vote = |(at, own): (usize, &u8)| {
+        let theirs = || others.iter().filter_map(|other| other.get(at));
+        let wins = |byte: &&u8| 2 * theirs().filter(|it| it == byte).count() > others.len() + 1;
+        *theirs().find(wins).unwrap_or(own)
+    };
+    own.iter().enumerate().map(vote).collect()
 }
 
 /// Each bit as at least two of the copies have it.

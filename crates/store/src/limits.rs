@@ -102,7 +102,7 @@ pub(crate) const FETCH_CHUNKS_MAX: usize = 32;
 pub(crate) const WINDOW_MAX: usize = 32;
 
 /// Unanswered asks to all donors together, at first and on a slow link. So many chunks take 6 s at
-/// 1 Mbit/s, and a connection ends when no whole message comes in 10.
+/// 1 Mbit/s.
 pub(crate) const LINK_WINDOW_MIN: usize = 3;
 
 /// An answer within this time widens the donor's window. A later one narrows it.
@@ -111,8 +111,8 @@ pub(crate) const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 /// With no answer after this time, one more donor is asked.
 pub(crate) const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
 
-/// An ask is overdue after this time, which doubles with each loss, or after twice what its donor
-/// has lately taken.
+/// An ask is overdue after this time, which doubles while no donor answers, or after twice what its
+/// donor has lately taken.
 pub(crate) const PATIENCE_MIN: Duration = Duration::from_secs(3);
 
 /// The doubling stops here.

@@ -1,6 +1,6 @@
 //! A disk that answers a read of some sectors with an error.
 
-use std::{fs, os::unix::fs::MetadataExt, process::Command};
+use std::{fs, ops::Range, os::unix::fs::MetadataExt, process::Command};
 
 use harbormint_protocol::EpochRules;
 
@@ -34,11 +34,40 @@ fn an_unreadable_log_without_header_or_watermark_is_not_taken_for_a_torn_write()
     });
 }
 
+/// Bug 701.
+#[test]
+fn a_chunk_with_another_bad_sector_at_each_guardian_is_put_together() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        for guardian in stage.everyone() {
+            let sector = HEADER_BYTES + 4096 * u64::from(1 + guardian);
+            spoil(stage, guardian, &["segments"], sector..sector + 4096);
+            // So that it reads the segment before it is live.
+            drop(fs::remove_dir_all(stage.data(guardian).join("outlines")));
+        }
+        stage.start(&stage.everyone());
+        stage.members.spend();
+        stage.members.check_all();
+    });
+}
+
 /// Guardian 3 cannot read the first `bytes` of any file of these `kinds`.
 fn assert_serves_without(stage: &mut Stage, kinds: &[&str], bytes: u64) {
     stage.members.spend();
     stage.kill(&[3]);
     let data = stage.data(3);
+    spoil(stage, 3, kinds, 0..bytes);
+    stage.start(&[3]);
+    let loses_records = kinds.contains(&"ordering-log") && bytes > HEADER_BYTES;
+    assert_eq!(stage.status(3).unwrap().lost_disk, loses_records);
+    assert_eq!(folder::files(&data.join("damaged-ordering-peers")).len(), 2);
+    stage.rely_on(3);
+}
+
+/// From its next start, `guardian` cannot read these `bytes` of its present files of these `kinds`.
+fn spoil(stage: &mut Stage, guardian: u8, kinds: &[&str], bytes: Range<u64>) {
+    let data = stage.data(guardian);
     let library = data.with_extension("so");
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "tests/recovery/bad_sector.c", "-o"]).arg(&library);
@@ -53,14 +82,10 @@ fn assert_serves_without(stage: &mut Stage, kinds: &[&str], bytes: u64) {
         fs::hard_link(file, data.with_extension(inode.to_string())).unwrap();
         inodes += &format!("{inode},");
     }
-    stage.local.launch(node(3)).environment.extend([
+    stage.local.launch(node(guardian)).environment.extend([
         ("LD_PRELOAD", library.into()),
         ("BAD_INODES", inodes.into()),
-        ("BAD_BYTES", bytes.to_string().into()),
+        ("BAD_FROM", bytes.start.to_string().into()),
+        ("BAD_TO", bytes.end.to_string().into()),
     ]);
-    stage.start(&[3]);
-    let loses_records = kinds.contains(&"ordering-log") && bytes > HEADER_BYTES;
-    assert_eq!(stage.status(3).unwrap().lost_disk, loses_records);
-    assert_eq!(folder::files(&data.join("damaged-ordering-peers")).len(), 2);
-    stage.rely_on(3);
 }

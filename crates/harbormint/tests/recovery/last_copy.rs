@@ -41,6 +41,27 @@ fn a_chunk_with_other_bad_bytes_at_each_guardian_is_put_together() {
     });
 }
 
+/// Bug 702.
+#[test]
+fn a_flip_that_all_copies_share_is_undone_although_each_has_its_own_too() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        for guardian in stage.everyone() {
+            let file = stage.segment(guardian, stage.past);
+            let mut bytes = fs::read(&file).unwrap();
+            for offset in [9, 100 + usize::from(guardian)] {
+                bytes[HEADER_BYTES as usize + offset] ^= 1;
+            }
+            fs::write(file, bytes).unwrap();
+            drop(fs::remove_dir_all(stage.data(guardian).join("outlines")));
+        }
+        stage.start(&stage.everyone());
+        stage.members.spend();
+        stage.members.check_all();
+    });
+}
+
 /// The power failed at all of them just after they had moved the file aside.
 #[test]
 fn a_segment_that_is_left_only_in_the_quarantines_is_put_together_at_the_start() {

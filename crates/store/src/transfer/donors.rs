@@ -15,14 +15,13 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use commonware_cryptography::PublicKey;
 use commonware_macros::select;
 use commonware_p2p::Sender;
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use super::wire::{self, Message, Part};
 use crate::chunk::{Chunk, majority};
@@ -36,6 +35,8 @@ pub(super) struct Donors<E, S: Sender> {
     sender: S,
     donors: Vec<Donor<S::PublicKey>>,
     link: Window,
+    /// When any donor last gave a right answer.
+    answered_at: Mutex<SystemTime>,
 }
 
 /// How many asks may be under way.
@@ -75,8 +76,9 @@ struct Wanted<'a, P> {
 /// Our own copy of the chunk that is wanted.
 pub(super) struct RottenCopy {
     pub bytes: Bytes,
-    /// Told once half of the donors have given rotten copies, which cheats alone are too few for.
-    pub is_widespread: Notify,
+    /// The donors' rotten copies, once half of them have given one, which cheats alone are too few
+    /// for. Each donor changes it only once.
+    pub others: watch::Sender<Vec<Bytes>>,
 }
 
 enum Answer {
@@ -97,7 +99,8 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             awaited: Mutex::default(),
         };
         let link = Window::new(LINK_WINDOW_MIN..=LINK_WINDOW_MIN.max(peers.len() * WINDOW_MAX));
-        Self { clock, sender, donors: peers.iter().map(donor).collect(), link }
+        let answered_at = Mutex::new(SystemTime::UNIX_EPOCH);
+        Self { clock, sender, donors: peers.iter().map(donor).collect(), link, answered_at }
     }
 
     /// Hands over what peer `number` answered. What nobody waits for is dropped.
@@ -120,9 +123,9 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             let own = own?;
             let mut tries = rotten.values().map(|other| majority([&own.bytes, other, &copy]));
             let mended = tries.find(|bytes| is_right(bytes));
-            rotten.insert(donor.key.clone(), copy);
-            if mended.is_none() && 2 * rotten.len() >= self.donors.len() {
-                own.is_widespread.notify_one();
+            let is_new = rotten.insert(donor.key.clone(), copy).is_none();
+            if is_new && mended.is_none() && 2 * rotten.len() >= self.donors.len() {
+                own.others.send_replace(rotten.values().cloned().collect());
             }
             mended
         };
@@ -145,7 +148,10 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                         },
                         Answer::Overdue(asked_at, answer) => {
                             overdue.push(async move { (donor, asked_at, answer.await) });
-                            patience = PATIENCE_MAX.min(patience * 2);
+                            // While other answers come, a longer wait would only hold the window.
+                            let is_silent = *self.answered_at.lock() <= asked_at;
+                            patience =
+                                if is_silent { PATIENCE_MAX.min(patience * 2) } else { PATIENCE_MIN };
                         }
                         Answer::Nothing => patience = PATIENCE_MAX.min(patience * 2),
                     }
@@ -161,7 +167,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                         _ => None,
                     };
                     if let Some(bytes) = right {
-                        Donor::answered(donor, asked_at, self.clock.current());
+                        self.answered(donor, asked_at);
                         return bytes;
                     }
                 },
@@ -217,7 +223,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         };
         match answer {
             Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => {
-                donor.answered(asked_at, self.clock.current());
+                self.answered(donor, asked_at);
                 if self.clock.current() <= asked_at + PROMPT_ANSWER {
                     slot.resize(1);
                 }
@@ -238,13 +244,13 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             Err(_) => Answer::Nothing,
         }
     }
-}
 
-impl<P: PublicKey> Donor<P> {
     /// Notes a right answer. A quick one only halves the patience, since it may have been short.
-    fn answered(&self, asked_at: SystemTime, now: SystemTime) {
+    fn answered(&self, donor: &Donor<S::PublicKey>, asked_at: SystemTime) {
+        let now = self.clock.current();
+        *self.answered_at.lock() = now;
         let round_trip = now.duration_since(asked_at).unwrap_or_default();
-        let mut patience = self.patience.lock();
+        let mut patience = donor.patience.lock();
         *patience = (round_trip * 2).max(*patience / 2).min(PATIENCE_MAX);
     }
 }

@@ -1,5 +1,6 @@
 //! Brings whole files to disk.
 
+use std::collections::HashSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -11,7 +12,7 @@ use commonware_runtime::ReadOptions;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
-use tokio::sync::{Notify, OwnedMutexGuard, Semaphore, watch};
+use tokio::sync::{OwnedMutexGuard, Semaphore, watch};
 
 use super::donors::{Donors, RottenCopy};
 use super::wire::Part;
@@ -162,21 +163,33 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
 
     /// A chunk from the donors, or from what is left of it there and in our `own` rotten copy.
     async fn chunk(&self, part: Part, hash: Hash, own: Option<Bytes>) -> Result<Bytes, Error> {
-        let own = own.map(|bytes| RottenCopy { bytes, is_widespread: Notify::new() });
-        let search = async {
-            if let Some(own) = &own {
-                own.is_widespread.notified().await;
-                let _turn = self.searches.acquire().await;
-                if let Some(sound) = chunk::undo_flip(&self.files, &own.bytes, hash).await? {
-                    return Ok(sound);
-                }
-            }
-            future::pending().await
-        };
+        let own = own.map(|bytes| RottenCopy { bytes, others: watch::Sender::default() });
         let is_right = |bytes: &[u8]| segment::chunk_hash(bytes) == hash;
         select! {
             given = self.donors.get(part, own.as_ref(), is_right) => Ok(given),
-            found = search => found,
+            found = self.search(own.as_ref(), hash) => found,
+        }
+    }
+
+    /// Ends only if it finds one flipped bit that all share: in our copy, or in what the others
+    /// make of that.
+    async fn search(&self, own: Option<&RottenCopy>, hash: Hash) -> Result<Bytes, Error> {
+        let Some(own) = own else { return future::pending().await };
+        let (mut others, mut tried) = (own.others.subscribe(), HashSet::new());
+        loop {
+            let (bytes, copies) = (own.bytes.clone(), others.borrow_and_update().clone());
+            if !copies.is_empty() {
+                let _turn = self.searches.acquire().await;
+                let vote = |_| async move { Ok(chunk::outvoted(&bytes, &copies)) };
+                for bytes in [self.files.offload(vote).await?, own.bytes.clone()] {
+                    if tried.insert(blake3::hash(&bytes))
+                        && let Some(sound) = chunk::undo_flip(&self.files, &bytes, hash).await?
+                    {
+                        return Ok(sound);
+                    }
+                }
+            }
+            others.changed().await.expect("`own` holds the sender");
         }
     }
 }

@@ -11,6 +11,7 @@ mod lookup;
 mod model;
 mod pipe;
 mod retention;
+mod threads;
 mod transfer;
 
 use std::ops::Range;

@@ -31,7 +31,7 @@ pub struct Pair {
 pub struct Inlet(mpsc::UnboundedSender<IoBuf>, Arc<Mutex<usize>>);
 
 #[derive(Debug)]
-struct Outlet(mpsc::UnboundedReceiver<IoBuf>);
+pub struct Outlet(mpsc::UnboundedReceiver<IoBuf>);
 
 impl Pair {
     pub async fn start(context: &Context) -> Self {
@@ -50,6 +50,12 @@ impl Pair {
         let fetcher = start(&files, asks.0, answers.1);
         Self { files, donated, fetcher, chunks_given }
     }
+}
+
+/// A channel that leads to nobody.
+pub fn dead_end() -> (Inlet, Outlet) {
+    let (inlet, outlet) = mpsc::unbounded_channel();
+    (Inlet(inlet, Arc::default()), Outlet(outlet))
 }
 
 /// What each end calls the other.

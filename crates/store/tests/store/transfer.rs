@@ -20,7 +20,12 @@ use crate::{assert_holds, build, key, open};
 const ENTRIES: u32 = 270_010;
 
 fn runner() -> deterministic::Runner {
-    let config = deterministic::Config::new().with_timeout(Some(Duration::from_secs(300)));
+    seeded(42)
+}
+
+fn seeded(seed: u64) -> deterministic::Runner {
+    let config = deterministic::Config::new().with_seed(harbormint_seeds::shifted(seed));
+    let config = config.with_timeout(Some(Duration::from_secs(300)));
     deterministic::Runner::new(config.with_storage_fault_config(crate::crash::torn_writes()))
 }
 
@@ -35,7 +40,15 @@ async fn stock(files: &Files<Context>) -> Manifest {
 
 /// Fetches a whole store, checks it, and returns the rate in bytes a second.
 fn fetch_all(conducts: &[Conduct], success_rate: Probability) -> u64 {
-    runner().start(|context| async move {
+    fetch_all_on(runner(), conducts, success_rate)
+}
+
+fn fetch_all_on(
+    runner: deterministic::Runner,
+    conducts: &[Conduct],
+    success_rate: Probability,
+) -> u64 {
+    runner.start(|context| async move {
         let federation = Federation::start(&context, conducts, success_rate).await;
         let manifest = stock(&federation.donated).await;
         let (start, fetch) = (context.current(), federation.fetcher.fetch(&manifest.files()));
@@ -88,10 +101,11 @@ fn two_stallers_cannot_keep_a_chunk_from_an_honest_donor() {
 fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
     use Conduct::*;
     let with_cheats = [Silent, FlipsBits, Honest, Honest, Honest, Honest];
-    for (conducts, mbit_per_s) in [([Honest; 6], 3), ([Honest; 6], 1), (with_cheats, 1)] {
+    let honest = [3_000, 1_000, 500].map(|kbit_per_s| ([Honest; 6], kbit_per_s));
+    for (conducts, kbit_per_s) in honest.into_iter().chain([(with_cheats, 1_000)]) {
         runner().start(|context| async move {
             let federation = Federation::start(&context, &conducts, probability!(1.0)).await;
-            let bytes_per_s = mbit_per_s * 125_000;
+            let bytes_per_s = kbit_per_s * 125;
             federation.narrow_link(bytes_per_s).await;
             let files = stock(&federation.donated).await.files();
             let bytes: u64 = files.iter().map(|file| file.len).sum();
@@ -104,21 +118,11 @@ fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
 }
 
 #[test]
-fn a_chunk_comes_before_its_connection_ends_on_a_link_of_1_mbit_per_s() {
-    assert_a_chunk_comes_in_time(125_000);
-}
-
-#[test]
-fn a_chunk_comes_before_its_connection_ends_on_a_link_of_half_that() {
-    harbormint_known_bug::fails(404, "no whole chunk", || assert_a_chunk_comes_in_time(62_500));
-}
-
-/// A real connection ends when no whole message comes in 10 s. The simulated one does not.
-fn assert_a_chunk_comes_in_time(bytes_per_s: usize) {
+fn the_first_chunk_comes_within_ten_seconds_on_a_link_of_1_mbit_per_s() {
     runner().start(|context| async move {
         let federation =
             Federation::start(&context, &[Conduct::Honest; 6], probability!(1.0)).await;
-        federation.narrow_link(bytes_per_s).await;
+        federation.narrow_link(125_000).await;
         let fetch = federation.fetcher.fetch(&[build(&federation.donated, 0..90_000).await]);
         let progress = fetch.progress();
         let _ = context.timeout(Duration::from_secs(10), fetch).await;
@@ -131,6 +135,14 @@ fn assert_a_chunk_comes_in_time(bytes_per_s: usize) {
 fn lost_messages_are_asked_for_again() {
     fetch_all(&[Conduct::Honest], probability!(0.9));
     fetch_all(&[Conduct::Honest; 3], probability!(0.6));
+}
+
+/// Bug 700.
+#[test]
+fn losses_do_not_slow_a_fetch_further_while_answers_come() {
+    let rate = |seed| fetch_all_on(seeded(seed), &[Conduct::Honest; 3], probability!(0.6));
+    let rates: Vec<_> = (0..7).map(rate).collect();
+    assert!(harbormint_seeds::percentile(&rates, 50) > 60_000, "{rates:?}");
 }
 
 #[test]
