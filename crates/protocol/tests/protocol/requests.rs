@@ -109,6 +109,11 @@ static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
         );
         cases.push(("an invalid point to sign", output, Err(InvalidPoint)));
         cases.push(("an invalid point as a signature", note, Err(ForgedNote)));
+        let both = signed(&|d| {
+            swap_signatures(d);
+            d.terms.outputs[0].blinded = point;
+        });
+        cases.push(("an invalid point to sign, and forged notes", both, Err(InvalidPoint)));
     }
     cases
 });
