@@ -53,10 +53,17 @@ pub fn with_defaults_from_file(program: clap::Command) -> Result<clap::Command> 
         let is_known = options.get_arguments().any(|option| option.get_id() == name);
         ensure!(is_known, "{}: there is no option `{name}`", path.display());
     }
+    Ok(program.mut_subcommand("guardian", |guardian| with_defaults(guardian, &file)))
+}
+
+fn with_defaults(guardian: clap::Command, file: &Table) -> clap::Command {
     let set = |guardian: clap::Command, (name, value): (&String, &Value)| {
         guardian.mut_arg(name, |option| option.required(false).default_value(as_flag(value)))
     };
-    Ok(program.mut_subcommand("guardian", |guardian| file.iter().fold(guardian, set)))
+    // As a flag, an empty list would be one empty item.
+    file.iter()
+        .filter(|(_, value)| !value.as_array().is_some_and(Vec::is_empty))
+        .fold(guardian, set)
 }
 
 fn as_flag(value: &Value) -> String {
@@ -64,6 +71,22 @@ fn as_flag(value: &Value) -> String {
         Value::String(text) => text.clone(),
         Value::Array(items) => items.iter().map(as_flag).collect::<Vec<_>>().join(","),
         other => other.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::FromArgMatches;
+
+    use super::*;
+
+    #[test]
+    fn an_empty_list_in_the_file_lists_nothing() {
+        let file = "keys = 'keys'\ndata = 'data'\ngateway_keys = []\npeers = []".parse().unwrap();
+        let options = with_defaults(Config::augment_args(clap::Command::default()), &file);
+        let given = options.try_get_matches_from(["guardian"]).unwrap();
+        let config = Config::from_arg_matches(&given).unwrap();
+        assert!(config.gateway_keys.is_empty() && config.peers.is_none());
     }
 }
 
