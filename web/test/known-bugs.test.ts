@@ -92,19 +92,6 @@ test("known bug: a shop's backup calls a sale spent, behind a tag that its origi
   stillFails(() => assert.equal(answer.status, "paid"));
 });
 
-test("known bug: after a restore that found nothing, both devices pay a request", async (t) => {
-  const world = new Simulation(t);
-  const [ada, stall] = [await world.member(), await world.member()];
-  const heir = await world.device(await ada.wallet.words());
-  await world.run(heir.wallet.restore());
-  for (const { wallet } of [heir, ada])
-    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
-  const request = stall.wallet.request({ amount: 16n });
-  await world.run(heir.wallet.pay(request));
-  const again = await world.run(ada.wallet.pay(request)).catch((error) => error);
-  stillFails(() => assert.notEqual(again.progress, "done"));
-});
-
 test("known bug: a restore leaves out a lost redemption of an earlier release", async (t) => {
   const world = new Simulation(t);
   const ada = await world.member(1000n);

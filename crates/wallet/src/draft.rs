@@ -111,7 +111,8 @@ impl Wallet {
         (tag, salt): (Tag, Salt),
         wanted: &Wanted,
     ) -> Result<Inputs, Error> {
-        let mut is_restoring = matches!(kind, Kind::Restore(_));
+        let mut is_restoring =
+            matches!(kind, Kind::Restore(_)) || (kind == Kind::Change && self.owes_notice()?);
         for note in &notes {
             is_restoring |= self.store.exposure(note.serial)? == Exposure::OtherDevice;
         }

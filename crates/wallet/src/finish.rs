@@ -191,6 +191,7 @@ impl Wallet {
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
         if let Some(notice) = sent.request.restore_notice() {
             self.store.add_own_notice(notice.id)?;
+            self.mark_announced(sent.counter)?;
         }
         self.note_payout(sent.request.inputs.digest(), sent.request.terms.payout)?;
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;

@@ -12,7 +12,7 @@ use crate::{
     change::{price, select},
     draft::Wanted,
     limits::DELIVERED_NOTES_MAX,
-    plan::{Plan, merge, play, shorten, split, tidy},
+    plan::{Plan, merge, play, renew, shorten, split, tidy},
     store::State,
     wallet::worth,
 };
@@ -21,6 +21,8 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fit {
     Request,
+    /// A request that must follow a change, even if the wallet has the notes.
+    RequestAfterChange,
     Token,
     /// A token that is short enough for a chat or a QR code.
     ShortToken,
@@ -35,9 +37,13 @@ impl Fit {
         if is_delivered { Self::Delivery } else { Self::Token }
     }
 
+    fn after_change(self) -> Self {
+        if self == Self::RequestAfterChange { Self::Request } else { self }
+    }
+
     pub fn notes_max(self) -> usize {
         match self {
-            Self::Request | Self::ShortToken => INPUTS_MAX,
+            Self::Request | Self::RequestAfterChange | Self::ShortToken => INPUTS_MAX,
             Self::Token => TOKEN_NOTES_MAX,
             Self::Delivery => DELIVERED_NOTES_MAX,
         }
@@ -97,11 +103,12 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
-        fit: Fit,
+        mut fit: Fit,
     ) -> Result<Vec<Note>, Error> {
         self.rehearse(amount, fit)?;
         while let Some(plan) = next_change(self.spendable(amount)?, amount, fit, self.fee())? {
             self.prepare(network, plan).await?;
+            fit = fit.after_change();
         }
         Ok(select(self.spendable(amount)?, amount).taken)
     }
@@ -109,11 +116,12 @@ impl Wallet {
     /// Plays [`Self::gather`] through on denominations alone. Returns its fees, or fails if it would.
     ///
     /// Otherwise the wallet could pay for a split or a merge, and then lack that very fee.
-    pub(crate) fn rehearse(&self, amount: Amount, fit: Fit) -> Result<Amount, Error> {
+    pub(crate) fn rehearse(&self, amount: Amount, mut fit: Fit) -> Result<Amount, Error> {
         let mut held = self.spendable(amount)?;
         let total = worth(&held)?;
         while let Some(plan) = next_change(held.clone(), amount, fit, self.fee())? {
             play(&mut held, &plan);
+            fit = fit.after_change();
             if worth(&held)? < amount {
                 return Err(Error::NoneLeftForMerging(total.try_sub(worth(&held)?)?));
             }
@@ -197,6 +205,10 @@ fn next_change(
     } else if selection.missing > Amount::ZERO {
         let fees = price(selection.missing, fee)?.try_sub(selection.missing)?;
         let plan = split(selection, amount, fee)?.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
+        plan.map(Some).ok_or(Error::NoneLeftForFee(fees))
+    } else if fit == Fit::RequestAfterChange {
+        let fees = price(amount, fee)?.try_sub(amount)?;
+        let plan = renew([selection.taken, selection.left].concat(), amount, fee)?;
         plan.map(Some).ok_or(Error::NoneLeftForFee(fees))
     } else {
         Ok(None)

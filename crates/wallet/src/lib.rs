@@ -47,6 +47,7 @@ mod search;
 mod seed;
 mod sent;
 mod store;
+mod takeover;
 mod wallet;
 
 pub use delivery::ShopRefusal;

@@ -11,6 +11,7 @@ use harbormint_protocol::{
     Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms, encode,
 };
 use harbormint_reserve::{Accounts, Reserve};
+use harbormint_transport::proxy::Proxy;
 
 use crate::{
     AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
@@ -68,10 +69,11 @@ impl Wallet {
             return Err(Error::OtherMint);
         }
         self.quote_lock(amount)?;
-        let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
-        if request.is_some() {
+        let exact = self.gather(network, price(amount, self.fee())?, self.fit_for_lock()?).await?;
+        if let Some(request) = request {
+            self.finish_takeover(network).await?;
             self.look_up_next_tag(network).await?;
-            self.refuse_partial_past()?;
+            self.check_payable(request, &Proxy::default())?;
         }
         let wanted = Wanted::notes(amount.denominations().collect());
         let written = self.begin(Kind::Lock(payee), amount, |operation| {
@@ -90,7 +92,12 @@ impl Wallet {
         if worth(&self.spendable(amount)?)? < cost {
             return Err(Error::NoneLeftForFee(fees));
         }
-        Ok(fees.try_add(self.rehearse(cost, Fit::Request)?)?)
+        Ok(fees.try_add(self.rehearse(cost, self.fit_for_lock()?)?)?)
+    }
+
+    /// A lock has its memo where a restore notice would be.
+    fn fit_for_lock(&self) -> Result<Fit, Error> {
+        Ok(if self.owes_notice()? { Fit::RequestAfterChange } else { Fit::Request })
     }
 
     /// The token of a locked payment, again.

@@ -28,6 +28,8 @@ impl Wallet {
         if self.store.leaps()? > leaps {
             changed.extend(self.resume(network).await?);
         }
+        // Only a request's payment needs it, and asks again.
+        let _ = self.finish_takeover(network).await;
         Ok(changed)
     }
 
@@ -42,8 +44,9 @@ impl Wallet {
         let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
             .map(|sent| sent.request.terms.tag.notice_id())
             .collect();
-        // A restore that is over cannot take notes that this wallet is yet to get.
-        let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
+        // A restore that is over cannot take notes that a new wallet is yet to get. Later it skips
+        // none, since even an empty wallet must learn that another device pays its requests.
+        let may_skip = read == 0 && in_flight.is_empty() && self.notes_at_risk()?.is_empty();
         let is_ours = |id, mac| self.keys.notice(id) == mac;
         let (mut ours, mut end, reached) = network.notices(read, may_skip, is_ours).await?;
         let is_past_loss = reached.leaps() > self.store.leaps()?;

@@ -159,7 +159,7 @@ impl Wallet {
     }
 
     /// Fails if another device may have paid requests. Only a restore's search finds its locks.
-    pub(crate) fn refuse_partial_past(&self) -> Result<(), Error> {
+    fn refuse_partial_past(&self) -> Result<(), Error> {
         self.refuse_copy()?;
         if self.store.has_met_other_device()? { Err(Error::MayBePaidElsewhere) } else { Ok(()) }
     }

@@ -17,8 +17,9 @@ use crate::{
     counters::{Counters, series_of},
     network::at_once,
     resume::Round,
-    search::{Collecting, Found, Past, look_up},
+    search::{Collecting, Found, FoundLock, Past, look_up},
     store::State,
+    takeover::Takeover,
     wallet::worth,
 };
 
@@ -85,6 +86,8 @@ impl Wallet {
         if let Some((number, why)) = delays.pop().filter(|_| !parts.is_empty()) {
             return Ok(Progress::Pending { number, why });
         }
+        // The money is here whatever comes of this, and a payment asks again.
+        let _ = self.finish_takeover(network).await;
         // Another request may have taken a part's inputs after the search, which then lacks its notes.
         let missed = ended.iter().filter(|op| is_part(op)).find_map(|op| match op.status {
             Status::Elsewhere => Some(Failure::DepositMissed(op.amount)),
@@ -191,7 +194,7 @@ impl Wallet {
             at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
                 .await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
-        found.sort_by_key(|it| matches!(it, Found::Locked { is_claimed: false, .. }));
+        found.sort_by_key(|it| matches!(it, Found::Locked(lock) if !lock.is_claimed));
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
@@ -202,6 +205,7 @@ impl Wallet {
             gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
             self.store.set_met_other_device(false)?;
+            self.store.set_takeover(Takeover::Unannounced)?;
             // After a loss the notices are read again, and those of these requests are then no news.
             past.iter().try_for_each(|it| self.store.add_own_notice(it.tag.notice_id()))?;
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
@@ -328,18 +332,22 @@ impl Wallet {
                     self.store.add_note(owned, State::Received, restore)?;
                 }
             }
-            // One that is claimed counts too, or the request that it has paid could be paid again.
-            Found::Locked { token, receipt, is_claimed } => {
-                let mut payment =
-                    self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
-                payment.receipts.push(receipt);
-                payment.fee = self.fee().times(token.notes.len())?;
-                self.store.add_locked_token(payment.number, &token)?;
-                self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })?;
-            }
+            Found::Locked(lock) => self.add_lock(lock)?,
             Found::Untraced(amount) => return Ok(amount),
         }
         Ok(Amount::ZERO)
+    }
+
+    /// One that is claimed counts too, or the request that it has paid could be paid again.
+    pub(crate) fn add_lock(
+        &self,
+        FoundLock { token, receipt, is_claimed }: FoundLock,
+    ) -> Result<(), Error> {
+        let mut payment = self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
+        payment.receipts.push(receipt);
+        payment.fee = self.fee().times(token.notes.len())?;
+        self.store.add_locked_token(payment.number, &token)?;
+        self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })
     }
 }
 

@@ -43,13 +43,39 @@ pub(crate) async fn look_up(
     known: &[Past],
     since: Option<Position>,
 ) -> Result<Vec<Past>, Error> {
-    // No tag is shown before it must be: the guardians will know it when it is used.
-    let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
-    let mut ranges: Vec<_> = iter::once(0..ABSENT_TAGS_MIN).chain(others).collect();
+    let mut ranges = beginnings();
     let known: BTreeSet<_> = known.iter().map(|past| past.counter).collect();
     for &counter in &known {
         ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
     }
+    follow(network, keys, ranges, &known, since).await
+}
+
+/// Every request that the ledger has accepted from these words in another `series`.
+pub(crate) async fn look_up_outside(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    keys: &Keys,
+    series: u64,
+) -> Result<Vec<Past>, Error> {
+    let mut ranges = beginnings();
+    ranges.remove(series as usize);
+    follow(network, keys, ranges, &BTreeSet::new(), None).await
+}
+
+/// The counters to ask for first, by series. The guardians will know a tag that was shown when it is used.
+fn beginnings() -> Vec<Range<u64>> {
+    let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
+    iter::once(0..ABSENT_TAGS_MIN).chain(others).collect()
+}
+
+/// The requests in `ranges`, and all that come after them in their series.
+async fn follow(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    keys: &Keys,
+    mut ranges: Vec<Range<u64>>,
+    known: &BTreeSet<u64>,
+    since: Option<Position>,
+) -> Result<Vec<Past>, Error> {
     let mut past = Vec::new();
     while !ranges.is_empty() {
         let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
@@ -82,13 +108,16 @@ pub(crate) struct Past {
 /// What is left of one request.
 pub(crate) enum Found {
     Notes(Vec<OwnedNote>),
-    Locked {
-        token: LockedToken,
-        receipt: Receipt,
-        is_claimed: bool,
-    },
+    Locked(FoundLock),
     /// So much was locked to a payee whose address is not known.
     Untraced(Amount),
+}
+
+/// A locked payment, as far as the ledger and the words tell.
+pub(crate) struct FoundLock {
+    pub token: LockedToken,
+    pub receipt: Receipt,
+    pub is_claimed: bool,
 }
 
 /// What many calls share while they run at once.
@@ -112,7 +141,9 @@ impl Collecting<'_> {
         let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
         let (outputs, secrets) = aside(blind).await;
         let Some(summary) = self.summary(past, outputs.into_iter()) else {
-            return self.collect_locked(network, past, memo).await;
+            let amount = denominations.iter().map(|it| it.amount()).try_sum()?;
+            let lock = self.collect_locked(network, past, memo).await?;
+            return Ok(lock.map_or(Found::Untraced(amount), Found::Locked));
         };
         let mut signed: Vec<_> =
             secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
@@ -123,12 +154,13 @@ impl Collecting<'_> {
         notes.map(Found::Notes).ok_or_else(foreign)
     }
 
-    async fn collect_locked(
+    /// `None` if its payee is not known.
+    pub async fn collect_locked(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         past: &Past,
         memo: Option<Memo>,
-    ) -> Result<Found, Error> {
+    ) -> Result<Option<FoundLock>, Error> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
         let in_memo = memo.and_then(|memo| self.keys.read_memo(memo));
         let rebuild = |payee: &Payee| {
@@ -138,14 +170,14 @@ impl Collecting<'_> {
         };
         let Some((payee, summary, secrets)) = in_memo.iter().chain(self.paid).find_map(rebuild)
         else {
-            return Ok(Found::Untraced(denominations.iter().map(|it| it.amount()).try_sum()?));
+            return Ok(None);
         };
         // Only the largest is named, since the others would be told from the payee's padding.
         let is_claimed =
             !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty();
         let issued = network.collect(&summary).await?;
         let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
-        Ok(Found::Locked { token, receipt: issued.receipt, is_claimed })
+        Ok(Some(FoundLock { token, receipt: issued.receipt, is_claimed }))
     }
 
     /// What the request asked for, if that was `outputs`.

@@ -1,6 +1,5 @@
 // Noticing an exact copy of the purse that has gone on without it, such as the original of data that was put back.
 
-import { RESTORE_GAP_TAGS } from "../limits.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { rememberAccount } from "./accounts.ts";
 import type { Context } from "./context.ts";
@@ -10,7 +9,7 @@ import { settleDoubt } from "./overtaken.ts";
 import { markSeen } from "./past.ts";
 import { raiseDoubt } from "./purse.ts";
 import { listLocks } from "./restore.ts";
-import { collectAll, follow, memosOf, span } from "./search.ts";
+import { collectAll, memosOf, recordsFrom } from "./search.ts";
 
 /** The purse's next counter, if a copy has used it. Of the purses with no history, only a shop's asks. */
 export async function counterOfCopy(
@@ -34,7 +33,7 @@ export async function catchUpWithCopy(
   counter: number | undefined,
 ): Promise<void> {
   if (counter === undefined) return;
-  const filed = await follow(context, span(counter, counter + RESTORE_GAP_TAGS), 0n);
+  const filed = await recordsFrom(context, counter);
   const memos = await memosOf(context, filed);
   const found = await collectAll(context, filed, memos, [], () => false);
   await context.store.update((purse) => {

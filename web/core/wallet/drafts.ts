@@ -162,7 +162,11 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
       signature,
     }))
     .sort((a, b) => (a.serial < b.serial ? -1 : 1));
-  if (operation.kind === "restore" || source.some(({ isShared }) => isShared)) {
+  if (
+    operation.kind === "restore" ||
+    operation.filesNotice ||
+    source.some(({ isShared }) => isShared)
+  ) {
     const mac = secrets.noticeMac(secrets.noticeId(counter));
     return { kind: "restoring", value: { notes, salt, mac } };
   }

@@ -6,7 +6,7 @@ import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { worthOf, type Inputs } from "../protocol/request.ts";
 import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
-import type { Counters } from "./counters.ts";
+import { seriesOf, type Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
 import { beginSearch, makeOffer, openRestore } from "./offers.ts";
 import { cashedOut, mayBeDoneElsewhere, paidOut, type Line, type Operation } from "./operation.ts";
@@ -53,17 +53,31 @@ export function showsOtherDevice(purse: Purse): boolean {
   const history = operationsBetween(purse, 0);
   let [start, isRestored] = [0, false];
   for (const it of history) {
-    const isSearch =
-      it.kind === "restore" && !it.tokenId && !it.followsLoss && it.sequelOf === undefined;
-    if (isSearch) isRestored = !it.search && it.status !== "offered" && !it.hasLapsed;
+    if (isSearch(it)) isRestored = hasTakenOver(it);
     // A search writes off spent notes before it begins to look for deposits.
-    if (isRestored && (isSearch || it.kind === "findDeposits")) start = it.number + 1;
+    if (isRestored && (isSearch(it) || it.kind === "findDeposits")) start = it.number + 1;
   }
   const { operationsOvertaken } = purse.notices;
   return (
     (operationsOvertaken > 0 && operationsOvertaken >= start) ||
     history.slice(start).some(({ kind }) => kind === "overtaken")
   );
+}
+
+/** What `takeover` would be, had the release kept it. None looked for locks after its notice. */
+export function takeoverOf(purse: Purse): Purse["takeover"] {
+  if (seriesOf(purse.nextCounter) === 0) return "done";
+  const last = operationsBetween(purse, 0).findLast((it) => isSearch(it) && hasTakenOver(it));
+  if (!last) return "done";
+  return last.receipts.length > 0 ? "announced" : "unannounced";
+}
+
+function isSearch({ kind, tokenId, followsLoss, sequelOf }: Operation): boolean {
+  return kind === "restore" && !tokenId && !followsLoss && sequelOf === undefined;
+}
+
+function hasTakenOver({ search, status, hasLapsed }: Operation): boolean {
+  return !search && status !== "offered" && !hasLapsed;
 }
 
 /** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */

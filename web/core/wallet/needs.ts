@@ -15,7 +15,16 @@ import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import { nextNumber } from "./past.ts";
 import { coins, split, without, type Plan } from "./plan.ts";
-import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
+import {
+  at,
+  balanceOf,
+  begin,
+  figure,
+  owesNotice,
+  withdraw,
+  type Held,
+  type Purse,
+} from "./purse.ts";
 
 export interface Need {
   amount: bigint;
@@ -52,7 +61,9 @@ export function needsOf(
       return { best: { ...least, isShort: true, freshFrom }, least };
     }
     case "lock": {
-      const best = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX };
+      // A lock has its memo where a restore notice would be, so a change must come first.
+      const freshFrom = owesNotice(purse) ? nextNumber(purse) : undefined;
+      const best = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX, freshFrom };
       return { best, least: best };
     }
     case "redeem": {
@@ -131,6 +142,7 @@ export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Oper
     amount: worth(inputs),
     notes: withdraw(purse, inputs),
     wanted: outputs,
+    ...(owesNotice(purse) && { filesNotice: true }),
   });
 }
 

@@ -67,8 +67,8 @@ interface Kinds {
     state: AtMint<"spending"> | Step<"delivering"> | Ended<"done"> | Stopped<"failed">;
   };
   change: {
-    /** The denominations that it asks for. */
-    subject: { wanted: number[] };
+    /** The denominations that it asks for, and whether it stands in for a restore that had no note. */
+    subject: { wanted: number[]; filesNotice?: boolean };
     state: AtMint<"spending"> | Ended<"done"> | Stopped<"failed">;
   };
   restore: {

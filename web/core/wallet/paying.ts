@@ -23,6 +23,8 @@ export interface Payment {
   signal: AbortSignal | undefined;
   /** All that the member has agreed to pay the mint for it. */
   feeMax: bigint | undefined;
+  /** What must be known before it is written down. It is asked again after any change. */
+  learn?(): Promise<void>;
   /** Writes it down, with notes that have left the balance. */
   begin(purse: Purse, notes: Held[]): Operation;
 }
@@ -89,7 +91,7 @@ const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNote
 async function withNotes(
   context: Context,
   runner: Runner,
-  { kind, amount, signal, feeMax, begin }: Payment,
+  { kind, amount, signal, feeMax, learn, begin }: Payment,
   need: Need,
 ): Promise<Operation> {
   // No part of a redemption is paid if a later one is bound to fail. The payouts link these notes anyway.
@@ -104,6 +106,7 @@ async function withNotes(
   };
   let [mayWait, feePaid] = [true, 0n];
   for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
+    await learn?.();
     const operation = await runner.record((purse) => {
       signal?.throwIfAborted();
       gather(purse);

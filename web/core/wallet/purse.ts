@@ -36,6 +36,8 @@ export interface Purse extends Counters {
   notices: Notices;
   /** Another device has made requests since the last restore that was no mere offer, and the history may lack its locks. */
   hasMetOther: boolean;
+  /** Whether a notice is filed since the last restore's search, and then whether the locks were looked for again. */
+  takeover: "unannounced" | "announced" | "done";
   /** How many losses the mint had accepted when the wallet last heard from it. */
   losses?: number;
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
@@ -117,6 +119,7 @@ export function newPurse(words: string, file: FederationFile, gateways: string[]
     accounts: [],
     notices: { read: 0, own: [], undecided: [], operationsOvertaken: 0 },
     hasMetOther: false,
+    takeover: "done",
     notes: [],
     operations: [],
     unclaimedInPast: 0,
@@ -147,6 +150,14 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
 
 export function raiseDoubt(purse: Purse, cause: "restore" | "refusal"): void {
   purse.doubt = { id: newSalt(), cause: purse.doubt?.cause === "restore" ? "restore" : cause };
+}
+
+/**
+ * Whether the next change must file a notice, since the restore had no note to file one with.
+ * After a later restore elsewhere, that would stop the other device too.
+ */
+export function owesNotice({ takeover, hasMetOther }: Purse): boolean {
+  return takeover === "unannounced" && !hasMetOther;
 }
 
 /** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */

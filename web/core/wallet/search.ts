@@ -17,11 +17,15 @@ import { couldBeLocked, nonceIn, payeeIn } from "./memos.ts";
 import { Outputs, seedsOf, type Outline } from "./outputs.ts";
 import type { Held } from "./purse.ts";
 
-/** An accepted request. Unless it locked its notes to a payee, they have these serials. */
-export interface Filed extends Outline {
+/** An accepted request. */
+export interface Recorded extends Outline {
   id: Hex;
   position: bigint;
   tag: Hex;
+}
+
+/** Unless it locked its notes to a payee, they have these serials. */
+export interface Filed extends Recorded {
   serials: Hex[];
 }
 
@@ -32,32 +36,45 @@ export function findRecords(
   since: bigint,
   skipped?: number,
 ): Promise<Filed[]> {
+  return follow(context, countersToAsk(known, skipped), since, (it) => withSerials(context, it));
+}
+
+/** Those of all other series, without the serials, which take most of the time. */
+export function recordsOutside(context: Context, series: number): Promise<Recorded[]> {
+  return follow(context, countersToAsk([], series), 0n, async (round) => round);
+}
+
+/** Those of a series from this counter on. */
+export function recordsFrom(context: Context, counter: number): Promise<Recorded[]> {
+  return follow(context, span(counter, counter + RESTORE_GAP_TAGS), 0n, async (round) => round);
+}
+
+function countersToAsk(known: Recorded[], skipped: number | undefined): number[] {
   // No tag is shown before it must be: the guardians will know it when it is used.
   const ends = span(0, SERIES_COUNT).map((it) => (it ? it * SERIES_LENGTH + 1 : RESTORE_GAP_TAGS));
   const taken = new Set(known.map(({ counter }) => counter));
   // The records of a series are in the order of their counters.
   for (const counter of taken) ends[seriesOf(counter)] = counter + 1 + RESTORE_GAP_TAGS;
-  const counters = ends
+  return ends
     .flatMap((end, series) => span(series * SERIES_LENGTH, end))
     .filter((counter) => seriesOf(counter) !== skipped && !taken.has(counter));
-  return follow(context, counters, since);
 }
 
-export const span = (from: number, to: number) =>
-  Array.from({ length: to - from }, (_, i) => from + i);
+const span = (from: number, to: number) => Array.from({ length: to - from }, (_, i) => from + i);
 
 /** The records under these counters, and all that come after them in their series. */
-export async function follow(
+async function follow<T>(
   { secrets, gateways, crew }: Context,
   counters: number[],
   since: bigint,
-): Promise<Filed[]> {
-  const filed: Promise<Filed[]>[] = [];
+  complete: (round: Recorded[]) => Promise<T[]>,
+): Promise<T[]> {
+  const filed: Promise<T[]>[] = [];
   while (counters.length > 0) {
     const keys = counters.map((counter) => secrets.tag(counter));
     const tags = await inParts(crew, keys, PART_KEYS_MIN, (part) => crew.run("publicKeys", part));
     const records = await gateways.records(tags, since);
-    const round: Omit<Filed, "serials">[] = [];
+    const round: Recorded[] = [];
     const [asked, hits] = [new Map<number, number>(), new Map<number, number>()];
     for (const [i, counter] of counters.entries()) {
       asked.set(seriesOf(counter), counter);
@@ -67,27 +84,25 @@ export async function follow(
       round.push({ counter, tag: tags[i]!, ...record, ...record.acceptance });
     }
     // The next round need not wait for these.
-    filed.push(withSerials(round));
+    filed.push(complete(round));
     counters = [...hits].flatMap(([series, last]) =>
       span(asked.get(series)! + 1, last + 1 + RESTORE_GAP_TAGS),
     );
   }
   return (await Promise.all(filed)).flat();
+}
 
-  async function withSerials(records: Omit<Filed, "serials">[]): Promise<Filed[]> {
-    const seeds = records.flatMap((record) => seedsOf(secrets, record));
-    const serials = await inParts(crew, seeds, PART_KEYS_MIN, (part) =>
-      crew.run("serialsOf", part),
-    );
-    return records.map((record) => ({
-      ...record,
-      serials: serials.splice(0, record.denominations.length),
-    }));
-  }
+async function withSerials({ secrets, crew }: Context, records: Recorded[]): Promise<Filed[]> {
+  const seeds = records.flatMap((record) => seedsOf(secrets, record));
+  const serials = await inParts(crew, seeds, PART_KEYS_MIN, (part) => crew.run("serialsOf", part));
+  return records.map((record) => ({
+    ...record,
+    serials: serials.splice(0, record.denominations.length),
+  }));
 }
 
 /** The memos that these records have, by their tags. */
-export async function memosOf({ gateways }: Context, records: Filed[]): Promise<Map<Hex, Hex>> {
+export async function memosOf({ gateways }: Context, records: Recorded[]): Promise<Map<Hex, Hex>> {
   const tags = records.filter((it) => couldBeLocked(it.denominations)).map(({ tag }) => tag);
   const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
   const memos = await gateways.memos(tags, since);
@@ -102,7 +117,7 @@ export async function noncesUnder({ gateways }: Context, tag: Hex): Promise<Hex[
 }
 
 /** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
-export type Found = { record: Filed } & (
+export type Found = { record: Recorded } & (
   | { kind: "own"; notes: Held[] }
   /** It has no notes if it is claimed. */
   | { kind: "locked"; notes?: Held[]; payee: Payee; lacksMemo: boolean }
@@ -112,7 +127,7 @@ export type Found = { record: Filed } & (
 /** A record whose memo names no payee is tried with each of these. Outputs that are not locked have none. */
 export async function collectAll(
   context: Context,
-  records: Filed[],
+  records: Recorded[],
   memos: Map<Hex, Hex>,
   payees: (Payee | undefined)[],
   isWanted: (serial: Hex) => boolean,

@@ -16,6 +16,7 @@ import { nextNumber } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Purse } from "./purse.ts";
 import type { Runner } from "./runner.ts";
+import { finishTakeover } from "./takeover.ts";
 import { handOver } from "./tokens.ts";
 
 interface Order extends Pick<Payment, "amount" | "isOnline" | "signal" | "feeMax"> {
@@ -52,7 +53,8 @@ export async function beginLock(
     if (request) refuseUnlessDue(purse, request);
     return beginPayment(context, purse, { kind, ...at("spending"), amount, payee, notes, request });
   };
-  return pay(context, runner, { ...order, kind, begin: write });
+  const learn = request && (() => finishTakeover(context, runner));
+  return pay(context, runner, { ...order, kind, learn, begin: write });
 }
 
 export async function beginAnswer(

@@ -10,6 +10,7 @@ import { tidy } from "./paying.ts";
 import { at } from "./purse.ts";
 import { allOf, awaited, type Runner } from "./runner.ts";
 import { carry } from "./sending.ts";
+import { finishTakeover } from "./takeover.ts";
 
 export class Upkeep {
   /** `resume` got no answer when it last read the restore notices. */
@@ -39,6 +40,7 @@ export class Upkeep {
     const reviving = this.runner.once("refused", () => this.#revive());
     await allOf([this.runner.finishAll(), this.#restock(), this.#deliver(), reviving]);
     if (!this.isMintSilent) await this.#restock();
+    if (!this.isMintSilent) await finishTakeover(this.context, this.runner).catch(ignoreSilence);
   }
 
   async #restock(): Promise<void> {

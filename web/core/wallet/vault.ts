@@ -4,6 +4,7 @@ import { Code, Problem } from "../errors.ts";
 import { SCAN_OPERATIONS_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { EARLIER_HEAD, freeOffer, migrate, nameAgain, showsOtherDevice } from "./migration.ts";
+import { takeoverOf } from "./migration.ts";
 import { reviseOffer } from "./offers.ts";
 import type { Operation } from "./operation.ts";
 import { getFrom, HEAD, HEAD_VERSION, load, operationsBetween } from "./past.ts";
@@ -83,6 +84,7 @@ export class Vault {
     if (stored?.version === EARLIER_HEAD) nameAgain(purse!);
     if (purse) freeOffer(purse);
     if (purse) purse.hasMetOther ??= showsOtherDevice(purse);
+    if (purse) purse.takeover ??= takeoverOf(purse);
     if (purse && this.id && purse.id !== this.id)
       throw new Problem(Code.otherWords, "Another wallet has taken the place of this one.");
     return { purse, migrated };

@@ -1,4 +1,4 @@
-import { Code, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { RECENT_OPERATIONS } from "../limits.ts";
 import type { Terms as ReserveTerms } from "../net/reserve.ts";
 import type { WindDown } from "../protocol/amendments.ts";
@@ -33,6 +33,7 @@ import { beginRestore, findAccounts } from "./restore.ts";
 import { allOf, Runner } from "./runner.ts";
 import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
+import { finishTakeover } from "./takeover.ts";
 import { openToken, parsePayee } from "./tokens.ts";
 import { Upkeep } from "./upkeep.ts";
 import { Vault } from "./vault.ts";
@@ -411,6 +412,7 @@ export class Wallet {
     try {
       await this.#upkeep.follow();
       await this.#runner.finishAll();
+      await finishTakeover(this.#context, this.#runner).catch(ignoreSilence);
       const { isRestoring, isSeekingDeposits } = await this.overview();
       if (!isRestoring && !isSeekingDeposits)
         return started(await this.#look((it) => lookUp(it, restore)));

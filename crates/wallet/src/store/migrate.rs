@@ -12,7 +12,7 @@ use harbormint_reserve::{Refusal, SignedTransfer};
 use super::{SCHEMA, Store, Suspicion, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
-    counters::Counters, operation::InFlight,
+    counters::Counters, operation::InFlight, takeover::Takeover,
 };
 
 const FROM_2_TO_5: &str = "
@@ -43,6 +43,7 @@ const FROM_7_TO_8: &str = "
     CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
     CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 ";
+const FROM_8_TO_9: &str = "ALTER TABLE wallet ADD COLUMN takeover BLOB NOT NULL DEFAULT x'00';";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
     "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
@@ -94,15 +95,26 @@ enum Status5 {
 impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
         match version {
-            6 => self.connection.execute_batch(&[FROM_6_TO_7, FROM_7_TO_8].concat())?,
-            7 => self.connection.execute_batch(FROM_7_TO_8)?,
+            6.. => {
+                let steps = [FROM_6_TO_7, FROM_7_TO_8, FROM_8_TO_9];
+                self.connection.execute_batch(&steps[version as usize - 6..].concat())?;
+            }
             _ => self.rebuild(version)?,
         }
         // Release `c2d3a44` left a copy in its original's series.
         if version == 6 && self.is_marked_copy()? {
             self.count(Counters::leave_series)?;
         }
-        self.recall_other_device()?;
+        let history = self.history(u32::MAX)?;
+        let restore = (history.iter())
+            .position(|op| matches!(op.kind, Kind::Restore(RestoreStep::Reissuing { .. })));
+        if version < 8 {
+            self.recall_other_device(&history, restore)?;
+        }
+        if let Some(at) = restore {
+            let has_filed = !history[at].receipts.is_empty();
+            self.set_takeover(if has_filed { Takeover::Announced } else { Takeover::Unannounced })?;
+        }
         // One that is there already must go on showing any damage.
         if version < 7 {
             self.write_checksum()?;
@@ -111,10 +123,11 @@ impl Store {
     }
 
     /// Works out whether the wallet has met another device since its last restore's search.
-    fn recall_other_device(&self) -> Result<(), Error> {
-        let history = self.history(u32::MAX)?;
-        let restore = (history.iter())
-            .position(|op| matches!(op.kind, Kind::Restore(RestoreStep::Reissuing { .. })));
+    fn recall_other_device(
+        &self,
+        history: &[Operation],
+        restore: Option<usize>,
+    ) -> Result<(), Error> {
         let since = history[..restore.unwrap_or(history.len())].iter().rev();
         let mut since = since.filter(|op| op.kind != Kind::Gone).peekable();
         // The search writes off spent notes in the next line. The notices tell if a later restore did.

@@ -26,7 +26,10 @@ use rusqlite::{
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Cause, Error, Kind, Operation, Seed, Status, counters::Counters, operation::InFlight};
+use crate::{
+    Cause, Error, Kind, Operation, Seed, Status, counters::Counters, operation::InFlight,
+    takeover::Takeover,
+};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
@@ -58,7 +61,7 @@ pub(crate) enum Suspicion {
 
 const FILE: &str = "wallet.sqlite";
 const LOCK: &str = "lock";
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 const SCHEMA: &str = include_str!("schema.sql");
 const DAMAGED: &str = "they are damaged. Keep them, and restore your 12 words into a new folder";
 
@@ -207,6 +210,14 @@ impl Store {
 
     pub fn set_met_other_device(&self, has_met: bool) -> Result<()> {
         self.write("UPDATE wallet SET met_other_device = ?", [has_met])
+    }
+
+    pub fn takeover(&self) -> Result<Takeover> {
+        self.connection.query_row("SELECT takeover FROM wallet", (), |row| decoded(row, 0))
+    }
+
+    pub fn set_takeover(&self, takeover: Takeover) -> Result<()> {
+        self.write("UPDATE wallet SET takeover = ?", [encode(&takeover)])
     }
 
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {

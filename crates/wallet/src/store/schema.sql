@@ -24,7 +24,9 @@ CREATE TABLE wallet (
     -- Of the words and the counters.
     checksum BLOB NOT NULL DEFAULT x'',
     -- Another device with these words has been at work since this one's last restore.
-    met_other_device INTEGER NOT NULL DEFAULT 0
+    met_other_device INTEGER NOT NULL DEFAULT 0,
+    -- What the last restore has left to do before a request is paid in person.
+    takeover BLOB NOT NULL DEFAULT x'00'
 ) STRICT;
 
 CREATE TABLE operations (

@@ -10,7 +10,7 @@ use crate::{
     spendable, token,
 };
 
-fn others_restore(world: &World, count: usize) {
+pub fn others_restore(world: &World, count: usize) {
     let notice = |_| RestoreNotice { id: NoticeId(rand::random()), mac: NoticeMac(rand::random()) };
     world.state().notices.extend((0..count).map(notice));
 }

@@ -1,0 +1,66 @@
+// Of the devices before and after a restore, only one pays a request.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Auditor } from "./auditor.ts";
+import { Simulation, SOUND, without } from "./simulation.ts";
+
+for (const money of ["old", "new"])
+  test(`a request that ${money} money pays during a restore is not paid again`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, stall] = [await world.member(100n), await world.member()];
+    const heir = await world.device(await ada.wallet.words());
+    heir.network = without(/submit/);
+    await world.run(heir.wallet.resume());
+    if (money === "new")
+      await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
+    const request = stall.wallet.request({ amount: 32n });
+    assert.equal((await world.run(ada.wallet.pay(request))).progress, "done");
+
+    heir.network = without(/recall/);
+    await world.run(heir.wallet.resume());
+    await assert.rejects(world.run(heir.wallet.pay(request)), { code: 721 });
+    heir.network = SOUND;
+    await assert.rejects(world.run((await heir.newTab()).pay(request)), { code: 731 });
+    const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 32n })));
+    assert.equal(other.progress, "done");
+    new Auditor(world.mint).auditAtRest(await heir.purse());
+  });
+
+for (const noteFee of [0n, 1n])
+  for (const first of ["old", "new"])
+    test(`after a restore that found nothing, only the ${first} device pays, at a fee of ${noteFee}`, async (t) => {
+      const world = new Simulation(t, { noteFee });
+      const [ada, stall] = [await world.member(), await world.member()];
+      const heir = await world.device(await ada.wallet.words());
+      await world.run(heir.wallet.restore());
+      for (const { wallet } of [heir, ada])
+        await world.run(wallet.faucet(2000n).then(() => wallet.deposit(2000n)));
+      const request = stall.wallet.request({ amount: 2n });
+      const [payer, other] = first === "old" ? [ada, heir] : [heir, ada];
+      const { fee, spendable } = await payer.wallet.quoteRequest(request);
+      await world.run(payer.wallet.pay(request, undefined, true, fee));
+      assert.equal(await payer.spendable(), spendable);
+      const code = first === "old" ? 731 : 727;
+      await assert.rejects(world.run(other.wallet.pay(request)), { code });
+      const next = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 999n })));
+      assert.deepEqual([next.progress, (await heir.purse()).notices.own.length], ["done", 1]);
+      new Auditor(world.mint).auditAtRest(await heir.purse());
+    });
+
+test("a wallet that an earlier release restored learns of the claimed locks", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const request = stall.wallet.request({ amount: 8n });
+  await world.run(stall.wallet.receive((await world.run(ada.wallet.pay(request))).token!));
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.restore());
+  await heir.disk.write((purse) => {
+    const kept = purse!.operations.filter(({ kind }) => kind !== "lock");
+    const operations = kept.map((it, number) => ({ ...it, number }));
+    return { ...purse!, operations, takeover: undefined as never };
+  });
+  await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
+  const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 92n })));
+  assert.deepEqual([other.progress, (await heir.purse()).notices.own.length], ["done", 1]);
+});
