@@ -221,3 +221,33 @@ for (const since of ["nothing", "another sale", "the order's end"])
       const again = backup.wallet.takeDelivery(sales[place], () => since !== "the order's end");
       assert.equal((await world.run(again)).answer.status, "paid");
     });
+
+for (const gapMs of [100, 300])
+  test(`a shop's backup calls all of its original's sales paid, when they come ${gapMs} ms apart`, async (t) => {
+    const { world, ada, shop } = await shopping(t);
+    const [backup, sales] = [await world.copyOf(shop), [] as object[]];
+    while (sales.length < 12) {
+      const request = shop.wallet.request({ amount: 8n, deliverTo: `https://${PAY}` });
+      sales.unshift({ request, token: (await world.run(ada.wallet.send(8n))).token });
+      await world.run(shop.wallet.takeDelivery(sales[0]));
+    }
+    const after = (ms: number) => new Promise((end) => setTimeout(end, ms));
+    backup.network = (call) => after(100 + world.below(400)).then(call.deliver);
+    const deliveries = sales.map((it, i) =>
+      after(i * gapMs).then(() => backup.wallet.takeDelivery(it)),
+    );
+    const said = (await world.run(Promise.all(deliveries))).map(({ answer }) => answer.status);
+    assert.deepEqual(new Set(said), new Set(["paid"]));
+  });
+
+test("a shop's backup calls a sale paid, after a refusal of its own notes has passed that tag", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(100n), await world.member(100n)];
+  const request = shop.wallet.request({ amount: 8n, deliverTo: `https://${PAY}` });
+  const [backup, { token }] = [await world.copyOf(shop), await world.run(ada.wallet.send(8n))];
+  await world.run(shop.wallet.takeDelivery({ request, token }));
+  await world.run(shop.wallet.redeem(108n));
+  await assert.rejects(world.run(backup.wallet.send(50n)), { code: 712 });
+  const { answer } = await world.run(backup.wallet.takeDelivery({ request, token }));
+  assert.equal(answer.status, "paid");
+});

@@ -11,7 +11,7 @@ import { isLine, RequestText, signRequest, tokenId } from "../protocol/payments.
 import type { Answer, PaymentRequest, Terms } from "../protocol/payments.ts";
 import { sign } from "../protocol/signing.ts";
 import type { Context } from "./context.ts";
-import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
+import { learnSalesOfCopy } from "./copies.ts";
 import { knowsAllOf, markedSalt } from "./marks.ts";
 import type { Operation } from "./operation.ts";
 import { isMarked, NAME, operationsNamed } from "./past.ts";
@@ -178,7 +178,7 @@ export class Till {
   async #refuse(terms: Terms, notes: Held[], status: "late" | "spent"): Promise<Delivery> {
     const { context } = this;
     const look = async () => {
-      await catchUpWithCopy(context, await counterOfCopy(context, true));
+      await learnSalesOfCopy(context);
       this.#hasLookedForCopy = true;
     };
     if (!this.#hasLookedForCopy) await this.runner.once("copy", look).catch(ignoreSilence);

@@ -9,22 +9,24 @@ import { settleDoubt } from "./overtaken.ts";
 import { markSeen } from "./past.ts";
 import { raiseDoubt } from "./purse.ts";
 import { listLocks } from "./restore.ts";
-import { collectAll, memosOf, recordsFrom } from "./search.ts";
+import { collectAll, memosOf, noncesUnder, recordsFrom } from "./search.ts";
 
 /** The purse's next counter, if a copy has used it. Of the purses with no history, only a shop's asks. */
 export async function counterOfCopy(
   { store, secrets, gateways }: Context,
   isShop = false,
 ): Promise<number | undefined> {
-  const purse = await store.read();
-  const { nextCounter, operations } = purse;
-  if ((operations.length === 0 && !isShop) || operations.some(({ search }) => search))
-    return undefined;
-  const next = new Set([nextCounter, takeOwn({ ...purse })].filter((it) => it >= nextCounter));
-  const records = await gateways.records([...next].map((it) => publicKey(secrets.tag(it))));
-  // Another tab may have taken the counter meanwhile.
-  const isCopy = records.some(Boolean) && (await store.read()).nextCounter === nextCounter;
-  return isCopy ? nextCounter : undefined;
+  for (;;) {
+    const purse = await store.read();
+    const { nextCounter, operations } = purse;
+    if ((operations.length === 0 && !isShop) || operations.some(({ search }) => search))
+      return undefined;
+    const next = new Set([nextCounter, takeOwn({ ...purse })].filter((it) => it >= nextCounter));
+    const records = await gateways.records([...next].map((it) => publicKey(secrets.tag(it))));
+    if (!records.some(Boolean)) return undefined;
+    // If this wallet has taken the counter meanwhile, the record may be its own, and only the next tag tells.
+    if ((await store.read()).nextCounter === nextCounter) return nextCounter;
+  }
 }
 
 /** Lists what the copy has locked from that counter on, and drops the notes that it has spent. */
@@ -46,4 +48,15 @@ export async function catchUpWithCopy(
     raiseDoubt(purse, "refusal");
   });
   await settleDoubt(context);
+}
+
+/** Learns which deliveries a copy of this shop has taken. */
+export async function learnSalesOfCopy(context: Context): Promise<void> {
+  const { store, secrets } = context;
+  await catchUpWithCopy(context, await counterOfCopy(context, true));
+  // That look began past these tags, whose own requests may read their marks too late.
+  const drafts = (await store.read()).operations.flatMap(({ draft }) => draft ?? []);
+  const tags = new Set(drafts.map(({ counter }) => publicKey(secrets.tag(counter))));
+  const marks = await noncesUnder(context, [...tags]);
+  if (marks.length > 0) await store.update((purse) => markSeen(purse, marks));
 }

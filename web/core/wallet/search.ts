@@ -102,18 +102,21 @@ async function withSerials({ secrets, crew }: Context, records: Recorded[]): Pro
 }
 
 /** The memos that these records have, by their tags. */
-export async function memosOf({ gateways }: Context, records: Recorded[]): Promise<Map<Hex, Hex>> {
+export async function memosOf(
+  { gateways }: Context,
+  records: Pick<Recorded, "tag" | "denominations" | "position">[],
+): Promise<Map<Hex, Hex>> {
   const tags = records.filter((it) => couldBeLocked(it.denominations)).map(({ tag }) => tag);
   const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
   const memos = await gateways.memos(tags, since);
   return new Map(memos.flatMap((memo, i) => (memo ? [[tags[i]!, memo]] : [])));
 }
 
-/** The nonce of the memo under this tag, if it has one. */
-export async function noncesUnder({ gateways }: Context, tag: Hex): Promise<Hex[]> {
-  const [record] = await gateways.records([tag]);
-  const [memo] = record ? await gateways.memos([tag], record.acceptance.position) : [];
-  return memo ? [nonceIn(memo)] : [];
+/** The nonces of the memos under these tags. */
+export async function noncesUnder(context: Context, tags: Hex[]): Promise<Hex[]> {
+  const records = await context.gateways.records(tags);
+  const filed = records.flatMap((it, i) => (it ? { tag: tags[i]!, ...it, ...it.acceptance } : []));
+  return [...(await memosOf(context, filed)).values()].map(nonceIn);
 }
 
 /** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
