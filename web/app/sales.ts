@@ -24,9 +24,11 @@ export function saleOf(operation: Operation, history: Operation[]): Sale {
   const isCut = parts[0]!.asked?.id === id;
   let sale: Sale | undefined;
   for (const part of parts) {
-    if (!sale || sale.got >= sale.asked) {
+    const asked = (part.asked ?? operation.asked!).amount;
+    // A payment of the rest is no sale by itself, while the other parts can still be lost.
+    const atRisk = sale && asked < sale.asked ? sale.unsettled : 0n;
+    if (!sale || sale.got - atRisk >= sale.asked) {
       if (part.number > operation.number) break;
-      const asked = (part.asked ?? operation.asked!).amount;
       sale = { asked, got: 0n, unsettled: 0n, earlier: sale, isCut };
     }
     const worth = part.problem ? 0n : part.amount - part.lost;
