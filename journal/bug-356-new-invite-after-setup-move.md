@@ -15,8 +15,6 @@
 
 **What it costs.** A longer invite. Whoever serves the file can also void a later move back to such a URL.
 
-**What remains.** The web wallet calls no guardian, and its backups print an invite without those URLs.
+**The web wallet** calls no guardian, but its backup printed an invite without those URLs. It now keeps them when it joins. One that joined before must be given the new invite again.
 
-**The test.** protocol: `a_new_invite_knows_that_a_move_in_the_file_is_the_latest`.
-
-**Expected to fail.** `web/test/known-bugs.test.ts`: "a backup's invite forgets that the file overrides a move by amendment".
+**The tests.** protocol: `a_new_invite_knows_that_a_move_in_the_file_is_the_latest`, and `web/test/amendments.test.ts`.

@@ -2,12 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { InviteText, type Wallet } from "../core/index.ts";
+import { InviteText, Wallet } from "../core/index.ts";
 import { amendmentId, endorsed, Link, type Amendment } from "../core/protocol/amendments.ts";
 import { sign } from "../core/protocol/signing.ts";
 import { repeated } from "./example.ts";
 import { GUARDIAN_SECRETS } from "./memory-mint.ts";
-import { SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
+import { Device, SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
 
 test("it turns to new addresses, in every tab and in its backup", async (t) => {
   const world = new Simulation(t);
@@ -103,3 +103,20 @@ function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): 
   }));
   return Link.write({ amendment, endorsements });
 }
+
+test("a backup's invite says that the file overrides a move by amendment", async (t) => {
+  const world = new Simulation(t);
+  const { charter } = world.mint.federation;
+  const amended = { ...charter.guardians[0]!, url: "https://amended" };
+  const phone = new Device(world);
+  phone.network = async (call) => {
+    if (!call.url.endsWith("/federation")) return SOUND(call);
+    const file = JSON.parse(new TextDecoder().decode(call.deliver())) as object;
+    return new TextEncoder().encode(JSON.stringify({ ...file, former: [amended, amended] }));
+  };
+  const guardians = [...charter.guardians, amended].map(({ url }) => url);
+  const invite = InviteText.format({ ...InviteText.parse(world.mint.invite), guardians });
+  const wallet = await world.run(Wallet.join(phone.disk, invite, phone.options()));
+  const printed = InviteText.parse((await wallet.backup()).invite).guardians;
+  assert.deepEqual(printed, guardians);
+});

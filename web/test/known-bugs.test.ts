@@ -2,8 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { InviteText, Wallet } from "../core/index.ts";
-import { Device, Simulation, SOUND, without } from "./simulation.ts";
+import { Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
   const world = new Simulation(t);
@@ -53,24 +52,6 @@ test("known bug: a restored shop disowns a payment that a closed keyset paid out
   const again = await say(heir);
   assert.match(again, /^(late|paid)$/);
   stillFails(() => assert.equal(again, "paid"));
-});
-
-test("known bug: a backup's invite forgets that the file overrides a move by amendment", async (t) => {
-  const world = new Simulation(t);
-  const { charter } = world.mint.federation;
-  const amended = { ...charter.guardians[0]!, url: "https://amended" };
-  const phone = new Device(world);
-  phone.network = async (call) => {
-    if (!call.url.endsWith("/federation")) return SOUND(call);
-    const file = JSON.parse(new TextDecoder().decode(call.deliver())) as object;
-    return new TextEncoder().encode(JSON.stringify({ ...file, former: [amended, amended] }));
-  };
-  const guardians = [...charter.guardians, amended].map(({ url }) => url);
-  const invite = InviteText.format({ ...InviteText.parse(world.mint.invite), guardians });
-  const wallet = await world.run(Wallet.join(phone.disk, invite, phone.options()));
-  const printed = InviteText.parse((await wallet.backup()).invite).guardians;
-  assert.deepEqual(printed.slice(0, charter.guardians.length), guardians.slice(0, -1));
-  stillFails(() => assert.deepEqual(printed, guardians));
 });
 
 function stillFails(check: () => void): void {

@@ -15,9 +15,12 @@ export interface Backup {
 }
 
 export function backupOf(mint: Federation, purse: Purse): Backup {
-  const { words, operations, formerWords } = purse;
+  const { words, operations, formerWords, overridden = [] } = purse;
   // A browser cannot use the guardians, but the command line can.
-  const { gateways, guardians } = amendedFor(mint, purse);
+  const { gateways, guardians: amended } = amendedFor(mint, purse);
+  const guardians = amended
+    .map((url, i) => (overridden.includes(url) ? mint.charter.guardians[i]!.url : url))
+    .concat(overridden);
   const payees = operations.flatMap(({ payee, status, lacksMemo }) =>
     payee && lacksMemo && (status === "unclaimed" || status === "pending")
       ? [PayeeText.format(payee)]

@@ -23,6 +23,8 @@ export interface Purse extends Counters {
   file: FederationFile;
   /** Those of the invite, before any amendment. */
   gateways: string[];
+  /** The URLs of the moves by amendment that the file sets aside, which its invite lists after the guardians. */
+  overridden?: string[];
   /** The chain that it has verified, oldest first. */
   amendments?: Amendment[];
   /** A request for new notes has been refused for good, as any other would be. */
