@@ -1,14 +1,18 @@
-# Bug 613: A restore leaves out a lost redemption of `c2d3a44`
+# Bug 613: A restore left out a lost redemption of `c2d3a44`
 
-**Open. Found by** a separate test of the wallets.
+**Partly mended. Found by** a separate test of the wallets.
 
 **How it showed.** `c2d3a44` began a redemption, and an accepted loss gave it up. It stayed pending in both wallets, and a restore there succeeded without its money.
 
 **Cause.** That release kept no request to make again, and a search collects only notes that the wallet has never had.
 
-**[The attempt](bug-613-take-it-back.patch).** A search ends such a redemption with error 736, if the ledger has no record of it and the reserve signs that it is not paid. The command-line wallet gives its unspent notes to the restore. The web wallet no longer knows which they were, so it collects all unspent notes that it has dropped, as a new wallet would.
+**[The first attempt](bug-613-take-it-back.patch) made money.** It took back the request's notes and kept its change too: 1,000,000 became 1,068,352, which overdrew the keyset.
+The change cannot just be dropped, since the reissue after the loss has replaced it by then.
 
-**Why it lost.** A separate test found that it made money. The wallet took back the request's notes and kept its change too: 1,000,000 became 1,068,352, which overdrew the keyset.
-Dropping the lost request's outputs as well is left to try. Until then, the words find the notes in a new wallet.
+**Fix.** A search ends such a redemption with error 736, if the ledger has no record of it and the reserve signs that it is not paid. Of the balance and the notes that are unspent again, it keeps notes worth exactly the balance and the unpaid amount, and drops the rest.
 
-**Tests.** [`losses.rs`](../crates/wallet/tests/wallet/losses.rs) and `web/test/known-bugs.test.ts`, which are expected to fail.
+**Cost.** The dropped notes stay unspent. A restore into a new wallet finds them, as it finds [all that a loss revives](bug-252-wallet-after-a-loss.md).
+
+**Still open.** If no notes make that sum, as when the change is spent, the redemption stays pending. A restore after the wallet has got more small notes ends it.
+
+**Tests.** [`losses.rs`](../crates/wallet/tests/wallet/losses.rs) and `web/test/losses.test.ts`. The first, and `web/test/known-bugs.test.ts`, have what is open.

@@ -42,6 +42,7 @@ export const Code = {
   alreadyPaid: 731,
   badRequest: 733,
   falseProof: 734,
+  givenUp: 736,
 } as const;
 
 /** Anything that can go wrong without a bug. The message is fit to show to a member. */

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { json } from "./memory-mint.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
@@ -14,6 +15,22 @@ test("known bug: a request that was paid offline is paid again after a restore",
   await world.run(heir.wallet.resume());
   const again = await world.run(heir.wallet.pay(request)).catch((error) => error);
   stillFails(() => assert.equal(again.code, 731));
+});
+
+test("known bug: a lock that is ordered after a takeover pays its request again", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(), await world.member()];
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.restore());
+  for (const { wallet } of [heir, ada])
+    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
+  const request = stall.wallet.request({ amount: 16n });
+  ada.network = without(/submit/);
+  const late = await world.run(ada.wallet.pay(request));
+  assert.equal((await world.run(heir.wallet.pay(request))).progress, "done");
+  ada.network = SOUND;
+  const { progress } = await world.run(ada.wallet.finish(late));
+  stillFails(() => assert.equal(progress, "failed"));
 });
 
 test("known bug: an overtaken device doubts a token that was collected before", async (t) => {
@@ -73,16 +90,55 @@ test("known bug: a shop's backup calls a sale spent, behind a tag that its origi
   stillFails(() => assert.equal(answer.status, "paid"));
 });
 
-test("known bug: a restore leaves out a lost redemption of an earlier release", async (t) => {
+test("known bug: a restore leaves out a lost redemption of an earlier release whose change is spent", async (t) => {
   const world = new Simulation(t);
   const ada = await world.member(1000n);
   const loseIt = world.mint.backUpLedger();
   ada.network = without(/payouts/);
-  const redemption = await world.run(ada.wallet.redeem(1000n));
+  const redemption = await world.run(ada.wallet.redeem(37n));
   await ada.disk.write((purse) => (delete purse!.operations[redemption.number]!.unpaid, purse!));
   loseIt();
+  const { token } = await world.run(ada.wallet.send(963n));
+  await world.run((await world.member()).wallet.receive(token!));
   ada.network = SOUND;
   await world.run(ada.wallet.restore());
   const spendable = await ada.spendable();
-  stillFails(() => assert.equal(spendable, 1000n));
+  assert(spendable <= 37n, "it has made money");
+  stillFails(() => assert.equal(spendable, 37n));
+});
+
+test("known bug: the words do not restore a final payment that was never reissued", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
+  assert.equal((await stall.wallet.accept(token!)).isFinal, true);
+  const heir = await world.device(await stall.wallet.words());
+  const { amount } = await world.run(heir.wallet.restore());
+  await world.run(heir.wallet.recover(token!));
+  assert.equal(await heir.spendable(), 16n);
+  stillFails(() => assert.equal(amount, 16n));
+});
+
+test("known bug: a shop that takes a token and denies it leaves the payer nothing", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(100n), await world.member()];
+  ada.network = async (call) => {
+    if (call.url !== "shop/pay") return SOUND(call);
+    await shop.wallet.takeDelivery(JSON.parse(call.body as string));
+    return json({ status: "spent" });
+  };
+  const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
+  const { progress, proof, lost } = await world.run(ada.wallet.pay(request));
+  assert.equal(progress, "inDoubt");
+  stillFails(() => assert(proof || lost === 0n));
+});
+
+test("known bug: a restore that files no notice, as release 977a911 does, goes unnoticed", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  await world.run((await world.device(await ada.wallet.words())).wallet.resume());
+  world.mint.notices.length = 0;
+  await world.run(ada.wallet.checkOvertaken());
+  const shown = await ada.spendable();
+  stillFails(() => assert.equal(shown, 0n));
 });

@@ -140,3 +140,28 @@ test("the reissue after a loss does not hide another device's restore", async (t
   const paying = ada.wallet.pay(stall.wallet.request({ amount: 16n }));
   await assert.rejects(world.run(paying), { code: 727 });
 });
+
+for (const amount of [900n, 37n])
+  for (const isLost of [false, true])
+    test(`a restore ${isLost ? "takes back a lost" : "leaves a recorded"} redemption of ${amount} by an earlier release`, async (t) => {
+      const world = new Simulation(t);
+      const ada = await world.member(1000n);
+      const { token } = await world.run(ada.wallet.send(100n));
+      await world.run(ada.wallet.resume());
+      const loseIt = world.mint.backUpLedger();
+      ada.network = without(/payouts/);
+      const redemption = await world.run(ada.wallet.redeem(amount));
+      await ada.disk.write(
+        (purse) => (delete purse!.operations[redemption.number]!.unpaid, purse!),
+      );
+      (isLost ? loseIt : world.mint.backUpLedger())();
+      ada.network = SOUND;
+      for (let times = 0; times < 2; times++) {
+        await world.run(ada.wallet.restore());
+        const { status } = await world.run(ada.wallet.finish(redemption));
+        const expected = isLost ? ["failed", 900n] : ["done", 900n - amount];
+        assert.deepEqual([status, await ada.spendable()], expected);
+      }
+      new Auditor(world.mint).auditAtRest(await ada.purse());
+      assert.equal((await world.run((await world.member()).wallet.receive(token!))).lost, 0n);
+    });

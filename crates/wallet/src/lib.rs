@@ -22,6 +22,7 @@ mod error;
 mod finish;
 mod fresh;
 mod gather;
+mod given_up;
 mod join;
 mod leaps;
 pub mod limits;

@@ -138,6 +138,8 @@ pub enum Cause {
     Reserve(Refusal),
     /// The mint did, since a keyset is closed. The notes are not spent.
     Closed(Conflict),
+    /// The mint has given up a redemption in a loss, and a restore has taken its amount back.
+    GivenUp,
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -154,6 +156,7 @@ impl Operation {
         let failure = match cause {
             Cause::Reserve(refusal) => Failure::Reserve(refusal),
             Cause::Closed(why) => Failure::Closed(why),
+            Cause::GivenUp => Failure::GivenUp,
             Cause::Spent => {
                 let kept = self.amount.try_sub(self.lost).ok().filter(|_| self.kind.is_incoming());
                 Failure::Spent { lost: self.lost, kept: kept.unwrap_or_default() }

@@ -55,6 +55,8 @@ pub enum Failure {
          meanwhile. Restore again to bring it here"
     )]
     DepositMissed(Amount),
+    #[error("the mint lost its record of this redemption. A restore took back what was not spent")]
+    GivenUp,
 }
 
 /// Why an operation has neither succeeded nor failed here, and will not.
@@ -134,6 +136,7 @@ impl Failure {
             Self::Spent { .. } | Self::DepositMissed(_) => Conflict::InputSpent.code(),
             Self::Closed(why) => why.code(),
             Self::PartlyPaid { .. } => 723,
+            Self::GivenUp => 736,
         }
     }
 }

@@ -195,6 +195,7 @@ impl Wallet {
                 .await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
         found.sort_by_key(|it| matches!(it, Found::Locked(lock) if !lock.is_claimed));
+        let given_up = self.find_given_up(network, &past).await?;
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
@@ -220,6 +221,9 @@ impl Wallet {
             for found in found {
                 untraced = untraced.try_add(self.add_found(operation.number, found)?)?;
             }
+            given_up
+                .into_iter()
+                .try_for_each(|it| self.take_back_given_up(operation.number, it))?;
             operation.kind = Kind::Restore(RestoreStep::Reissuing { untraced });
             operation.amount = worth(&self.store.notes_of(operation.number, State::Received)?)?;
             if operation.amount == Amount::ZERO {

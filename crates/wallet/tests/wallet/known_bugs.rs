@@ -5,7 +5,15 @@ use harbormint_protocol::Amount;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{Order, Progress, Status};
 
-use crate::{Member, copies::pays_with_new_money, fake::World, restores::restored, token};
+use crate::{
+    Member,
+    copies::pays_with_new_money,
+    fake::{Call, World},
+    notices::others_restore,
+    restores::restored,
+    takeovers::{pay, request_for},
+    token,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_was_paid_offline_is_not_paid_again_after_a_restore() {
@@ -63,4 +71,31 @@ async fn an_image_whose_next_tag_was_left_free_does_not_pay_again() {
     let request = pays_with_new_money(&world, &mut alice).await;
     let again = image.pay_in_person(&network, &request).await;
     fails(547, "paid again", || assert!(!matches!(again, Ok(Progress::Done(_))), "paid again"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_has_missed_a_restores_notice_does_not_pay_the_same_request() {
+    for is_in_flight in [false, true] {
+        let world = World::new(1);
+        let (network, mut phone) = (world.honest(), Member::new(&world));
+        let (mut heir, request) =
+            (restored(&world, phone.seed(), None).await, request_for(&world, 8));
+        if is_in_flight {
+            phone.receive(&network, &token(&world, &[3])).await.unwrap();
+            world.state().stuck.push(Call::Submit);
+            assert_eq!(pay(&world, &mut phone, &request).await, Some(722));
+            world.state().stuck.clear();
+        }
+        others_restore(&world, 300);
+        heir.receive(&network, &token(&world, &[3])).await.unwrap();
+        assert_eq!(pay(&world, &mut heir, &request).await, None);
+        others_restore(&world, 300);
+        if !is_in_flight {
+            phone.read_notices(&network).await.unwrap();
+            phone.receive(&network, &token(&world, &[3])).await.unwrap();
+            pay(&world, &mut phone, &request).await;
+        }
+        phone.resume(&network).await.unwrap();
+        fails(640, "paid again", || assert_eq!(phone.holds().spendable, Amount(8), "paid again"));
+    }
 }

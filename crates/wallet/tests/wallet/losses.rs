@@ -204,30 +204,49 @@ async fn a_wallet_that_finds_only_the_first_tag_of_its_series_used_goes_on_payin
     pays_with_new_money(&world, &mut alice).await;
 }
 
+/// A wallet of 1,000 whose redemption release `c2d3a44` left unpaid before a loss, and that one's number.
+async fn left_unpaid(world: &Arc<World>, amount: u64, is_lost: bool) -> (Member, u64) {
+    let (network, mut alice) = (world.honest(), Member::funded(world, 1000).await);
+    world.state().holds_payouts = true;
+    let address = alice.address();
+    let redeem = alice.redeem(&network, Amount(amount), address);
+    if is_lost { lose(world, redeem).await } else { redeem.await }.unwrap_err();
+    lose(world, async {}).await;
+    let number = alice.last_number().unwrap();
+    (upgraded(alice), number)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_takes_back_a_redemption_of_an_earlier_release_only_if_it_was_lost() {
-    for is_lost in [false, true] {
+    for (amount, is_lost) in [(1000, false), (1000, true), (37, false), (37, true), (701, true)] {
         let world = World::new(1);
-        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
-        world.state().holds_payouts = true;
-        let address = alice.address();
-        let redeem = alice.redeem(&network, Amount(100), address);
-        if is_lost { lose(&world, redeem).await } else { redeem.await }.unwrap_err();
-        lose(&world, async {}).await;
-        let (number, mut alice) = (alice.last_number().unwrap(), upgraded(alice));
-        alice.restore(&network, None).await.unwrap();
-        world.state().holds_payouts = false;
-        if is_lost {
-            harbormint_known_bug::fails(613, "is left out", || {
-                assert_eq!(alice.holds().spendable, Amount(100), "the redemption is left out");
-            });
-        } else {
-            alice.resume(&network).await.unwrap();
-            let status = alice.operation(number).unwrap().unwrap().status;
-            assert_eq!((status, alice.at_reserve(&world).await), (Status::Done, 100));
-            assert_eq!(alice.holds().spendable, Amount(0));
+        let (mut alice, number) = left_unpaid(&world, amount, is_lost).await;
+        for _ in 0..2 {
+            alice.restore(&world.honest(), None).await.unwrap();
         }
+        world.state().holds_payouts = false;
+        alice.resume(&world.honest()).await.unwrap();
+        let status = alice.operation(number).unwrap().unwrap().status;
+        let (expected, paid) =
+            if is_lost { (Status::Failed(Cause::GivenUp), 0) } else { (Status::Done, amount) };
+        assert_eq!((status, alice.at_reserve(&world).await), (expected, paid));
+        assert_eq!(alice.holds(), crate::spendable(1000 - paid));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_takes_back_such_a_redemption_after_its_change_is_spent() {
+    let world = World::new(1);
+    let (network, (mut alice, _)) = (world.honest(), left_unpaid(&world, 37, true).await);
+    Member::new(&world).receive(&network, &alice.send(Amount(963)).unwrap().1).await.unwrap();
+    alice.restore(&network, None).await.unwrap();
+    let back = alice.holds().spendable.0;
+    assert!(back <= 37, "it has made money");
+    harbormint_known_bug::fails(613, "left out", || assert_eq!(back, 37, "left out"));
+
+    alice.receive(&network, &token(&world, &[8])).await.unwrap();
+    alice.restore(&network, None).await.unwrap();
+    assert_eq!((alice.holds().spendable.0, alice.pending().unwrap().len()), (256 + 37, 0));
 }
 
 #[tokio::test(start_paused = true)]

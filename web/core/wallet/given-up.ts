@@ -1,0 +1,76 @@
+// Taking back a redemption that a loss gave up, and whose request an earlier release did not keep.
+//
+// Its notes are unspent again, but the wallet has had its change too, and has since reissued or spent
+// that. So the balance may grow by only the amount that was not paid, and the other notes are dropped.
+
+import { Code, ignoreSilence } from "../errors.ts";
+import { LEAP_POSITIONS } from "../limits.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import { worth } from "../protocol/notes.ts";
+import { upTo } from "./change.ts";
+import type { Context } from "./context.ts";
+import { fail } from "./endings.ts";
+import { paidOut, type Operation } from "./operation.ts";
+import { operationAt, operationsBetween, unseen } from "./past.ts";
+import { gather } from "./pile.ts";
+import { without } from "./plan.ts";
+import type { Held } from "./purse.ts";
+import { collectAll, type Filed } from "./search.ts";
+import type { Consequence } from "./steps.ts";
+
+/** Adds what was not paid to the restore's own notes. If no notes make just that sum, the redemption waits on. */
+export async function findGivenUp(context: Context, filed: Filed[]): Promise<Consequence> {
+  const redemptions = await withoutVoidReceipts(context, new Set(filed.map(({ id }) => id)));
+  const revived = redemptions.length > 0 ? await revivedNotes(context, filed) : [];
+  return (purse, restore) => {
+    let spare = revived;
+    for (const { number, revision, receipts, amount } of redemptions) {
+      const [redemption, unpaid] = [operationAt(purse, number), amount - paidOut({ receipts })];
+      const back = unpaid < worth(spare) ? unpaid : worth(spare);
+      const [all, due] = [[...spare, ...restore.notes], worth(restore.notes) + back];
+      const kept = upTo(all, due);
+      if (redemption.revision !== revision || worth(kept) < due) continue;
+      [restore.notes, spare] = [kept, without(all, kept)];
+      restore.known = (restore.known ?? 0n) + back;
+      Object.assign(redemption, { revision: revision + 1, receipts, lost: unpaid - back });
+      fail(purse, redemption, Code.givenUp, TAKEN_BACK);
+    }
+  };
+}
+
+/** The redemptions that have a request which is not `filed`, and which the reserve says it has not paid. */
+async function withoutVoidReceipts(context: Context, filed: Set<Hex>): Promise<Operation[]> {
+  const { reserve, mint, store } = context;
+  const [{ losses = 0, operations }, found] = [await store.read(), [] as Operation[]];
+  for (const redemption of operations.filter(({ step }) => step === "delivering")) {
+    const lost = [];
+    for (const receipt of redemption.receipts) {
+      const { id, position } = receipt.fact;
+      if (position / LEAP_POSITIONS >= losses || redemption.unpaid?.[id] || filed.has(id)) continue;
+      const isPaid = await reserve.impatient.payOut(mint.id, receipt, true).catch(ignoreSilence);
+      if (isPaid === false) lost.push(receipt);
+    }
+    if (lost.length > 0)
+      found.push({ ...redemption, receipts: without(redemption.receipts, lost) });
+  }
+  return found;
+}
+
+/** The unspent notes that the wallet has had, and has dropped. It no longer knows which a redemption handed in. */
+async function revivedNotes(context: Context, filed: Filed[]): Promise<Held[]> {
+  const all = filed.flatMap(({ serials }) => serials);
+  const dropped = await context.store.look((purse) => {
+    const aside = operationsBetween(purse, 0).flatMap((it) => [...it.notes, ...(it.padding ?? [])]);
+    const held = new Set([...gather(purse).notes, ...aside].map(({ serial }) => serial));
+    const strange = unseen(purse, all);
+    return new Set(all.filter((serial) => !held.has(serial) && !strange.has(serial)));
+  });
+  for (const serial of await context.gateways.spent([...dropped])) dropped.delete(serial);
+  const isRevived = (serial: Hex) => dropped.has(serial);
+  const records = filed.filter(({ serials }) => serials.some(isRevived));
+  const found = await collectAll(context, records, new Map(), [undefined], isRevived);
+  return found.flatMap((it) => (it.kind === "own" ? it.notes : []));
+}
+
+const TAKEN_BACK =
+  "The mint lost its record of this redemption. A restore took back what was not spent.";
