@@ -145,9 +145,14 @@ impl Miss {
     /// A holdup at the reserve is believed only about a request that needs the reserve.
     pub(crate) fn of_request(request: &Request, error: harbormint_client::Error) -> Self {
         let is_redemption = request.terms.payout.is_some();
-        if is_redemption && error == harbormint_client::Error::PayoutsBacklogged {
+        let is_deposit = request.inputs.notes().is_empty();
+        let is_deferred = error == harbormint_client::Error::PayoutsBacklogged;
+        if is_deferred && is_redemption {
             Self { holdup: Some(Error::PayoutsBacklogged), ..error.into() }
-        } else if is_redemption || request.inputs.notes().is_empty() {
+        } else if is_deferred && is_deposit {
+            let why = "it does not find the deposit's transfer in the reserve's records yet";
+            Self { why: why.into(), ..error.into() }
+        } else if is_redemption || is_deposit {
             Self::of_pausable(error)
         } else {
             error.into()

@@ -95,6 +95,8 @@ pub enum Conduct {
     Races,
     /// Has no room for payouts.
     Backlogged,
+    /// Defers every request, as it does a deposit that an adopted journal lacks.
+    Defers,
     /// Shows reads by a guardian that is up to date, a cheat, and two whose ledger is [`State::stale`].
     Lags,
     /// Is honest, but the quickest guardian to check a note claims the last position that there is.
@@ -262,7 +264,9 @@ impl Mint for Route {
         let refusal = |id, signers| {
             Answer::Refused(world.certify(Refusal { id, conflict: Conflict::InputSpent }, signers))
         };
-        if matches!(conduct, Conduct::Backlogged) && request.terms.payout.is_some() {
+        if (*conduct == Conduct::Backlogged && request.terms.payout.is_some())
+            || *conduct == Conduct::Defers
+        {
             return Err(Error::PayoutsBacklogged);
         }
         let id = request.id(world.dealt.federation.id());
@@ -287,6 +291,7 @@ impl Mint for Route {
                 | Conduct::Stalls
                 | Conduct::Miscollects
                 | Conduct::Backlogged
+                | Conduct::Defers
                 | Conduct::Lags
                 | Conduct::Overstates
                 | Conduct::BacksOverstater

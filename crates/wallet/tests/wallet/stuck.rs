@@ -80,3 +80,15 @@ async fn a_silent_mint_is_not_waited_for_by_each_operation() {
     assert!(shop.resume(&down).await.unwrap().is_empty());
     assert!(start.elapsed() < 2 * down.timeout + Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_is_deferred_is_not_blamed_on_payouts() {
+    let world = World::new(1);
+    let (mut alice, deferring) = (Member::new(&world), world.network(&[Defers], Honest));
+    alice.faucet(&deferring, Amount(9)).await.unwrap();
+    let waits = alice.deposit(&deferring, Amount(9)).await.unwrap_err();
+    let why = waits.delay().unwrap().to_string();
+    assert!(why.contains("the deposit's transfer") && !why.contains("redeem"), "{why}");
+    alice.resume(&world.honest()).await.unwrap();
+    alice.prove(&world, 9).await;
+}
