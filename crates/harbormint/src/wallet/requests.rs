@@ -55,6 +55,8 @@ pub fn request_json(request: &PaymentRequest) -> Value {
 }
 
 /// Adds whether a token that is worth `got` pays `request`. If not, the command has failed.
+///
+/// One that was partly spent keeps its own error.
 pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) -> Report {
     let asked = request.terms().amount;
     let (missing, extra) =
@@ -64,8 +66,12 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
         (Amount::ZERO, _) => format!("That is {extra} more than you asked for."),
         _ => format!("That is NOT enough: {missing} of the {asked} is missing."),
     };
-    report.text = format!("{}\n{standing}{}", report.text, describe(request.terms()));
+    let standing = standing + &describe(request.terms());
     (report.json["request"], report.json["missing"]) = (request_json(request), json!(missing));
+    if report.ending == Ending::Failure {
+        return Report { deed: Some(standing.clone()), ..report.adding(&standing) };
+    }
+    report.text = format!("{}\n{standing}", report.text);
     if missing > Amount::ZERO {
         let Report { json, aside, ending, .. } = report::error(&Error::Underpaid(missing));
         report.json["error"] = json["error"].clone();

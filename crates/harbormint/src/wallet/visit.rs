@@ -7,8 +7,8 @@ use harbormint_protocol::{Address, Amount, PaymentRequest};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
-    AnyToken, Backup, Destination, Doubt, Error, Kind, Network, Operation, Progress, Route, Status,
-    Waiting, Wallet, Written,
+    AnyToken, Backup, Destination, Doubt, Error, Failure, Kind, Network, Operation, Progress,
+    Route, Status, Waiting, Wallet, Written,
 };
 use tokio::signal::ctrl_c;
 
@@ -294,9 +294,15 @@ impl Visit<'_> {
             (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
         };
         let report = report::progress(wallet, &progress);
-        let Progress::Done(taken) = progress else { return Ok(report) };
+        let (got, taken) = match progress {
+            Progress::Done(taken) => (taken.amount, taken),
+            Progress::Failed(taken, Failure::Spent { kept, .. }) if kept > Amount::ZERO => {
+                (kept, taken)
+            }
+            _ => return Ok(report),
+        };
         Ok(match shown.or_else(|| wallet.request_of(taken.number).ok()?) {
-            Some(request) => requests::with_standing(report, &request, taken.amount),
+            Some(request) => requests::with_standing(report, &request, got),
             _ => report,
         })
     }

@@ -222,6 +222,16 @@ fn a_spent_token_leaves_the_request_waiting_and_one_that_is_taken_ends_it() {
     shell.shows(PASTE);
     shell.types(&(alice.token("send 1") + "\n"));
     assert!(shell.ends().contains("error 735"));
+
+    let whole = alice.token("send 7");
+    let mut part: harbormint_protocol::Token = whole.parse().unwrap();
+    part.notes.retain(|it| it.note.denomination.amount().0 == 1);
+    alice.succeeds(&format!("receive {part}"));
+    shell.types("wallet request 7 --wait --timeout 600\n");
+    shell.shows(PASTE);
+    shell.types(&(whole + "\n"));
+    let (shown, missing) = (shell.ends(), format!("{} of the 7 is missing", part.notes.len()));
+    assert!(shown.contains("error 201") && shown.contains(&missing), "{shown}");
 }
 
 #[test]
