@@ -16,8 +16,7 @@ import { collectAll, memosOf, recordsOutside } from "./search.ts";
 
 /** Lists the locks that other devices made before this one's notice, if that is still to do. */
 export async function finishTakeover(context: Context, runner: Runner): Promise<void> {
-  while (isDue(await runner.read()))
-    await runner.once("takeover", () => listOthersLocks(context));
+  while (isDue(await runner.read())) await runner.once("takeover", () => listOthersLocks(context));
 }
 
 /** A wallet that has met another device since must be restored again anyway. */
