@@ -12,6 +12,7 @@ The command-line wallet's history can be the same whether the line after a resto
 **Cost.** One reading of the whole list. Until then such a wallet can pay offline, as can any that has not yet heard of a restore.
 A web wallet that `c2d3a44` migrated with a request in flight looks overtaken, and needs a restore to pay in person.
 
-**The rest.** A restore by `c2d3a44` listed no lock that was claimed, so that wallet could pay its request again. Any wallet that was restored before its upgrade now looks for locks once, as in [bug 630](bug-630-paid-during-a-restore.md). That shows the guardians the tags of its other series again.
+**The rest.** A restore by `c2d3a44` listed no lock that was claimed, so that wallet could pay its request again. Any wallet that was restored before its upgrade now looks for locks once, as in [bug 630](bug-630-paid-during-a-restore.md). That shows the tags of its other series again, and ties one payment to them.
+At first it looked as soon as it was online. A separate review found that this showed the past of members who never pay a request, so it now waits until one is paid.
 
 **Tests.** [`migration.rs`](../crates/wallet/tests/wallet/migration.rs), [`takeovers.rs`](../crates/wallet/tests/wallet/takeovers.rs), `web/test/paid-once.test.ts` and `web/test/takeovers.test.ts`.

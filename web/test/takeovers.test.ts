@@ -60,7 +60,21 @@ test("a wallet that an earlier release restored learns of the claimed locks", as
     const operations = kept.map((it, number) => ({ ...it, number }));
     return { ...purse!, operations, takeover: undefined as never };
   });
+  const calls: string[] = [];
+  heir.network = (call) => (calls.push(call.url), SOUND(call));
+  await world.run(heir.wallet.resume());
+  assert.doesNotMatch(calls.join(), /find|recall/, "it has searched unasked");
   await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
   const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 92n })));
   assert.deepEqual([other.progress, (await heir.purse()).notices.own.length], ["done", 1]);
+});
+
+test("a restore looks for locks by itself, so that its first payment need not", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.resume());
+  heir.network = without(/recall/);
+  const payment = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 8n })));
+  assert.equal(payment.progress, "done");
 });

@@ -28,8 +28,6 @@ impl Wallet {
         if self.store.leaps()? > leaps {
             changed.extend(self.resume(network).await?);
         }
-        // Only a request's payment needs it, and asks again.
-        let _ = self.finish_takeover(network).await;
         Ok(changed)
     }
 

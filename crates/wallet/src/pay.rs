@@ -43,6 +43,8 @@ impl Wallet {
         request: &PaymentRequest,
     ) -> Result<Progress, Error> {
         self.check_payable(request, &Proxy::default())?;
+        self.finish_takeover(network).await?;
+        self.check_payable(request, &Proxy::default())?;
         let terms = request.terms();
         self.lock_for(network, terms.amount, terms.payee, Some(request)).await
     }

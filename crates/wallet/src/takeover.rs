@@ -42,6 +42,8 @@ impl Wallet {
     }
 
     /// Lists the locks that other devices made before this one's notice, if that is still to do.
+    ///
+    /// It shows the member's past, so only a restore or the payment of a request may call it.
     pub(crate) async fn finish_takeover(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,

@@ -9,7 +9,8 @@ import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
 import { seriesOf, type Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
 import { beginSearch, makeOffer, openRestore } from "./offers.ts";
-import { cashedOut, mayBeDoneElsewhere, paidOut, type Line, type Operation } from "./operation.ts";
+import { cashedOut, isSearch, mayBeDoneElsewhere, paidOut } from "./operation.ts";
+import type { Line, Operation } from "./operation.ts";
 import { operationsBetween, WHOLE_VERSION, type WholePurse } from "./past.ts";
 import { without } from "./plan.ts";
 import { at, begin, newPurse } from "./purse.ts";
@@ -70,10 +71,6 @@ export function takeoverOf(purse: Purse): Purse["takeover"] {
   const last = operationsBetween(purse, 0).findLast((it) => isSearch(it) && hasTakenOver(it));
   if (!last) return "done";
   return last.receipts.length > 0 ? "announced" : "unannounced";
-}
-
-function isSearch({ kind, tokenId, followsLoss, sequelOf }: Operation): boolean {
-  return kind === "restore" && !tokenId && !followsLoss && sequelOf === undefined;
 }
 
 function hasTakenOver({ search, status, hasLapsed }: Operation): boolean {

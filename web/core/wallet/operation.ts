@@ -292,6 +292,11 @@ export function mayBeDoneElsewhere({
   return lost > 0n && (kind === "receiveLocked" || (kind === "receive" && !!isShared));
 }
 
+/** Whether it is a restore that the member has asked for. */
+export function isSearch({ kind, tokenId, followsLoss, sequelOf }: Operation): boolean {
+  return kind === "restore" && !tokenId && !followsLoss && sequelOf === undefined;
+}
+
 /** Whether its requests pay someone, so that a member who hears "failed" will pay again. */
 export function isPayment({ kind }: Operation): boolean {
   return kind === "redeem" || kind === "lock";

@@ -14,7 +14,10 @@ import { listLocks } from "./restore.ts";
 import type { Runner } from "./runner.ts";
 import { collectAll, memosOf, recordsOutside } from "./search.ts";
 
-/** Lists the locks that other devices made before this one's notice, if that is still to do. */
+/**
+ * Lists the locks that other devices made before this one's notice, if that is still to do.
+ * It shows the member's past, so only a restore or the payment of a request may call it.
+ */
 export async function finishTakeover(context: Context, runner: Runner): Promise<void> {
   while (isDue(await runner.read())) await runner.once("takeover", () => listOthersLocks(context));
 }

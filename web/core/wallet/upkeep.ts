@@ -3,7 +3,7 @@
 import { ignoreSilence } from "../errors.ts";
 import { NOTICES_INTERVAL_MS, HOPE_MS } from "../limits.ts";
 import { reroute, type Context } from "./context.ts";
-import { moveTo, type Operation } from "./operation.ts";
+import { isSearch, moveTo, type Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
 import { operationAt } from "./past.ts";
 import { tidy } from "./paying.ts";
@@ -38,9 +38,16 @@ export class Upkeep {
 
   async resume(): Promise<void> {
     const reviving = this.runner.once("refused", () => this.#revive());
-    await allOf([this.runner.finishAll(), this.#restock(), this.#deliver(), reviving]);
+    await allOf([this.#finishAll(), this.#restock(), this.#deliver(), reviving]);
     if (!this.isMintSilent) await this.#restock();
-    if (!this.isMintSilent) await finishTakeover(this.context, this.runner).catch(ignoreSilence);
+  }
+
+  async #finishAll(): Promise<void> {
+    const { context, runner } = this;
+    const { operations } = await runner.read();
+    await runner.finishAll();
+    if (operations.some((it) => isSearch(it) && it.status === "pending"))
+      await finishTakeover(context, runner).catch(ignoreSilence);
   }
 
   async #restock(): Promise<void> {

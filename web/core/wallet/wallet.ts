@@ -424,12 +424,15 @@ export class Wallet {
   }
 
   /** Agrees to the fee of a restore that is `offered`. If that has grown, or the sum has shrunk, it is offered again. */
-  approve(restore: Operation): Promise<Started> {
-    return this.#run((purse) => {
+  async approve(restore: Operation): Promise<Started> {
+    const approved = await this.#run((purse) => {
       const offer = lookUp(purse, restore);
       if (offer.status === "offered") takeUpOffer(purse, offer, this.mint.noteFee);
       return offer;
     });
+    // It is written down, so nothing may throw. A request's payment looks again.
+    await finishTakeover(this.#context, this.#runner).catch(() => {});
+    return approved;
   }
 
   /**

@@ -121,7 +121,11 @@ async fn a_wallet_that_an_earlier_release_restored_learns_of_the_claimed_locks()
         DELETE FROM locked_tokens;";
     heir.file().execute_batch(forget).unwrap();
 
-    let mut heir = upgraded(heir);
+    let (mut heir, began) = (upgraded(heir), tokio::time::Instant::now());
+    world.state().stuck.push(Call::Find);
+    heir.read_notices(&world.honest()).await.unwrap();
+    assert!(began.elapsed().is_zero(), "it has searched unasked");
+    world.state().stuck.clear();
     assert_eq!(pay(&world, &mut heir, &request).await, Some(731));
     assert_eq!(pay(&world, &mut heir, &request_for(&world, 92)).await, None);
     assert_eq!(world.state().notices.len(), 1);
