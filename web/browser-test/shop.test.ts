@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { symlink } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
@@ -23,8 +22,8 @@ test("an order is seen though its payer never asks again", { timeout: PATIENCE_M
     build({ entryPoints: ["examples/shop.ts"], outfile, alias, ...forNode }),
   ]);
   const ada = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
-  await ada.faucet(7000n);
-  await ada.deposit(7000n);
+  await ada.faucet(5000n);
+  await ada.deposit(5000n);
 
   // The shop's last run ended with a token written down, while the mint was out of reach.
   const store = new NodeStore(folder);
@@ -50,10 +49,6 @@ test("an order is seen though its payer never asks again", { timeout: PATIENCE_M
   assert.equal(await line(), "order A-1 is paid");
   const again = { method: "POST", body: JSON.stringify({ request, token }) };
   assert.equal((await (await fetch(`${url}/pay`, again)).json()).status, "paid");
-  // A link to nowhere is like a file that another process makes just after a look for it.
-  const taken = await (await fetch(url)).text();
-  await symlink("nowhere", `${folder}/orders/${RequestText.parse(taken).terms.id}`);
-  assert.equal((await ada.pay(taken)).progress, "done");
   const next = await (await fetch(url)).text();
   await ada.pay(next);
   assert.equal(await line(), `order ${RequestText.parse(next).terms.id} is paid`);

@@ -3,7 +3,7 @@
 
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -64,13 +64,9 @@ async function handOverAll(): Promise<void> {
   }
 }
 
-/** A payment is seen many times, and by every process. To make the order's file hands it over, and only one can. */
+/** A payment is seen many times, and its goods are handed over once. */
 function handOver({ status, asked }: Operation): void {
-  if (status !== "done" || !asked) return;
-  try {
-    writeFileSync(join(orders, asked.id), "", { flag: "wx" });
-    console.log(`order ${asked.id} is paid`);
-  } catch (error) {
-    if ((error as NodeJS.ErrnoException).code !== "EEXIST") throw error;
-  }
+  if (status !== "done" || !asked || existsSync(join(orders, asked.id))) return;
+  console.log(`order ${asked.id} is paid`);
+  writeFileSync(join(orders, asked.id), "");
 }

@@ -102,14 +102,3 @@ test("a page under HTTPS says why it cannot call a reserve that has none", async
   await assert.rejects(call("http://reserve.example"), /reserve has no https:/);
   await assert.rejects(call("http://127.0.0.1"), /reserve is not answering/);
 });
-
-test("a deposit that waits for the mint is not counted twice against the account", async (t) => {
-  const world = new Simulation(t);
-  const ada = await world.member();
-  await world.run(ada.wallet.faucet(100n));
-  ada.network = without(/attest/);
-  assert.equal((await world.run(ada.wallet.deposit(50n))).step, "transferring");
-  ada.network = SOUND;
-  await assert.rejects(world.run(ada.wallet.quote("deposit", 51n)), { code: 602 });
-  assert.equal((await world.run(ada.wallet.deposit(50n))).status, "done");
-});

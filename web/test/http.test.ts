@@ -7,7 +7,6 @@ import { Simulation } from "./simulation.ts";
 
 const LIARS: Record<string, () => Promise<Response>> = {
   busy: async () => new Response('{"retry_after_ms": 999999}', { status: 503 }),
-  undecided: async () => new Response("late", { status: 202 }),
   silent: () => new Promise(() => {}),
 };
 

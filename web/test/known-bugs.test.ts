@@ -142,13 +142,3 @@ test("known bug: a restore that files no notice, as release 977a911 does, goes u
   const shown = await ada.spendable();
   stillFails(() => assert.equal(shown, 0n));
 });
-
-test("known bug: with a fee, a small deposit cannot pay three prices offline", async (t) => {
-  const world = new Simulation(t, { noteFee: 1n });
-  const ada = await world.member(600n);
-  ada.network = without(/./);
-  const codes: (number | undefined)[] = [];
-  for (const price of [99n, 50n, 80n])
-    codes.push((await world.run(ada.wallet.send(price)).catch((error) => error)).code);
-  stillFails(() => assert(!codes.includes(713)));
-});

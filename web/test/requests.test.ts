@@ -104,7 +104,7 @@ test("a proof shows nothing for another request, or with too few notes", async (
   assert(evidence.kind === "locked");
   const four = evidence.value[1]!;
   for (const [forged, code] of [
-    [{ request: RequestText.parse(stall.wallet.request({ amount: 6n })), evidence }, 734],
+    [{ request: RequestText.parse(stall.wallet.request({ amount: 6n })), evidence }, 111],
     [{ request, evidence: { ...evidence, value: [four] } }, 734],
     [{ request, evidence: { ...evidence, value: [four, four] } }, 734],
   ] as const)

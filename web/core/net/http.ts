@@ -155,7 +155,7 @@ async function fetchOnce(
     referrerPolicy: "no-referrer",
   });
   const answer = await readBounded(response);
-  if (response.status === 200) return answer;
+  if (response.ok) return answer;
   if (mayBeAbsent && response.status === 404) return new Uint8Array();
   const field = (name: string) => new RegExp(`"${name}":\\s*(\\d+)`).exec(utf8(answer))?.[1];
   const hint = field("retry_after_ms");

@@ -1,7 +1,7 @@
 // The member's accounts. See "Accounts at the reserve" in `docs/wallet.md`.
 
 import { Code, Problem } from "../errors.ts";
-import { REFUSALS, type Refusal, type Reserve, type Transfer } from "../net/reserve.ts";
+import { REFUSALS, type Refusal, type Transfer } from "../net/reserve.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { AccountText } from "../protocol/text.ts";
@@ -69,7 +69,7 @@ export async function fundingFor(
 ): Promise<Funding | undefined> {
   if (amendedFor(mint, purse).windDown) throw new Problem(Code.windingDown, REFUSALS.winding_down);
   const accounts = accountsOf(secrets, purse);
-  const waiting = await undebited(reserve, purse);
+  const waiting = purse.operations.filter(({ step }) => step === "transferring");
   const holdings = async (some: Hex[]): Promise<Holding[]> => {
     const amounts = await reserve.balances(some);
     return some.map((account, i) => ({
@@ -84,14 +84,6 @@ export async function fundingFor(
   // Asking about the others shows the reserve that they belong together.
   const others = standing!.amount < amount + transferFee ? await holdings(accounts.slice(1)) : [];
   return planFunding(standing!, others, amount, transferFee);
-}
-
-/** The deposits that the reserve has yet to take. One stays `transferring` until the mint has attested it. */
-async function undebited(reserve: Reserve, { operations }: Purse): Promise<Operation[]> {
-  const deposits = operations.filter((it) => it.step === "transferring" && it.transfer.from);
-  if (deposits.length === 0) return [];
-  const made = await reserve.transfersFrom([...new Set(deposits.map((it) => it.transfer!.from!))]);
-  return deposits.filter((it) => !made.some(({ nonce }) => nonce === it.transfer!.nonce));
 }
 
 /** What the deposits among these operations take from the account. */
