@@ -44,6 +44,42 @@ test("known bug: an overtaken device doubts a token that was collected before", 
   stillFails(() => assert.equal(status, "done"));
 });
 
+test("known bug: the words do not restore a final payment that was never reissued", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
+  assert.equal((await stall.wallet.accept(token!)).isFinal, true);
+  const heir = await world.device(await stall.wallet.words());
+  const { amount } = await world.run(heir.wallet.restore());
+  await world.run(heir.wallet.recover(token!));
+  assert.equal(await heir.spendable(), 16n);
+  stillFails(() => assert.equal(amount, 16n));
+});
+
+test("known bug: a shop that takes a token and denies it leaves the payer nothing", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(100n), await world.member()];
+  ada.network = async (call) => {
+    if (call.url !== "shop/pay") return SOUND(call);
+    await shop.wallet.takeDelivery(JSON.parse(call.body as string));
+    return json({ status: "spent" });
+  };
+  const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
+  const { progress, proof, lost } = await world.run(ada.wallet.pay(request));
+  assert.equal(progress, "inDoubt");
+  stillFails(() => assert(proof || lost === 0n));
+});
+
+test("known bug: a restore that files no notice, as release 977a911 does, goes unnoticed", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  await world.run((await world.device(await ada.wallet.words())).wallet.resume());
+  world.mint.notices.length = 0;
+  await world.run(ada.wallet.checkOvertaken());
+  const shown = await ada.spendable();
+  stillFails(() => assert.equal(shown, 0n));
+});
+
 test("known bug: data that is put back shows what its original has paid offline", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(1000n), await world.member()];
@@ -105,40 +141,4 @@ test("known bug: a restore leaves out a lost redemption of an earlier release wh
   const spendable = await ada.spendable();
   assert(spendable <= 37n, "it has made money");
   stillFails(() => assert.equal(spendable, 37n));
-});
-
-test("known bug: the words do not restore a final payment that was never reissued", async (t) => {
-  const world = new Simulation(t);
-  const [ada, stall] = [await world.member(100n), await world.member()];
-  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
-  assert.equal((await stall.wallet.accept(token!)).isFinal, true);
-  const heir = await world.device(await stall.wallet.words());
-  const { amount } = await world.run(heir.wallet.restore());
-  await world.run(heir.wallet.recover(token!));
-  assert.equal(await heir.spendable(), 16n);
-  stillFails(() => assert.equal(amount, 16n));
-});
-
-test("known bug: a shop that takes a token and denies it leaves the payer nothing", async (t) => {
-  const world = new Simulation(t);
-  const [ada, shop] = [await world.member(100n), await world.member()];
-  ada.network = async (call) => {
-    if (call.url !== "shop/pay") return SOUND(call);
-    await shop.wallet.takeDelivery(JSON.parse(call.body as string));
-    return json({ status: "spent" });
-  };
-  const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
-  const { progress, proof, lost } = await world.run(ada.wallet.pay(request));
-  assert.equal(progress, "inDoubt");
-  stillFails(() => assert(proof || lost === 0n));
-});
-
-test("known bug: a restore that files no notice, as release 977a911 does, goes unnoticed", async (t) => {
-  const world = new Simulation(t);
-  const ada = await world.member(100n);
-  await world.run((await world.device(await ada.wallet.words())).wallet.resume());
-  world.mint.notices.length = 0;
-  await world.run(ada.wallet.checkOvertaken());
-  const shown = await ada.spendable();
-  stillFails(() => assert.equal(shown, 0n));
 });
