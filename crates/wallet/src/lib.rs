@@ -22,6 +22,7 @@ mod error;
 mod finish;
 mod fresh;
 mod gather;
+mod given_up;
 mod join;
 mod leaps;
 pub mod limits;
@@ -47,6 +48,7 @@ mod search;
 mod seed;
 mod sent;
 mod store;
+mod takeover;
 mod wallet;
 
 pub use delivery::ShopRefusal;

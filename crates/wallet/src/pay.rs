@@ -43,6 +43,8 @@ impl Wallet {
         request: &PaymentRequest,
     ) -> Result<Progress, Error> {
         self.check_payable(request, &Proxy::default())?;
+        self.finish_takeover(network).await?;
+        self.check_payable(request, &Proxy::default())?;
         let terms = request.terms();
         self.lock_for(network, terms.amount, terms.payee, Some(request)).await
     }
@@ -159,7 +161,7 @@ impl Wallet {
     }
 
     /// Fails if another device may have paid requests. Only a restore's search finds its locks.
-    pub(crate) fn refuse_partial_past(&self) -> Result<(), Error> {
+    fn refuse_partial_past(&self) -> Result<(), Error> {
         self.refuse_copy()?;
         if self.store.has_met_other_device()? { Err(Error::MayBePaidElsewhere) } else { Ok(()) }
     }

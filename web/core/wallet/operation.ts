@@ -67,8 +67,8 @@ interface Kinds {
     state: AtMint<"spending"> | Step<"delivering"> | Ended<"done"> | Stopped<"failed">;
   };
   change: {
-    /** The denominations that it asks for. */
-    subject: { wanted: number[] };
+    /** The denominations that it asks for, and whether it stands in for a restore that had no note. */
+    subject: { wanted: number[]; filesNotice?: boolean };
     state: AtMint<"spending"> | Ended<"done"> | Stopped<"failed">;
   };
   restore: {
@@ -290,6 +290,11 @@ export function mayBeDoneElsewhere({
   lost,
 }: Pick<Operation, "kind" | "isShared" | "lost">): boolean {
   return lost > 0n && (kind === "receiveLocked" || (kind === "receive" && !!isShared));
+}
+
+/** Whether it is a restore that the member has asked for. */
+export function isSearch({ kind, tokenId, followsLoss, sequelOf }: Operation): boolean {
+  return kind === "restore" && !tokenId && !followsLoss && sequelOf === undefined;
 }
 
 /** Whether its requests pay someone, so that a member who hears "failed" will pay again. */
