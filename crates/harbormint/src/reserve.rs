@@ -159,6 +159,11 @@ impl Entry {
                 "nothing was changed: a debit --from-records still waits for its money, so this \
                  account may hold less than it shows. Hand nothing out"
             ),
+            (Err(Error::Rejected(Rejection::MintUnheard)), _) => bail!(
+                "nothing was changed: too few guardians have shown the reserve since its start that \
+                 its folder is the newest. Hand nothing out. If they will not be back and it is, \
+                 stop the reserve and run `harbormint reserve confirm`"
+            ),
             (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
             (Err(Error::Rejected(Rejection::BadSignature)), _) => {
                 bail!("the reserve at {url} does not have the key in {folder}")

@@ -106,7 +106,12 @@ impl Book {
     }
 
     /// Pays what now has t attestations. `delivery` was opened with this mint's federation file.
-    pub fn endorse(&mut self, mint: FederationId, delivery: &Delivery) -> Result<Paid> {
+    pub fn endorse(
+        &mut self,
+        mint: FederationId,
+        delivery: &Delivery,
+        has_eras: bool,
+    ) -> Result<Paid> {
         let (mut paid, mut all_paid) = (Vec::new(), true);
         let written_off = self.eras(mint)?.written_off();
         for (fact, attest) in delivery.redemptions() {
@@ -116,7 +121,7 @@ impl Book {
             // Promise 7: fewer than t guardians move nothing.
             all_paid &= was_paid
                 || match self.endorsements(mint).add(fact, attest(), written_off) {
-                    Some(receipt) => self.pay(mint, receipt, written_off)?,
+                    Some(receipt) => self.pay(mint, receipt, has_eras.then_some(written_off))?,
                     None => false,
                 };
             paid.extend(all_paid.then_some(fact));
@@ -126,10 +131,16 @@ impl Book {
     }
 
     /// Pays on a whole receipt that was verified with this mint's federation file.
-    pub fn present(&mut self, mint: FederationId, receipt: Genuine) -> Result<Paid> {
+    pub fn present(
+        &mut self,
+        mint: FederationId,
+        receipt: Genuine,
+        has_eras: bool,
+    ) -> Result<Paid> {
         let request = receipt.0.fact.id;
         let length = self.tables.length();
-        let paid = self.pay(mint, receipt.0, self.eras(mint)?.written_off())?.then_some(request);
+        let written_off = has_eras.then_some(self.eras(mint)?.written_off());
+        let paid = self.pay(mint, receipt.0, written_off)?.then_some(request);
         if self.tables.length() > length {
             self.tables.add_undelivered(mint, length + 1)?;
         }
@@ -183,7 +194,14 @@ impl Book {
     }
 
     /// Makes the payout of a good receipt, unless it is made. Returns whether it now is.
-    fn pay(&mut self, mint: FederationId, receipt: Receipt, written_off: Position) -> Result<bool> {
+    ///
+    /// `written_off` is `None` while this folder may be from before a loss that operators have accepted.
+    fn pay(
+        &mut self,
+        mint: FederationId,
+        receipt: Receipt,
+        written_off: Option<Position>,
+    ) -> Result<bool> {
         let fact = receipt.fact;
         let Some(payout) = fact.payout else { return Ok(false) };
         // Promise 4: each redemption is paid once.
@@ -193,6 +211,7 @@ impl Book {
             return Ok(false);
         }
         if is_paid.is_none() {
+            let Some(written_off) = written_off else { return Ok(false) };
             if !receipt.attestations.iter().all(|it| stands(&fact, it, written_off)) {
                 return Ok(false);
             }

@@ -1,95 +1,162 @@
-//! What the reserve asks each mint's guardians after a start, before it gives a verdict.
+//! What the reserve asks each mint's guardians before it moves money.
 //!
-//! The mint may have wound down meanwhile. And the folder may be old although it has its anchor, as
-//! the image of a disk has, and the folder that a move leaves behind. The mint's pin shows that.
+//! The mint may have wound down, or written off receipts. And the folder may be old although it has its
+//! anchor, as the image of a disk has, and the folder that a move leaves behind. The pin shows that.
 
-use std::{collections::BTreeSet, convert::Infallible, future::pending, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc};
 
-use futures::{
-    StreamExt,
-    future::{join_all, ready},
-    stream::FuturesUnordered,
-};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use harbormint_audit::inventory;
 use harbormint_client::amendments::{follow, follow_guardians};
 use harbormint_protocol::{
-    Account, Chain, Federation, FederationId, GuardianId, Nonce, Pin, PinReport, decode,
+    Account, Chain, Era, Federation, FederationId, GuardianId, Nonce, Pin, PinReport, decode,
 };
 use harbormint_reserve::{
-    Transfer,
-    limits::{GUARDIAN_PATIENCE, PIN_REPORT_BYTES_MAX},
+    Pass,
+    limits::{GUARDIAN_PATIENCE, PIN_REPORT_BYTES_MAX, ROUND_GAP},
 };
 use harbormint_transport::{proxy::Proxy, read_body};
+use reqwest::{Client, Response};
 use rusqlite::Result;
 use tokio::{
-    sync::{SetOnce, watch},
-    time::{sleep, timeout},
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout_at},
 };
 
-use crate::{book::Book, copies::COPY_ADVICE, server::Desk};
+use crate::{
+    book::Book,
+    copies::COPY_ADVICE,
+    hearing::{Heard, Hearing},
+    server::Desk,
+};
 
 /// How far one mint's guardians have been asked.
-#[derive(Default)]
 pub(crate) struct Asked {
-    pins: SetOnce<()>,
-    heard: SetOnce<()>,
-    agreed: SetOnce<()>,
-    first_deposit: SetOnce<()>,
-    for_first_deposit: SetOnce<()>,
-    /// Who has stored its row since the start. A guardian does so only once it has caught up.
-    serving: watch::Sender<BTreeSet<GuardianId>>,
+    /// Whether they may know more than the folder did at the start.
+    may_be_ahead: bool,
+    hearing: watch::Sender<Hearing>,
+    wants_round: Notify,
+}
+
+impl Asked {
+    pub fn new(book: &Book, mint: FederationId) -> Result<Self> {
+        // Guardians of the first release store no row, and have neither pin nor eras to show.
+        let rows = book.rows(mint)?;
+        let may_be_ahead = !rows.rows.is_empty()
+            || rows.era != Era::FIRST
+            || rows.has_opened && (book.tables.is_copy()? || book.tables.is_excused()?);
+        Ok(Self { may_be_ahead, hearing: Default::default(), wants_round: Notify::new() })
+    }
+
+    /// Whether `holds` is so now, or comes true before a round of calls that begins after now has ended.
+    async fn hears(&self, holds: impl Fn(&Hearing) -> bool) -> bool {
+        let mut hearing = self.hearing.subscribe();
+        if !holds(&hearing.borrow()) {
+            let begun = hearing.borrow().rounds_begun;
+            self.wants_round.notify_one();
+            _ = hearing.wait_for(|it| holds(it) || it.rounds_ended > begun).await;
+        }
+        holds(&hearing.borrow())
+    }
 }
 
 impl Desk {
-    /// Holds the journal against each mint's pin, and again until enough guardians agree with it.
-    pub async fn compare_pins(&self) -> Infallible {
-        let compare = async |(mint, asked): (&Federation, &Asked)| {
-            let until_agreed = async {
-                while !asked.agreed.initialized() || !asked.heard.initialized() {
-                    self.compare_once(mint, asked).await;
-                    sleep(GUARDIAN_PATIENCE).await;
+    /// Calls each mint's guardians until enough agree with the journal, and then whenever a call needs it.
+    ///
+    /// No handler does so itself, since its caller could hang up and have the next begin again.
+    pub async fn call_guardians(&self) -> Infallible {
+        let call = async |(mint, asked): (&Federation, &Asked)| -> Infallible {
+            loop {
+                asked.hearing.send_modify(|it| it.rounds_begun += 1);
+                let proxy = Proxy::default();
+                tokio::join!(
+                    follow_guardians(mint, &proxy, GUARDIAN_PATIENCE),
+                    self.call_once(mint, asked)
+                );
+                let mut is_done = false;
+                asked.hearing.send_modify(|it| {
+                    it.rounds_ended += 1;
+                    it.has_eras |= it.count(Instant::now()) >= mint.t();
+                    is_done = it.has_eras && it.has_pin(mint.t());
+                });
+                sleep(ROUND_GAP).await;
+                tokio::select! {
+                    () = asked.wants_round.notified() => {}
+                    () = sleep(GUARDIAN_PATIENCE), if !is_done => {}
                 }
-            };
-            // Not in a handler, whose caller could hang up and have the next begin again.
-            let for_first_deposit = async {
-                asked.first_deposit.wait().await;
-                self.compare_once(mint, asked).await;
-                _ = asked.for_first_deposit.set(());
-            };
-            // Guardians that the reserve cannot call have brought their links before their rows.
-            // Those of an earlier release may not have, so it tries all the same.
-            let once_serving = async {
-                _ = asked.serving.subscribe().wait_for(|it| it.len() > mint.f()).await;
-                self.compare_once(mint, asked).await;
-                _ = asked.heard.set(());
-            };
-            tokio::join!(until_agreed, for_first_deposit, once_serving);
+            }
         };
-        join_all(self.mints.iter().zip(&self.asked).map(compare)).await;
+        join_all(self.mints.iter().zip(&self.asked).map(call)).await;
         pending().await
     }
 
-    async fn compare_once(&self, mint: &Federation, asked: &Asked) {
-        let (id, f, t, proxy) = (mint.id(), mint.f(), mint.t(), Proxy::default());
-        let agree = |pins: Vec<Pin>| async move {
-            self.work(move |book| book.meet_pins(id, (f, t), &pins), ()).await == Ok(true)
+    /// Hears guardians until t agree with this folder, or else all that answer.
+    async fn call_once(&self, mint: &Federation, asked: &Asked) -> Option<()> {
+        let (id, began) = (mint.id(), Instant::now());
+        // These are not signed, so they make no copy of the folder.
+        let asked_pins = asked.hearing.borrow().asked_pins.clone();
+        for (guardian, pin) in asked_pins {
+            self.meet_pin(mint, asked, guardian, pin).await?;
+        }
+        let call = async |guardian, url: String| {
+            Some((guardian, hear(mint, guardian, url.trim_end_matches('/')).await?))
         };
-        let moves = follow_guardians(mint, &proxy, GUARDIAN_PATIENCE);
-        let ((), first, is_heard) = tokio::join!(moves, pins(mint, t), hear(mint));
-        let count = first.len();
-        // The first t may be f liars and a guardian that lags.
-        if agree(first).await || count == t && agree(pins(mint, mint.n()).await).await {
-            _ = asked.agreed.set(());
+        let mut calls: FuturesUnordered<_> =
+            mint.guardian_ids().zip(mint.roster()).map(|(id, it)| call(id, it.url)).collect();
+        let (mut sound, mut lacking) = (0, 0);
+        while sound < mint.t() {
+            let Some((guardian, (pin, era))) = calls.next().await? else { continue };
+            let has_pin = self.meet_pin(mint, asked, guardian, pin).await?;
+            lacking += usize::from(!has_pin);
+            if lacking > mint.f() {
+                self.work(move |book| book.lack_pin(id), ()).await.ok()?;
+            }
+            if era == Some(self.work(move |book| book.eras(id), ()).await.ok()?.current()) {
+                asked.hearing.send_modify(|it| it.note_heard(guardian, began));
+                sound += usize::from(has_pin);
+            }
         }
-        if is_heard {
-            _ = asked.heard.set(());
-        }
-        _ = asked.pins.set(());
+        Some(())
     }
 
-    /// Notes that `guardian` itself has stored its row.
-    pub fn note_serving(&self, mint: &Federation, guardian: GuardianId) {
+    /// Returns whether the journal extends the `pin` of a guardian that has caught up.
+    async fn meet_pin(
+        &self,
+        mint: &Federation,
+        asked: &Asked,
+        guardian: GuardianId,
+        pin: Pin,
+    ) -> Option<bool> {
+        if !self.work(move |book| book.tables.extends(pin.head), ()).await.ok()? {
+            return Some(false);
+        }
+        let mut agreeing = asked.hearing.borrow().agreeing.clone();
+        if agreeing.insert(guardian) && agreeing.len() == mint.t() {
+            self.work(|book| book.tables.end_excuse(), ()).await.ok()?;
+        }
+        asked.hearing.send_modify(|it| it.agreeing = agreeing);
+        Some(true)
+    }
+
+    /// Notes that `guardian` itself has stored its row, which it does only once it has caught up.
+    pub fn note_row(&self, mint: &Federation, guardian: GuardianId, follows_links: bool) {
         if let Some((_, asked)) = self.mint_at(mint.account()) {
-            asked.serving.send_if_modified(|it| it.insert(guardian));
+            asked.hearing.send_modify(|it| it.note_row(guardian, follows_links, Instant::now()));
+        }
+    }
+
+    /// Notes the pin that the holder of `pass` has asked about.
+    pub fn note_question(&self, pass: &Pass, pin: Pin) {
+        let (mint, guardian) = pass.holder;
+        if let Some((mint, asked)) = self.mint_at(Account(mint.0))
+            && asked.hearing.borrow().is_news(guardian, pin)
+            && pass.verify(mint)
+        {
+            asked.hearing.send_modify(|it| {
+                if it.asked_pins.insert(guardian, pin).is_none() && !it.has_eras {
+                    asked.wants_round.notify_one();
+                }
+            });
         }
     }
 
@@ -97,86 +164,85 @@ impl Desk {
         self.mints.iter().zip(&self.asked).find(|(it, _)| it.account() == account)
     }
 
-    /// Waits for the first comparison with each mint, whether or not its guardians have answered.
+    /// Waits for the first round of calls to each mint, whether or not its guardians have answered.
     pub async fn pins_compared(&self) {
         for asked in &self.asked {
-            asked.pins.wait().await;
+            _ = asked.hearing.subscribe().wait_for(|it| it.rounds_ended > 0).await;
         }
     }
 
-    /// If `account` is a mint's, its amendments, and whether the reserve would have heard of a later one.
-    pub async fn amendments(&self, account: Account) -> Option<(FederationId, Arc<Chain>, bool)> {
-        let (mint, asked) = self.mint_at(account)?;
-        _ = asked.first_deposit.set(());
-        if asked.serving.borrow().len() > mint.f() {
-            asked.heard.wait().await;
+    /// Whether the reserve knows all that `mint` has written off.
+    pub async fn has_eras(&self, mint: FederationId) -> bool {
+        match self.mint_at(Account(mint.0)) {
+            Some((_, asked)) if asked.may_be_ahead => asked.hears(|it| it.has_eras).await,
+            _ => true,
         }
-        asked.for_first_deposit.wait().await;
+    }
+
+    /// What a verdict can rely on now, and the amendments of `payee` if that is a mint.
+    ///
+    /// Each mint pins the whole journal. So one is enough, and none can stop another's members.
+    pub fn heard(&self, payee: Option<Account>) -> (Heard, Option<(FederationId, Arc<Chain>)>) {
+        let has_pin = self.ahead().next().is_none()
+            || self.ahead().any(|(mint, asked)| asked.hearing.borrow().has_pin(mint.t()));
+        let mint = payee.and_then(|it| self.mint_at(it));
         // Before the chain is read, which may grow in between.
-        let is_heard = asked.heard.initialized();
-        Some((mint.id(), mint.amendments(), is_heard))
+        let has_links = mint.is_none_or(|(mint, asked)| asked.hearing.borrow().has_links(mint.t()));
+        (Heard { has_pin, has_links }, mint.map(|(mint, _)| (mint.id(), mint.amendments())))
+    }
+
+    /// Asks once more for what [`Self::heard`] lacks.
+    pub async fn hear_again(&self, payee: Option<Account>) {
+        let rounds = FuturesUnordered::new();
+        for (mint, asked) in self.ahead() {
+            rounds.push(asked.hears(|it| it.has_pin(mint.t())));
+        }
+        let links = async {
+            if let Some((mint, asked)) = payee.and_then(|it| self.mint_at(it)) {
+                asked.hears(|it| it.has_links(mint.t())).await;
+            }
+        };
+        tokio::join!(rounds.any(std::future::ready), links);
+    }
+
+    fn ahead(&self) -> impl Iterator<Item = (&Federation, &Asked)> {
+        self.mints.iter().zip(&self.asked).filter(|(_, asked)| asked.may_be_ahead)
     }
 }
 
 impl Book {
-    /// Whether the answer to `deposit` depends on a wind-down that the reserve may have missed.
-    pub fn needs_guardians(&self, mint: FederationId, deposit: &Transfer) -> Result<bool> {
-        Ok(self.rows(mint)?.has_opened
-            && !self.is_winding_down(deposit.to)
-            && !self.tables.is_copy()?
-            && self.recorded(deposit.id(&self.identity.public()))?.is_none())
-    }
-
-    /// Returns whether the guardians need not be asked again.
-    fn meet_pins(&self, mint: FederationId, (f, t): (usize, usize), pins: &[Pin]) -> Result<bool> {
-        let lacks = |pin: &Pin| self.tables.extends(pin.head).map(|it| usize::from(!it));
-        let lacking = pins.iter().map(lacks).sum::<Result<usize>>()?;
-        if lacking > f {
-            // The guardians of one mint must not stop another's members.
-            if self.federations().count() == 1
-                && !self.tables.is_copy()?
-                && !self.tables.is_excused(mint)?
-            {
-                tracing::error!(%mint, "the journal lacks what guardians have pinned. {COPY_ADVICE}");
-                self.become_copy()?;
-            }
-        } else if pins.len() - lacking >= t {
-            return self.tables.end_excuse(mint).map(|()| true);
+    /// More than f of `mint`'s guardians have signed a pin that the journal lacks.
+    fn lack_pin(&self, mint: FederationId) -> Result<()> {
+        // The guardians of one mint must not stop another's members.
+        if self.federations().count() > 1 || self.tables.is_copy()? || self.tables.is_excused()? {
+            return Ok(());
         }
-        Ok(false)
+        tracing::error!(%mint, "the journal lacks what guardians have pinned. {COPY_ADVICE}");
+        self.become_copy()
     }
 }
 
-/// Returns whether more than f guardians have shown all their links after they had caught up.
-async fn hear(mint: &Federation) -> bool {
-    let ask = async |guardian: GuardianId, url: String| {
+/// The pin of a guardian that has caught up, and its era if it has also shown all its links.
+async fn hear(mint: &Federation, guardian: GuardianId, url: &str) -> Option<(Pin, Option<Era>)> {
+    let (proxy, deadline) = (Proxy::default(), Instant::now() + GUARDIAN_PATIENCE);
+    let http = proxy.client_for(url).build().ok()?;
+    let pin = async {
         // An earlier release shows its pin and its links while it is behind, but gives no report.
-        get(&url, "report", Nonce(rand::random())).await?;
-        pin(mint, guardian, url.clone()).await?;
-        follow(mint, &url, &Proxy::default()).await.ok()
+        let nonce = Nonce(rand::random());
+        get(&http, format!("{url}/report/{nonce}")).await?;
+        let mut response = get(&http, format!("{url}/pin/{nonce}")).await?;
+        let bytes = read_body(&mut response, PIN_REPORT_BYTES_MAX).await.ok()??;
+        decode::<PinReport>(&bytes).ok()?.open(mint, guardian, nonce)
     };
-    let urls = mint.guardian_ids().zip(mint.roster());
-    let calls: FuturesUnordered<_> =
-        urls.map(|(id, it)| timeout(GUARDIAN_PATIENCE, ask(id, it.url))).collect();
-    calls.filter_map(|it| ready(it.ok().flatten())).take(mint.t()).count().await > mint.f()
+    let pin = timeout_at(deadline, pin).await.ok()??;
+    let era = async {
+        let (links, inventory) =
+            tokio::join!(follow(mint, url, &proxy), inventory(&http, mint, guardian, url));
+        links.ok().and(inventory.ok()).map(|it| it.era)
+    };
+    Some((pin, timeout_at(deadline, era).await.ok().flatten()))
 }
 
-/// The pins of the first `count` guardians that answer.
-async fn pins(mint: &Federation, count: usize) -> Vec<Pin> {
-    let urls = mint.guardian_ids().zip(mint.roster());
-    let calls: FuturesUnordered<_> = urls.map(|(id, it)| pin(mint, id, it.url)).collect();
-    calls.filter_map(ready).take(count).collect().await
-}
-
-async fn pin(mint: &Federation, guardian: GuardianId, url: String) -> Option<Pin> {
-    let nonce = Nonce(rand::random());
-    let mut response = get(&url, "pin", nonce).await?;
-    let bytes = read_body(&mut response, PIN_REPORT_BYTES_MAX).await.ok()??;
-    decode::<PinReport>(&bytes).ok()?.open(mint, guardian, nonce)
-}
-
-async fn get(url: &str, page: &str, nonce: Nonce) -> Option<reqwest::Response> {
-    let http = Proxy::default().client_for(url).build().ok()?;
-    let call = http.get(format!("{}/{page}/{nonce}", url.trim_end_matches('/')));
-    call.timeout(GUARDIAN_PATIENCE).send().await.ok()?.error_for_status().ok()
+async fn get(http: &Client, url: String) -> Option<Response> {
+    http.get(url).send().await.ok()?.error_for_status().ok()
 }

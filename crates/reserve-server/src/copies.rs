@@ -110,13 +110,13 @@ impl Tables {
         self.write("REPLACE INTO restarted_here VALUES (?, ?)", [mint.0, era.0])
     }
 
-    /// Whether somebody has vouched for this folder since it was last seen to have `mint`'s pin.
-    pub fn is_excused(&self, mint: FederationId) -> Result<bool> {
-        self.0.prepare_cached("SELECT 1 FROM excused WHERE mint = ?")?.exists([mint.0])
+    /// Whether somebody has vouched for this folder since it was last seen to have a mint's pin.
+    pub fn is_excused(&self) -> Result<bool> {
+        self.0.prepare_cached("SELECT 1 FROM excused")?.exists(())
     }
 
-    pub fn end_excuse(&self, mint: FederationId) -> Result<()> {
-        self.write("DELETE FROM excused WHERE mint = ?", [mint.0])
+    pub fn end_excuse(&self) -> Result<()> {
+        self.write("DELETE FROM excused WHERE true", ())
     }
 
     fn set_copy(&self, is_copy: bool) -> Result<()> {

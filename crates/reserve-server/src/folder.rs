@@ -155,6 +155,7 @@ mod tests {
     use harbormint_protocol::{Account, Amount, Nonce};
 
     use super::*;
+    use crate::hearing::Heard;
     use harbormint_reserve::Transfer;
 
     /// SQLite syncs the database itself whenever it writes there. Its log is what a kill can leave
@@ -204,7 +205,7 @@ mod tests {
             let refused = Transfer { from: Some(to), amount: Amount(6), ..given };
             for signed in [given.sign(&key.public(), &member), refused.sign(&key.public(), &member)]
             {
-                book.transact(|book| book.transfer(signed)).unwrap().unwrap();
+                book.transact(|book| book.transfer(signed, Heard::ALL)).unwrap().unwrap();
             }
             drop(book);
             Connection::open(folder.join("reserve.sqlite")).unwrap().execute(rot, ()).unwrap();
@@ -228,7 +229,7 @@ mod tests {
             let given = Transfer::faucet(member.public(), Amount(5), Nonce([0; 32]));
             let paid = Transfer { from: Some(given.to), to: Account([9; 32]), ..given };
             for signed in [given, paid].map(|it| it.sign(&key.public(), &member)) {
-                book.transact(|book| book.transfer(signed)).unwrap().unwrap();
+                book.transact(|book| book.transfer(signed, Heard::ALL)).unwrap().unwrap();
             }
             drop(book);
             let database = Connection::open(folder.join("reserve.sqlite")).unwrap();
@@ -248,7 +249,9 @@ mod tests {
         let (to, nonce) = (Account(member.public().0), Nonce([0; 32]));
         let given = Transfer { from: None, to, amount: Amount(5), claim: None, nonce };
         let (mut book, ..) = open(folder, key.clone(), Terms::PLAY).unwrap();
-        book.transact(|book| book.transfer(given.sign(&key.public(), &member))).unwrap().unwrap();
+        book.transact(|book| book.transfer(given.sign(&key.public(), &member), Heard::ALL))
+            .unwrap()
+            .unwrap();
 
         let database = Connection::open(folder.join("reserve.sqlite")).unwrap();
         database.pragma_update(None, "synchronous", "OFF").unwrap();

@@ -13,6 +13,7 @@ mod endorsements;
 mod excerpts;
 mod fingerprints;
 mod folder;
+mod hearing;
 mod local;
 mod merit;
 mod price;

@@ -14,6 +14,7 @@ use rusqlite::{Connection, backup::Backup};
 use crate::{
     book::{Book, Genuine},
     endorsements::Delivery,
+    hearing::Heard,
 };
 
 /// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
@@ -70,12 +71,12 @@ impl Reserve for LocalReserve {
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
         let delivery = Delivery::open(&self.mint, bulletins)?;
-        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery)))
+        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery, true)))
     }
 
     async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
         let receipt = Genuine::verify(&self.mint, receipt)?;
-        Ok(!self.call(|book| book.present(self.mint.id(), receipt)).requests.is_empty())
+        Ok(!self.call(|book| book.present(self.mint.id(), receipt, true)).requests.is_empty())
     }
 
     async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
@@ -89,7 +90,7 @@ impl Accounts for LocalReserve {
     }
 
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
-        let verdict = self.call(|book| book.transfer(transfer))?;
+        let verdict = self.call(|book| book.transfer(transfer, Heard::ALL))?;
         verdict.refusal.map_or(Ok(verdict.transfer), |refusal| Err(refusal.into()))
     }
 

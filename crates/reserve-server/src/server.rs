@@ -44,12 +44,13 @@ use tokio::{
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    book::{Book, Genuine},
+    book::{Answer, Book, Genuine},
     catch_up::Asked,
     copies::{Anchorage, COPY_ADVICE},
     endorsements::Delivery,
     excerpts::excerpt,
     folder,
+    hearing::Heard,
     merit::Known,
     price,
     watermark::Watermark,
@@ -99,7 +100,8 @@ pub async fn serve_on(
     }
 
     let mints = Vec::from_iter(book.federations().cloned());
-    let asked = mints.iter().map(|_| Asked::default()).collect();
+    let asked = mints.iter().map(|it| Asked::new(&book, it.id()));
+    let asked = asked.collect::<Result<_, _>>().map_err(io::Error::other)?;
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
@@ -145,7 +147,7 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
-        never = desk.compare_pins() => match never {},
+        never = desk.call_guardians() => match never {},
         kept = keeper => kept?,
     }
 }
@@ -226,6 +228,33 @@ impl Desk {
         answered.await.map_err(|_| Error::Unknown("its disk has failed".into()))
     }
 
+    /// Has the book give a verdict. If that depends on guardians, they get one more chance to be heard.
+    async fn judge(
+        &self,
+        caller: &Caller,
+        payee: Option<Account>,
+        decide: impl FnOnce(&mut Book, Heard) -> Answer<Verdict> + Clone + Send + Sync + 'static,
+    ) -> Reply<Signed<Verdict>> {
+        let attempt = || async {
+            let payment = caller.book.pay(price::TRANSFER).await;
+            let ((heard, amended), decide) = (self.heard(payee), decide.clone());
+            let work = move |book: &mut Book| {
+                if let Some((mint, chain)) = amended {
+                    _ = book.amend(mint, &chain.0)?;
+                }
+                decide(book, heard)
+            };
+            self.call(payment, work).await
+        };
+        self.pins_compared().await;
+        let mut verdict = attempt().await?;
+        if matches!(verdict, Err(Rejection::MintUnheard)) {
+            self.hear_again(payee).await;
+            verdict = attempt().await?;
+        }
+        Ok(Json(self.sign(verdict?)))
+    }
+
     pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
         self.mints.iter().find(|federation| federation.id() == mint).ok_or(Rejection::UnknownMint)
     }
@@ -278,9 +307,10 @@ async fn endorse(
 ) -> Reply<Paid> {
     let (Path(mint), Json(bulletins)) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let bulletins: Vec<_> = bulletins.into_iter().map(|Hex(bulletin)| bulletin).collect();
+    let has_eras = desk.has_eras(mint).await;
     let payment = caller.book.pay(price::delivery(&bulletins)).await;
     let delivery = Delivery::open(desk.federation(mint)?, bulletins)?;
-    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery)).await?))
+    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery, has_eras)).await?))
 }
 
 async fn holdings(
@@ -304,9 +334,10 @@ async fn present(
     body: Result<Json<Hex<Receipt>>, JsonRejection>,
 ) -> Reply<Paid> {
     let (Path(mint), Json(Hex(receipt))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let has_eras = desk.has_eras(mint).await;
     let payment = caller.book.pay(price::receipt(receipt.attestations.len())).await;
     let receipt = Genuine::verify(desk.federation(mint)?, receipt)?;
-    Ok(Json(desk.call(payment, move |book| book.present(mint, receipt)).await?))
+    Ok(Json(desk.call(payment, move |book| book.present(mint, receipt, has_eras)).await?))
 }
 
 async fn latest_payouts(
@@ -326,18 +357,8 @@ async fn transfer(
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
-    let (amended, ()) = tokio::join!(desk.amendments(transfer.transfer.to), desk.pins_compared());
-    let payment = caller.book.pay(price::TRANSFER).await;
-    let work = move |book: &mut Book| {
-        if let Some((mint, chain, is_heard)) = amended {
-            _ = book.amend(mint, &chain.0)?;
-            if !is_heard && book.needs_guardians(mint, &transfer.transfer)? {
-                return Ok(Err(Rejection::MintUnheard));
-            }
-        }
-        book.transfer(transfer)
-    };
-    Ok(Json(desk.sign(desk.call(payment, work).await??)))
+    let payee = Some(transfer.transfer.to);
+    desk.judge(&caller, payee, move |book, heard| book.transfer(transfer, heard)).await
 }
 
 async fn adjust<const IS_REPLAY: bool>(
@@ -346,9 +367,7 @@ async fn adjust<const IS_REPLAY: bool>(
     body: Result<Json<Signed<Adjustment>>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(adjustment) = body.map_err(malformed)?;
-    desk.pins_compared().await;
-    let payment = caller.book.pay(price::TRANSFER).await;
-    Ok(Json(desk.sign(desk.call(payment, move |book| book.adjust(adjustment, IS_REPLAY)).await??)))
+    desk.judge(&caller, None, move |book, heard| book.adjust(adjustment, IS_REPLAY, heard)).await
 }
 
 async fn balance(

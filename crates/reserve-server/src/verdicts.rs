@@ -1,6 +1,6 @@
 //! The rules for members' transfers and the keeper's adjustments. Each has at most one verdict.
 
-use harbormint_protocol::{Amount, Nonce, TransferId};
+use harbormint_protocol::{Amount, FederationId, Nonce, TransferId};
 use harbormint_reserve::{
     Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
     limits::{FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, SUPPLY_MAX},
@@ -8,11 +8,14 @@ use harbormint_reserve::{
 };
 use rusqlite::Result;
 
-use crate::book::{Answer, Book};
+use crate::{
+    book::{Answer, Book},
+    hearing::Heard,
+};
 
 impl Book {
     /// Gives a transfer its one verdict, or repeats the verdict that it has.
-    pub fn transfer(&mut self, signed: SignedTransfer) -> Answer<Verdict> {
+    pub fn transfer(&mut self, signed: SignedTransfer, heard: Heard) -> Answer<Verdict> {
         let Some(id) = signed.verify(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
@@ -34,6 +37,11 @@ impl Book {
         if let Some(payer) = transfer.from {
             if self.is_in_arrears()? {
                 return Ok(Err(Rejection::Arrears));
+            }
+            let may_have_ended =
+                !heard.has_links && self.rows(FederationId(transfer.to.0))?.has_opened;
+            if may_have_ended || self.may_be_old(heard)? {
+                return Ok(Err(Rejection::MintUnheard));
             }
             let balance = self.tables.balance(payer)?;
             let is_short = !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance);
@@ -60,7 +68,12 @@ impl Book {
     ///
     /// `is_replay` is the keeper's word that the original of this folder has made it. Such a debit is
     /// not refused for lack of funds: it [waits](crate::arrears) for them.
-    pub fn adjust(&mut self, signed: Signed<Adjustment>, is_replay: bool) -> Answer<Verdict> {
+    pub fn adjust(
+        &mut self,
+        signed: Signed<Adjustment>,
+        is_replay: bool,
+        heard: Heard,
+    ) -> Answer<Verdict> {
         let Some(adjustment) = signed.open(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
@@ -78,6 +91,8 @@ impl Book {
                 return Ok(Err(Rejection::Copy));
             } else if self.is_in_arrears()? {
                 return Ok(Err(Rejection::Arrears));
+            } else if self.may_be_old(heard)? {
+                return Ok(Err(Rejection::MintUnheard));
             }
         }
         let refusal = match direction {
@@ -99,6 +114,11 @@ impl Book {
         Ok(Ok(Verdict { transfer: id, refusal }))
     }
 
+    /// Whether neither guardians nor the keeper have said since the start that this folder is the newest.
+    fn may_be_old(&self, heard: Heard) -> Result<bool> {
+        Ok(!heard.has_pin && !self.tables.is_excused()?)
+    }
+
     /// Refuses for a reason that may pass. Without room for a record, a payer gets no verdict.
     fn refuse(&self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
         let Some(room) = self.tables.room_for_refusal(transfer.from)? else {
@@ -111,7 +131,7 @@ impl Book {
         Ok(Ok(Verdict { transfer: id, refusal: Some(refusal) }))
     }
 
-    pub fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
+    fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
         let refusal = self.tables.refusal(id.0)?;
         let is_recorded = refusal.is_some() || self.tables.number(id.0)?.is_some();
         Ok(is_recorded.then_some(Verdict { transfer: id, refusal }))

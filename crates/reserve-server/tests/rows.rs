@@ -18,7 +18,7 @@ use axum::{
     http::{StatusCode, Uri},
     routing::get,
 };
-use common::Cast;
+use common::{Cast, PAYEE};
 use futures::future::join_all;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
@@ -26,8 +26,8 @@ use harbormint_protocol::{
     PinReport, Position, Restart, decode, encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
-    Transfer, limits::GUARDIAN_PATIENCE, wire::Hex,
+    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows,
+    Subject, Terms, Transfer, limits::GUARDIAN_PATIENCE, wire::Hex,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
 use rand::SeedableRng;
@@ -365,7 +365,7 @@ fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
     run(&cast, folder.path(), async |reserve, _| {
         reserve.transfer(cast.faucet(9, 1)).await.unwrap();
         reserve.transfer(cast.deposit(1, 0)).await.unwrap();
-        let guardians = (0..3).zip(&cast.dealt.guardians).map(|(number, keys)| {
+        let guardians = (0..5).zip(&cast.dealt.guardians).map(|(number, keys)| {
             (
                 reserve.clone().of_guardian(GuardianId(number), &keys.identity),
                 row(&cast, number, 5, 0),
@@ -382,8 +382,63 @@ fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
                 Err(Rejection::MintUnheard.into())
             );
             guardian.put_row(row).await.unwrap();
+            ask_about(&guardian, JournalHead::EMPTY).await;
         }
         reserve.transfer(cast.deposit(1, 1)).await.unwrap();
+    });
+}
+
+/// Returns the end of the journal.
+async fn ask_about(reserve: &HttpReserve, head: JournalHead) -> JournalHead {
+    let excerpt = reserve.excerpt(Pin { generation: None, head }, Subject::Extension { hashes: 0 });
+    excerpt.await.expect("it answers").head
+}
+
+fn as_guardian(cast: &Cast, reserve: &HttpReserve, number: u8) -> HttpReserve {
+    let identity = &cast.dealt.guardians[usize::from(number)].identity;
+    reserve.clone().of_guardian(GuardianId(number), identity)
+}
+
+#[test]
+fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it_is_asked_about() {
+    for is_old in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+        let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+            let end = ask_about(&reserve, JournalHead::EMPTY).await;
+            for number in 0..5 {
+                let guardian = as_guardian(&cast, &reserve, number);
+                // It replays its ledger, serves, and is restarted.
+                ask_about(&guardian, JournalHead::EMPTY).await;
+                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
+                ask_about(&reserve, JournalHead::EMPTY).await;
+                ask_about(&guardian, if is_old { end.then(&0) } else { end }).await;
+                ask_about(&guardian, JournalHead::EMPTY).await;
+            }
+            let rejection = reserve.transfer(payment).await.err();
+            assert_eq!(rejection, is_old.then_some(Rejection::MintUnheard.into()));
+        });
+    }
+}
+
+/// Those send no nonce, and may bring a wind-down only later.
+#[test]
+fn the_first_rows_of_an_earlier_release_let_no_deposit_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    run(&cast, folder.path(), async |reserve, url| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        let rows = format!("{url}/mints/{}/rows", cast.dealt.federation.id());
+        for number in 0..7 {
+            let guardian = as_guardian(&cast, &reserve, number);
+            guardian.rows().await.unwrap();
+            let call = reqwest::Client::new().post(&rows).json(&Hex(row(&cast, number, 5, 0)));
+            call.send().await.unwrap().error_for_status().unwrap();
+            ask_about(&guardian, JournalHead::EMPTY).await;
+        }
+        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::MintUnheard.into()));
     });
 }
 
@@ -437,7 +492,7 @@ fn deposits_share_one_round_of_calls_to_guardians_that_hang() {
             rounds.fetch_add(u64::from(number == 0), SeqCst);
             pending::<()>().await;
         };
-        Router::new().route("/pin/{nonce}", get(hang))
+        Router::new().route("/report/{nonce}", get(hang))
     });
     let began = Instant::now();
     run(&cast, folder.path(), async |reserve, _| {

@@ -81,9 +81,7 @@ pub enum Rejection {
          board: run the command again, with a harbormint as new as the reserve's"
     )]
     OtherSeries,
-    #[error(
-        "the reserve has not heard from the mint's guardians since it started, so deposits wait"
-    )]
+    #[error("the reserve has not heard from enough of the mint's guardians, so this waits")]
     MintUnheard,
 }
 

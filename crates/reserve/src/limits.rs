@@ -68,6 +68,16 @@ pub const PIN_REPORT_BYTES_MAX: usize = 256;
 /// How long the reserve waits for a guardian's amendments or pin, and before it asks for pins again.
 pub const GUARDIAN_PATIENCE: Duration = Duration::from_secs(3);
 
+/// The least time between two rounds of calls to a mint's guardians. Strangers can ask for rounds.
+pub const ROUND_GAP: Duration = Duration::from_millis(100);
+
+/// The reserve takes deposits for this long after it has heard t of the mint's guardians. Each stores
+/// its row every 2 s.
+pub const DEPOSIT_LEASE: Duration = Duration::from_secs(10);
+
+/// How long a guardian of `c2d3a44` may take to bring a link: a call that hangs, and the pause after it.
+pub const EARLIER_RELEASE_LINK_DELAY: Duration = Duration::from_secs(22);
+
 /// How long the client waits for an answer.
 pub const CALL_TIMEOUT_MS: u64 = 20_000;
 

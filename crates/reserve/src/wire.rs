@@ -15,7 +15,7 @@ pub trait Statement: BorshSerialize {
 }
 
 /// A statement that anyone may have carried.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Signed<S> {
     statement: S,
     signature: Signature,

@@ -78,7 +78,8 @@ impl Command {
             let seen = guardians.cast(choice.clone()).await?.ledger;
             let mut lines = wording::outcome(federation, &seen, choice.as_ref(), earlier.as_ref());
             if seen.chain.wind_down().is_some() && !tell_reserve(federation, &seen.chain).await {
-                let warning = "The reserve has not answered. It may take deposits until a guardian reaches it.";
+                tokio::time::sleep(harbormint_reserve::limits::DEPOSIT_LEASE).await;
+                let warning = "The reserve has not answered. It takes no deposit while it is cut off, unless it runs an earlier release.";
                 lines.insert(0, warning.into());
             }
             lines.iter().try_for_each(|it| say(it))

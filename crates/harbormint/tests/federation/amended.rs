@@ -66,7 +66,7 @@ pub fn cut_off_from_the_reserve(local: &mut Local, numbers: Range<u8>) {
     }
 }
 
-fn set(local: &mut Local, node: Node, option: &str, value: &str) {
+pub fn set(local: &mut Local, node: Node, option: &str, value: &str) {
     let line = local.command_line(node);
     match line.iter().position(|it| it == option) {
         Some(at) => line[at + 1] = value.into(),
@@ -133,7 +133,6 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
 
 #[test]
 fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
-    let mut is_made = false;
     with_federation(4, async |local, member| {
         let owner = funded(&member, 2).await;
         // Only the member reaches it there.
@@ -166,9 +165,8 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         // The pause may have outlasted its connection.
         wait_until(|| get(&format!("http://{address}/ready")).is_some());
         let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
-        is_made = reserve.transfer(late).await.is_ok();
+        assert_eq!(reserve.transfer(late).await.map_err(|it| it.code()), Err(630));
     });
-    harbormint_known_bug::fails(223, "it was made", || assert!(!is_made, "it was made"));
 }
 
 #[test]

@@ -32,6 +32,7 @@ use tokio::{
 };
 
 use crate::{
+    amended::{cut_off_from_the_reserve, set},
     harness::{
         Folder, Member, PROGRAM, guardian, payout, with_federation, with_new_member, with_rules,
     },
@@ -420,11 +421,12 @@ fn one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future() {
 fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[9]).await;
-        local.kill(Node::Reserve).unwrap();
+        cut_off_from_the_reserve(local, 0..4);
         redeem(&member, &notes, 512).await;
-        local.guardians().for_each(|node| local.kill(node).unwrap());
-        local.start(Node::Reserve).unwrap();
-        local.wait_until_ready(Node::Reserve).unwrap();
+        for node in local.guardians() {
+            local.kill(node).unwrap();
+            set(local, node, "--reserve-url", &member.federation.reserve_url());
+        }
         rob(local, &member, Position(1), 512).await;
         local.guardians().for_each(|node| local.start(node).unwrap());
         for node in local.guardians() {

@@ -8,10 +8,11 @@ use harbormint_reserve::{Accounts, Board, Reserve, Transfer, limits::GUARDIAN_PA
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
+    amended::cut_off_from_the_reserve,
     audit::{audit, invite},
     backups::{image, lose_gateway},
     gate::{load, reboot, save, secure, start, stop},
-    harness::{Member, guardian, payout, random_key, with_federation},
+    harness::{Member, PATIENCE, PROGRAM, guardian, payout, random_key, with_federation},
     pin::{adopt, back_up, funded, until_all},
     restart::{insist, restart},
     shell::{Shell, wait_until},
@@ -25,10 +26,19 @@ fn sh(local: &Local, script: &str) {
     );
 }
 
-fn put_back(local: &mut Local, script: &str) {
+fn start_alone(local: &mut Local, script: &str) {
     local.kill(Node::Reserve).unwrap();
     sh(local, script);
+    local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
+}
+
+fn put_back(local: &mut Local, script: &str) {
+    start_alone(local, script);
     local.start_all().unwrap();
+}
+
+fn confirm() -> String {
+    format!(r#"'{PROGRAM}' reserve confirm --data "$1""#)
 }
 
 const REPLACE: &str = r#"rm -r "$1"; cp -a "$2" "$1""#;
@@ -150,7 +160,7 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals()
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(crate::harness::PATIENCE, noticed).await.unwrap();
+        tokio::time::timeout(PATIENCE, noticed).await.unwrap();
         assert_eq!(pay(2).await.map_err(|it| it.code()), Err(626));
         assert_eq!(member.reserve.minutes().await.unwrap().approvals, []);
 
@@ -181,7 +191,6 @@ fn a_reserve_gives_no_verdict_before_it_has_waited_for_the_pins() {
 
 #[test]
 fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down() {
-    let mut is_paid_twice = false;
     with_federation(4, async |local, member| {
         let ada = funded(&member, 40).await;
         member.deposit(&[0]).await;
@@ -192,13 +201,70 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_ar
         until_all(local, |it| it.pin.head.length == 4);
 
         stop(local, 0..4);
-        local.kill(Node::Reserve).unwrap();
-        sh(local, r#"rm -r "$1"; mv "$2" "$1""#);
-        local.start(Node::Reserve).unwrap();
-        local.wait_until_ready(Node::Reserve).unwrap();
-        is_paid_twice = pay_40(&member, &ada, 2).await.is_ok();
+        start_alone(local, r#"rm -r "$1"; mv "$2" "$1""#);
+        let pay = async || pay_40(&member, &ada, 2).await.map_err(|it| it.code());
+        assert_eq!(pay().await, Err(630));
+
+        // Nor while they come up.
+        start(local, 0..4);
+        let began = Instant::now();
+        while let verdict = pay().await
+            && verdict != Err(626)
+        {
+            assert!(verdict == Err(630) && began.elapsed() < PATIENCE, "{verdict:?}");
+        }
     });
-    harbormint_known_bug::fails(521, "paid twice", || assert!(!is_paid_twice, "it is paid twice"));
+}
+
+#[test]
+fn the_keepers_word_opens_the_accounts_for_good_if_the_guardians_are_gone() {
+    with_federation(4, async |local, member| {
+        let (ada, bo) = (funded(&member, 40).await, funded(&member, 40).await);
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let account = Address(Account(bo.public().0));
+        let debit = format!("reserve debit --data {} --url {url} {account} 40", data.display());
+        secure(local, &member).await;
+        stop(local, 0..4);
+        start_alone(local, "true");
+        assert!(Shell::new().fail(&debit).contains("reserve confirm"));
+
+        start_alone(local, &confirm());
+        Shell::new().succeed(&debit);
+        start_alone(local, "true");
+        pay_40(&member, &ada, 1).await.unwrap();
+    });
+}
+
+#[test]
+fn no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[4]).await;
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        image(local.layout().data(Node::Reserve), local.layout().root().join("old"));
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..4);
+        let request = member.draft(&[]).paying(payout(16)).spend(&notes);
+        let lost = member.accepted(&request).await.receipt;
+        lose_gateway(local);
+        stop(local, 0..4);
+        load(local, 0..4, "old");
+        reboot(local, 0..4);
+        local.start_all().unwrap();
+        restart(local, 0, 0..3, "--accept-loss");
+
+        // The guardians answer the reserve but cannot remind it, and then they are down.
+        cut_off_from_the_reserve(local, 0..4);
+        let confirmed = format!("{REPLACE}; {}", confirm());
+        start_alone(local, &confirmed);
+        assert_eq!(member.reserve.present(lost.clone()).await, Ok(false));
+        stop(local, 0..4);
+        for way in [REPLACE, &confirmed, r#"rm -r "$1"; mv "$2" "$1""#] {
+            start_alone(local, way);
+            assert_eq!(member.reserve.present(lost.clone()).await, Ok(false), "{way}");
+        }
+    });
 }
 
 async fn pay_40(

@@ -41,7 +41,7 @@ async fn put_row(
     desk.call(payment, move |book| book.put_row(mint, row)).await??;
     // Anybody can send an old row again.
     if desk.known.is_at((mint, guardian), caller.source) {
-        desk.note_serving(federation, guardian);
+        desk.note_row(federation, guardian, query.is_ok());
     }
     // A guardian of an earlier release sends no nonce, and takes only `null`.
     Ok(Json(query.ok().map(|it| desk.sign(StoredRow { mint, nonce: it.nonce, signature }))))
