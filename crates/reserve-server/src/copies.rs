@@ -12,16 +12,21 @@ use std::{
 
 use harbormint_anchor::Anchor;
 use harbormint_protocol::{Era, FederationId, decode, encode};
-use rusqlite::{Params, Result};
+use rusqlite::{Connection, Params, Result};
 
-use crate::{book::Book, fingerprints::Kind, tables::Tables};
+use crate::{
+    book::Book,
+    fingerprints::Kind,
+    tables::{Tables, checksum},
+};
 
 /// `folder` has no row in a database from before there were anchors.
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS folder (
         one INTEGER PRIMARY KEY CHECK (one = 1),
         anchor BLOB NOT NULL,
-        is_copy INTEGER NOT NULL
+        is_copy INTEGER NOT NULL,
+        checksum INTEGER
     ) STRICT;
     CREATE TABLE IF NOT EXISTS restarted_here (mint BLOB PRIMARY KEY, era BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS excused (mint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
@@ -29,6 +34,27 @@ pub(crate) const SCHEMA: &str = "
 
 pub(crate) const COPY_ADVICE: &str = "Transfers, deposits and redemptions wait. If there is no newer \
     folder, stop the reserve and run `harbormint reserve confirm`: see \"Its folder\" in docs/reserve.md";
+
+/// Migrates a database from before the flag had a checksum.
+pub(crate) fn add_checksum(connection: &Connection) -> Result<()> {
+    if connection.column_exists(None, "folder", "checksum")? {
+        return Ok(());
+    }
+    connection.execute_batch("ALTER TABLE folder ADD checksum INTEGER")?;
+    let update = "UPDATE folder SET checksum = iif(is_copy, ?, ?)";
+    connection.execute(update, [true, false].map(flag_checksum)).map(drop)
+}
+
+/// Whether the flag is not the one that was written. One bit would make an original of a copy.
+pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
+    let query = "SELECT 1 FROM folder WHERE checksum IS NOT iif(is_copy, ?, ?)";
+    Ok(connection.column_exists(None, "folder", "checksum")?
+        && connection.prepare(query)?.exists([true, false].map(flag_checksum))?)
+}
+
+fn flag_checksum(is_copy: bool) -> u32 {
+    checksum([0; 32], &is_copy)
+}
 
 /// The subfolder that holds the anchor.
 pub(crate) struct Anchorage(PathBuf);
@@ -46,9 +72,9 @@ impl Anchorage {
         anchorage.transact(book, |book| {
             // This is always a change, since a run that was killed may have left an earlier anchor.
             let query =
-                "INSERT INTO folder VALUES (1, x'', 0) ON CONFLICT DO UPDATE SET anchor = x''
+                "INSERT INTO folder VALUES (1, x'', 0, ?) ON CONFLICT DO UPDATE SET anchor = x''
                          RETURNING is_copy";
-            book.tables.write_flag(query, ())?;
+            book.tables.write_flag(query, [flag_checksum(false)])?;
             if is_original { Ok(()) } else { book.become_copy() }
         })?;
         Ok(anchorage)
@@ -120,7 +146,8 @@ impl Tables {
     }
 
     fn set_copy(&self, is_copy: bool) -> Result<()> {
-        self.write_flag("UPDATE folder SET is_copy = ? RETURNING is_copy", [is_copy])
+        let query = "UPDATE folder SET is_copy = ?, checksum = ? RETURNING is_copy";
+        self.write_flag(query, (is_copy, flag_checksum(is_copy)))
     }
 
     fn write_flag(&self, query: &str, values: impl Params) -> Result<()> {

@@ -272,7 +272,7 @@ mod tests {
         let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
         let reopen = || open(folder, identity(folder).unwrap(), Terms::PLAY).map(drop);
         reopen().and_then(|()| reopen()).unwrap();
-        for version in [1, 2, 3, 4, 8] {
+        for version in [1, 2, 3, 4, 9] {
             Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
             let before = fs::read(&path).unwrap();
             assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));

@@ -9,9 +9,12 @@ use harbormint_reserve::{
     MovementId,
     limits::{REFUSALS_PER_PAYER_MAX, REFUSALS_SHARED_MAX},
 };
-use rusqlite::Result;
+use rusqlite::{Connection, Result};
 
-use crate::{fingerprints::Kind, tables::Tables};
+use crate::{
+    fingerprints::Kind,
+    tables::{Tables, checksum},
+};
 
 /// Whose each refused transfer is, and the journal's length at which it expires.
 pub(crate) const SCHEMA: &str = "
@@ -19,6 +22,7 @@ pub(crate) const SCHEMA: &str = "
         payer BLOB,
         id BLOB,
         expiry INTEGER,
+        checksum INTEGER,
         PRIMARY KEY (payer, id)
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS refusals_by_expiry ON refusals_by_payer (expiry);
@@ -26,6 +30,32 @@ pub(crate) const SCHEMA: &str = "
 
 /// Stands for the room that all payers share.
 const SHARED: Account = Account([0; 32]);
+
+/// Migrates a database from before expiries had checksums.
+pub(crate) fn add_checksums(connection: &Connection) -> Result<()> {
+    if connection.column_exists(None, "refusals_by_payer", "checksum")? {
+        return Ok(());
+    }
+    connection.execute_batch("ALTER TABLE refusals_by_payer ADD checksum INTEGER")?;
+    let mut query = connection.prepare("SELECT payer, id, expiry FROM refusals_by_payer")?;
+    let rows: Vec<([u8; 32], MovementId, Option<u64>)> =
+        query.query_map((), |row| row.try_into())?.collect::<Result<_>>()?;
+    let update = "UPDATE refusals_by_payer SET checksum = ? WHERE payer = ? AND id = ?";
+    rows.into_iter().try_for_each(|(payer, id, expiry)| {
+        connection.execute(update, (checksum(id, &expiry), payer, id)).map(drop)
+    })
+}
+
+/// Whether any expiry is not the one that was written. Its refusal could be dropped too soon.
+pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
+    if !connection.column_exists(None, "refusals_by_payer", "checksum")? {
+        return Ok(false);
+    }
+    let mut query = connection.prepare("SELECT id, expiry, checksum FROM refusals_by_payer")?;
+    let rows: Vec<(MovementId, Option<u64>, u32)> =
+        query.query_map((), |row| row.try_into())?.collect::<Result<_>>()?;
+    Ok(rows.iter().any(|(id, expiry, sum)| checksum(*id, expiry) != *sum))
+}
 
 impl Tables {
     /// Against whom one more refusal of `payer` can be counted. `None` is the faucet.
@@ -53,7 +83,8 @@ impl Tables {
     ) -> Result<()> {
         let expiry = expiry.filter(|length| i64::try_from(*length).is_ok());
         self.1.note(Kind::Expiry, id, expiry);
-        self.write("INSERT INTO refusals_by_payer VALUES (?, ?, ?)", (payer.0, id, expiry))
+        let values = (payer.0, id, expiry, checksum(id, &expiry));
+        self.write("INSERT INTO refusals_by_payer VALUES (?, ?, ?, ?)", values)
     }
 
     pub fn remove_expired_refusals(&self) -> Result<()> {

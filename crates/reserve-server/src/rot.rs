@@ -22,6 +22,12 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     if crate::board::has_rotted(connection)? {
         return Ok(Some("a mint's eras are not the ones that were signed"));
     }
+    if crate::copies::has_rotted(connection)? {
+        return Ok(Some("it cannot tell whether it is a copy"));
+    }
+    if crate::refusals::has_rotted(connection)? {
+        return Ok(Some("a refusal's expiry is not its transfer's"));
+    }
     let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
     for refusal in refusals.query_map((), sound::<Refusal>)? {
         if refusal?.is_none() {

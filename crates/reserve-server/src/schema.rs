@@ -9,10 +9,10 @@ use crate::{
 };
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 7;
+pub(crate) const VERSION: u32 = 8;
 
 /// The earlier versions that were released.
-const RELEASED: [u32; 3] = [0, 5, 6];
+const RELEASED: [u32; 4] = [0, 5, 6, 7];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
 const PARTS: &[&str] = &[
@@ -115,6 +115,8 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
         rows::note_used_mints(connection)?;
     }
     if found != Some(VERSION) {
+        refusals::add_checksums(connection)?;
+        copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
     transaction.commit()

@@ -300,7 +300,7 @@ pub(crate) fn sound<T: BorshDeserialize + BorshSerialize>(row: &Row) -> Result<O
 }
 
 /// Nothing else would show rot in a refusal, or in what a movement's id leaves out, such as signatures.
-fn checksum(id: MovementId, value: &impl BorshSerialize) -> u32 {
+pub(crate) fn checksum(id: MovementId, value: &impl BorshSerialize) -> u32 {
     let [a, b, c, d, ..] = hash("harbormint/1/reserve/row", &(id, value)).0;
     u32::from_le_bytes([a, b, c, d])
 }

@@ -509,19 +509,29 @@ fn deposits_share_one_round_of_calls_to_guardians_that_hang() {
 }
 
 #[test]
-fn a_refusal_outlasts_rot_in_its_expiry_while_the_reserve_is_stopped() {
-    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+fn rot_in_an_expiry_or_the_flag_of_a_copy_stops_the_next_start() {
+    let cast = Cast::new(1);
     let nonce = Transfer::expiring_nonce(65, [0; 16]);
     let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
-    run(&cast, folder.path(), async |reserve, _| {
-        assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::InsufficientFunds.into()));
-    });
-    change(folder.path(), "UPDATE refusals_by_payer SET expiry = 1");
-    run(&cast, folder.path(), async |reserve, _| {
-        let _ = reserve.transfer(cast.faucet(9, 0)).await;
-        let verdict = reserve.transfer(overdraft).await;
-        harbormint_known_bug::fails(522, "it was made", || {
-            assert!(verdict.is_err(), "it was made")
-        });
-    });
+    let refuse = async |reserve: HttpReserve, _| {
+        for transfer in [overdraft, cast.deposit(5, 1)] {
+            assert_eq!(reserve.transfer(transfer).await, Err(Refusal::InsufficientFunds.into()));
+        }
+    };
+    let downgrade = "ALTER TABLE refusals_by_payer DROP checksum; ALTER TABLE folder DROP checksum;
+                     PRAGMA user_version = 7";
+    for rot in ["UPDATE refusals_by_payer SET expiry = 1", "UPDATE folder SET is_copy = 0"] {
+        for age in ["", downgrade] {
+            let folder = tempfile::tempdir().unwrap();
+            run(&cast, folder.path(), refuse);
+            std::fs::remove_dir_all(folder.path().join("anchor")).unwrap();
+            run(&cast, folder.path(), refuse);
+            change(folder.path(), age);
+            run(&cast, folder.path(), refuse);
+            run(&cast, folder.path(), async |it, _| assert_eq!(it.is_copy().await, Ok(true)));
+            change(folder.path(), rot);
+            let error = harbormint_reserve_server::confirm(folder.path()).expect_err(rot);
+            assert!(error.to_string().contains("is damaged"), "{error}");
+        }
+    }
 }
