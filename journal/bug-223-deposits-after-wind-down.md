@@ -9,12 +9,13 @@
 **The fix.** The first deposit to a mint after a start waits until the reserve has asked that mint's guardians. `amend` brings a wind-down to the reserve itself, and says so if it cannot. Guardians try again after half a second.
 
 A reserve that reached no guardian still took deposits. If the guardians have stopped for good, such a deposit is lost.
-So a new deposit to a mint that has opened is rejected with 630 until more than f guardians have caught up and shown their links since the start: see [625](bug-625-any-call-counted-as-heard.md).
+So a new deposit to a mint that has opened is rejected with 630 unless t guardians have caught up and shown their links: see [625](bug-625-any-call-counted-as-heard.md).
 
-**The cost.** The first deposit waits for a round trip, or for 3 s if guardians hang. A reserve that starts while a mint is down takes no deposit for it, where the member could not have claimed one anyway.
+At first once in a run was enough, so a running reserve that was cut off went on. Now their word lasts for 10 s, and `amend` waits that long if it cannot tell the reserve.
+Rows renew it every 2 s, so plain use needs no call. No existing timer could do this: the reserve had none that ran once it had heard the mint. A round of calls for each deposit would need no clock, but costs each a round trip, and a reserve that cannot call out would take none.
 
-**What remains.** A reserve that is cut off after that takes deposits until a guardian reaches it, and `amend` says so. That is a choice: it could take deposits only while it has heard from guardians lately, which is not built.
+**The money** of a deposit that comes too late is not lost while the mint runs: the ledger credits any deposit that the reserve has made. If the mint ends first, it is stuck as its notes are, and the keeper can credit the payer whom the journal names.
 
-**The tests.** federation: `a_reserve_that_was_down_for_a_wind_down_takes_no_deposit`. reserve-server: `a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit`.
+**The cost.** No deposit is taken from 10 s after a mint has closed, where the member could not have claimed one anyway. `amend` takes 10 s longer while the reserve is away.
 
-**Expected to fail.** federation: `a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit`.
+**The tests.** federation: `a_reserve_that_was_down_for_a_wind_down_takes_no_deposit`, `a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit`. reserve-server: `a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit`.

@@ -12,16 +12,22 @@
 | `confirm` marks the old folder | It does not know where that is, and it misses images. |
 | ask the guardians for their signed pins after a start | Chosen. Auditors use that page already. |
 
-**The fix.** Verdicts and approvals wait for one round of that question. If the journal lacks the pins of more than f guardians, the reserve [is a copy](bug-221-reserve-loses-a-credit.md). It asks again every 3 s until it has the pins of t. If the first t answers do not agree, it hears all.
-The first deposit asks too. At first it ignored the pins that it got, so the reserve went on calling, which a test of the wallet's routes took for the wallet.
-A new table, `excused`, holds the keeper's or the operators' word until then. The copy's flag could not: it is clear both before anybody has noticed and after `confirm`.
+**The fix.** Verdicts and approvals wait for one round of that question. If the journal lacks the pins of more than f guardians, the reserve [is a copy](bug-221-reserve-loses-a-credit.md).
+A new table, `excused`, holds the keeper's or the operators' word until it has the pins of t. The copy's flag could not: it is clear both before anybody has noticed and after `confirm`.
 
-**The cost.** The first verdicts after a start wait for a round trip, or for 3 s if more than f guardians hang.
+At first a round without answers let verdicts through. So an image paid twice while the guardians were down, and for up to 3 s after a cold start.
+Now transfers and debits get 630 until the journal has the pins of t guardians, or the keeper's word. A reserve that cannot call out takes the pin from each guardian's first question after its row. That is not signed, so it makes no copy.
+With several mints, one mint's pins are enough, or its guardians could stop the others' members.
 
-**What remains.** While f or fewer guardians answer, an image gives verdicts. To wait for them would lock members' accounts whenever a mint is down, and for good once it has wound down.
-Reads do not wait. Those are choices, and so is this: a reserve with several mints does not act on pins, or one mint's guardians could stop the others' members.
-An image from between `confirm` and the next start holds the keeper's word, and passes.
+**The cost.** If the reserve starts while its mints are closed, no account pays until one opens. If they have ended for good, the keeper runs `reserve confirm` once.
 
-**The test.** federation: `an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals`.
+**What remains.**
 
-**Expected to fail.** federation: `an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down`.
+- An image from between `confirm` and the next pins holds the keeper's word. "Confirm, image, pay, the image is put back" and "backup, pay, the backup is put back, confirm" leave every disk the same, and the second must go on.
+- With several mints, an image passes if one mint has pinned nothing since. It also passes if it is from before any guardian had stored a row.
+- Reads do not wait.
+
+**The tests.** federation: `an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals`, `an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down` and `the_keepers_word_opens_the_accounts_for_good_if_the_guardians_are_gone`.
+reserve-server: `a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it_is_asked_about`.
+
+**Expected to fail.** federation: `an_image_from_just_after_the_keepers_word_gives_no_verdict_behind_the_pin`.

@@ -169,6 +169,38 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
     });
 }
 
+/// A reserve that cannot call out takes a row to mean that it has missed no link.
+#[test]
+fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    with_federation(4, async |local, _| {
+        carry(local, "--wind-down Farewell");
+        local.settled_status().unwrap();
+        let [is_open, has_link] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let (opener, (rows, first_row)) = (is_open.clone(), std::sync::mpsc::channel());
+        let reserve = Router::new().fallback(async move |method: Method, uri: Uri| {
+            if uri.path().ends_with("/amendments") && is_open.load(SeqCst) {
+                has_link.store(true, SeqCst);
+                return Ok("1");
+            } else if method == Method::POST && uri.path().ends_with("/rows") {
+                _ = rows.send(has_link.load(SeqCst));
+            }
+            Err(StatusCode::BAD_GATEWAY)
+        });
+        let listener = runtime.spawn(TcpListener::bind("127.0.0.1:0")).await.unwrap().unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, reserve).into_future());
+        set(local, guardian(0), "--reserve-url", &url);
+        local.restart(guardian(0)).and_then(|()| local.wait_until_ready(guardian(0))).unwrap();
+        // A row is due every 2 s.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        opener.store(true, SeqCst);
+        assert_eq!(first_row.recv_timeout(PATIENCE), Ok(true));
+    });
+}
+
 #[test]
 fn a_worker_a_proof_and_a_gateway_without_the_guardians_pages_follow_a_move() {
     with_federation(4, async |local, member| {

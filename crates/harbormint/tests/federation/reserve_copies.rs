@@ -38,7 +38,7 @@ fn put_back(local: &mut Local, script: &str) {
 }
 
 fn confirm() -> String {
-    format!(r#"'{PROGRAM}' reserve confirm --data "$1""#)
+    format!(r#"'{PROGRAM}' reserve confirm --data "$1" >/dev/null"#)
 }
 
 const REPLACE: &str = r#"rm -r "$1"; cp -a "$2" "$1""#;
@@ -265,6 +265,23 @@ fn no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off() 
             assert_eq!(member.reserve.present(lost.clone()).await, Ok(false), "{way}");
         }
     });
+}
+
+#[test]
+fn an_image_from_just_after_the_keepers_word_gives_no_verdict_behind_the_pin() {
+    let mut is_paid_twice = false;
+    with_federation(4, async |local, member| {
+        let (ada, data) = (funded(&member, 40).await, local.layout().data(Node::Reserve));
+        local.kill(Node::Reserve).unwrap();
+        harbormint_reserve_server::confirm(&data).unwrap();
+        image(data, local.layout().root().join("old"));
+        local.start_all().unwrap();
+        pay_40(&member, &ada, 1).await.unwrap();
+        until_all(local, |it| it.pin.head.length == 2);
+        put_back(local, r#"rm -r "$1"; mv "$2" "$1""#);
+        is_paid_twice = pay_40(&member, &ada, 2).await.is_ok();
+    });
+    harbormint_known_bug::fails(521, "paid twice", || assert!(!is_paid_twice, "it is paid twice"));
 }
 
 async fn pay_40(
