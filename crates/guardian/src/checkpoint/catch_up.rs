@@ -42,6 +42,8 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         if self.install(&own.checkpoint).await? {
             return Ok(own.checkpoint);
         }
+        // The peers that can mend it may have moved.
+        self.guardian.monitor.ballots.show(own.checkpoint.books.amendments());
         let mut offer_patience = OFFER_PATIENCE;
         // Every later checkpoint needs these too, so none is a reason to give up our own for them.
         let mut sealed = own.checkpoint.clone();

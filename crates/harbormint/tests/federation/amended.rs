@@ -202,6 +202,35 @@ fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
 }
 
 #[test]
+fn guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments() {
+    with_rules(4, EpochRules { segment_entries_min: 1, ..SHORT_EPOCHS }, async |local, member| {
+        let mut notes = member.deposit(&[0]).await;
+        let moved = format!("http://{}/ready", amend_last(local)[2]);
+        move_reserve(local);
+        let epoch = || local.status(guardian(0)).unwrap().certified_epoch;
+        let amended_in = epoch();
+        while epoch() < amended_in + 8 || get(&moved).is_none() {
+            notes = member.reissue(&notes).await;
+        }
+        stop(local, 0..3);
+        let segments = |it| local.layout().data(guardian(it)).join("segments");
+        let names = fs::read_dir(segments(3)).unwrap().map(|it| it.unwrap().file_name());
+        let common = names.filter(|name| (0..3).all(|it| segments(it).join(name).exists()));
+        let age = |name: &std::ffi::OsString| {
+            fs::metadata(segments(0).join(name)).unwrap().modified().unwrap()
+        };
+        let oldest = common.min_by_key(age).unwrap();
+        for path in (0..3).map(|it| segments(it).join(&oldest)) {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[4096] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+        start(local, 0..3);
+        local.wait_until_ready(guardian(0)).unwrap();
+    });
+}
+
+#[test]
 fn a_worker_a_proof_and_a_gateway_without_the_guardians_pages_follow_a_move() {
     with_federation(4, async |local, member| {
         let (shell, notes) = (Shell::new(), member.deposit(&[0]).await);
