@@ -66,7 +66,10 @@ impl Reserve for LocalReserve {
     }
 
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        Ok(self.call(|book| book.deposit_to_attest(self.mint.id(), transfer)))
+        let mint = self.mint.id();
+        let deposit = self.call(|book| book.deposit(mint, transfer));
+        // There are no passes here, so one caller stands for all guardians.
+        Ok(deposit.inspect(|_| self.call(|book| book.note_opened(mint))))
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {

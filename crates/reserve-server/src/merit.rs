@@ -9,7 +9,6 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use harbormint_protocol::FederationId;
 use harbormint_reserve::Holder;
 use harbormint_transport::{Source, fair::Standing};
 
@@ -22,10 +21,6 @@ type Whereabouts = BTreeMap<Holder, (Source, [Standing; 2])>;
 impl Known {
     pub fn is_at(&self, holder: Holder, source: Source) -> bool {
         self.lock().get(&holder).is_some_and(|(at, _)| *at == source)
-    }
-
-    pub fn has_guardian_at(&self, mint: FederationId, source: Source) -> bool {
-        self.lock().iter().any(|((of, _), (at, _))| *of == mint && *at == source)
     }
 
     /// The address that it had before loses the merit.

@@ -10,7 +10,7 @@ use axum::{
         DefaultBodyLimit, Path, Query, Request, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
-    http::{StatusCode, header::ACCESS_CONTROL_ALLOW_ORIGIN},
+    http::{HeaderMap, StatusCode, header::ACCESS_CONTROL_ALLOW_ORIGIN},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -289,13 +289,13 @@ async fn recognise(
 async fn deposit(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
     path: Result<Path<(FederationId, TransferId)>, PathRejection>,
 ) -> Reply<Option<Signed<Deposited>>> {
     let Path((mint, transfer)) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::LOOK_UP).await;
-    let is_guardian = desk.known.has_guardian_at(mint, caller.source);
-    let look_up = if is_guardian { Book::deposit_to_attest } else { Book::deposit };
-    let deposit = desk.call(payment, move |book| look_up(book, mint, transfer)).await?;
+    let pass = Pass::shown(&headers);
+    let deposit = desk.call(payment, move |book| book.show_deposit(mint, transfer, pass)).await?;
     Ok(Json(deposit.map(|deposit| desk.sign(Deposited { mint, deposit }))))
 }
 

@@ -229,12 +229,21 @@ fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
             reserve.transfer(cast.deposit(5, 0)).await.unwrap();
             assert!(reserve.deposit(deposit).await.unwrap().is_some());
             assert_eq!(reserve.rows().await, Ok(NO_ROWS), "a stranger has opened it");
+            for cheat in [0, 1, 0] {
+                as_guardian(&cast, &reserve, cheat).deposit(deposit).await.unwrap();
+            }
+            // Behind a proxy, strangers call from a guardian's address.
+            as_guardian(&cast, &reserve, 2).rows().await.unwrap();
+            reserve.deposit(deposit).await.unwrap();
+            let impostor = reserve.clone().of_guardian(GuardianId(2), &cast.member);
+            impostor.deposit(deposit).await.unwrap();
+            assert_eq!(reserve.rows().await, Ok(NO_ROWS), "cheats have opened it");
         });
         if is_upgraded {
             change(folder.path(), downgrade);
         }
         run(&cast, folder.path(), async |reserve, _| {
-            let reserve = reserve.of_guardian(GuardianId(0), &cast.dealt.guardians[0].identity);
+            let reserve = as_guardian(&cast, &reserve, 2);
             if !is_upgraded {
                 reserve.deposit(deposit).await.unwrap();
             }

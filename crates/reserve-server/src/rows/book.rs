@@ -1,7 +1,7 @@
 //! The rules for rows, and their tables.
 
 use harbormint_protocol::{Deposit, Eras, Federation, FederationId, TransferId, decode, encode};
-use harbormint_reserve::{Rejection, Row, Rows};
+use harbormint_reserve::{Pass, Rejection, Row, Rows};
 use rusqlite::{Connection, Result};
 
 use crate::book::Book;
@@ -14,6 +14,11 @@ pub(crate) const SCHEMA: &str = "
         PRIMARY KEY (mint, guardian)
     ) STRICT;
     CREATE TABLE IF NOT EXISTS opened (mint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS attesters (
+        mint BLOB,
+        guardian INTEGER,
+        PRIMARY KEY (mint, guardian)
+    ) STRICT, WITHOUT ROWID;
 ";
 
 /// A row that has been verified.
@@ -35,17 +40,32 @@ pub(crate) fn note_used_mints(connection: &Connection) -> Result<()> {
 }
 
 impl Book {
-    /// Shows a deposit to a guardian. The mint may credit it, and so has opened, even if no row
-    /// ever arrives. A deposit that merely waits for a new mint does not open it.
-    pub fn deposit_to_attest(&self, mint: FederationId, id: TransferId) -> Result<Option<Deposit>> {
+    /// Once more than f guardians have seen a deposit, the mint may credit it. So it has opened, even
+    /// if no row ever arrives. A deposit that merely waits for a new mint does not open it.
+    pub fn show_deposit(
+        &self,
+        mint: FederationId,
+        id: TransferId,
+        pass: Option<Pass>,
+    ) -> Result<Option<Deposit>> {
         let deposit = self.deposit(mint, id)?;
-        if deposit.is_some() {
-            self.note_opened(mint)?;
+        let query = "SELECT count(*) FROM attesters WHERE mint = ?";
+        let count = || self.tables.read(query, [mint.0], |row| row.get::<_, usize>(0));
+        if let Some(pass) = deposit.and(pass).filter(|it| it.holder.0 == mint)
+            && let Some(federation) = self.federations().find(|it| it.id() == mint)
+            && count()? <= Some(federation.f())
+            && pass.verify(federation)
+        {
+            let insert = "INSERT OR IGNORE INTO attesters VALUES (?, ?)";
+            self.tables.write(insert, (mint.0, pass.holder.1.0))?;
+            if count()? > Some(federation.f()) {
+                self.note_opened(mint)?;
+            }
         }
         Ok(deposit)
     }
 
-    fn note_opened(&self, mint: FederationId) -> Result<()> {
+    pub fn note_opened(&self, mint: FederationId) -> Result<()> {
         self.tables.write("INSERT OR IGNORE INTO opened VALUES (?)", [mint.0])
     }
 
