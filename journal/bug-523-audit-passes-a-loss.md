@@ -21,7 +21,6 @@
 ## What is no bug
 
 - A lost deposit that the fees cover fails the audit through the pin, until t operators adopt the journal. After that the account does cover all that anybody can ask for, and the audit still lists the loss.
-- The shortfall can be too small only when thieves hold t keys or too few guardians agree, and the audit says the second. It can be too great only for a mint that fails anyway. The verdict is right in each case.
 - After an adoption, a lost deposit is deferred until its transfer is sent again. Both wallets send it again by themselves (`claims.rs`, `transferAgain`), and `docs/wallet.md` says so.
   The deferral is notice 6, so a wallet that cannot reach the reserve then gives the reason of error 303, which speaks of payouts.
 

@@ -34,7 +34,7 @@ pub struct Journal {
     /// Each of the strays, after its number.
     pub top_ups: Vec<(u64, u128)>,
     pub(crate) chain: Chain,
-    /// The payouts that the guardians have been asked about.
+    /// The payouts whose requests the guardians have found.
     pub(crate) traced: BTreeSet<RequestId>,
 }
 
@@ -59,9 +59,14 @@ impl Journal {
         self.disown_payouts(|position, _| position > ledger_end);
     }
 
-    /// The payouts up to `end` that have yet to be [placed](Self::place).
+    /// The payouts that have yet to be [placed](Self::place), but for those that stand beyond `end`.
+    ///
+    /// The disowned are among them, since the ledger may have their requests elsewhere, or by now.
     pub fn untraced_to(&self, end: Position) -> Vec<RequestId> {
-        self.payouts_to(end).map(|it| it.id).filter(|id| !self.traced.contains(id)).collect()
+        let beyond =
+            BTreeSet::from_iter(self.payouts.keys().filter(|it| it.0 > end).map(|it| it.1));
+        let is_due = |id: &RequestId| !self.traced.contains(id) && !beyond.contains(id);
+        self.paid.keys().copied().filter(is_due).collect()
     }
 
     /// Puts each payout where the ledger has its redemption, and counts the others as unordered.
@@ -70,9 +75,9 @@ impl Journal {
     pub fn place(&mut self, found: &[(RequestId, Option<Position>)]) {
         let ids: BTreeSet<_> = found.iter().map(|(id, _)| *id).collect();
         self.disown_payouts(|_, id| ids.contains(&id));
-        self.traced.extend(ids);
         for &(id, position) in found {
             if let Some(position) = position {
+                self.traced.insert(id);
                 self.unordered -= u128::from(self.paid[&id].amount.0);
                 self.payouts.insert((position, id), self.paid[&id]);
             }

@@ -13,6 +13,7 @@ mod limits;
 mod model;
 mod pages;
 mod payouts;
+mod precision;
 mod reckoning;
 
 use std::{ops::Range, time::Duration};
@@ -29,11 +30,13 @@ use crate::{
     credits::Credits,
     guardians::Answer,
     journal::Journal,
-    limits::{ROUND_INTERVAL, ROUNDS_MAX},
+    limits::{ROUND_INTERVAL, ROUNDS_MAX, SIZING_ROUNDS_MAX},
+    precision::Moment,
 };
 pub use divergence::{Divergence, Objection};
 pub use guardians::{inventories, inventory};
 pub use hearing::hear_enough;
+pub use precision::Precision;
 pub use reckoning::Reckoning;
 
 /// What an audit found.
@@ -68,6 +71,8 @@ pub struct Findings {
     /// Whether too few guardians agreed on single deposits or payouts, so that sums had to do. The
     /// shortfall may then be greater than it shows.
     pub is_lower_bound: bool,
+    /// How far [`Self::shortfall`] can be relied on.
+    pub precision: Precision,
     /// How many of the reserve's movements were read.
     pub movements: u64,
     /// How many of them paid into the mint's account without being deposits.
@@ -83,6 +88,8 @@ pub struct CheckpointFindings {
     pub signers: usize,
     /// Its totals, against the journal as it is now.
     pub reckoning: Reckoning,
+    /// The fees that more than f reports show to have been taken since.
+    pub fees_since: u128,
 }
 
 /// Why there is no verdict.
@@ -169,12 +176,25 @@ async fn decide(
     federation: &Federation,
     timeout: Duration,
 ) -> Result<Findings, Error> {
+    let mut inexact = Vec::new();
+    let outcome = examine(sources, federation, timeout, &mut inexact).await;
+    // A shortfall stays a verdict, whatever fails in the rounds that were to size it.
+    outcome.or_else(|error| inexact.pop().ok_or(error))
+}
+
+async fn examine(
+    sources: &mut impl Sources,
+    federation: &Federation,
+    timeout: Duration,
+    inexact: &mut Vec<Findings>,
+) -> Result<Findings, Error> {
     // The order matters. What was paid before we asked must be in the guardians' ledger, and what
     // they had credited or settled when they answered must be in the journal afterwards.
     let (mut journal, mut credits) = (Journal::default(), Credits::default());
     sources.read_on(&mut journal).await?;
     let mut answers = ask_until_level(sources, federation, &mut journal).await?;
     let (paid_to, mut deadline) = (journal.paid_to(), None);
+    let mut moment = Moment::new(&journal);
     loop {
         sources.read_on(&mut journal).await?;
         let listed = credits.read_on(sources, &answers, federation.f(), &journal).await;
@@ -188,6 +208,7 @@ async fn decide(
             findings.is_lower_bound = traced.is_none();
         }
         findings.is_lower_bound |= listed.is_err();
+        findings.precision = moment.judge(federation, &findings, (&answers, &journal, &credits));
         let settled = answers.iter().filter(|answer| answer.totals.settled_to() >= paid_to);
         // A mismatch alone waits too, since the size of a theft shows only in settled books.
         let is_grave = findings.shortfall() > 0
@@ -195,14 +216,21 @@ async fn decide(
             || findings.is_halted
             || findings.divergence.is_some();
         let is_settled = settled.count() >= federation.t();
-        if is_grave || is_settled && !findings.is_backed() {
+        let may_improve = match findings.precision {
+            Precision::Exact => false,
+            Precision::AtLeast => {
+                answers.iter().any(|it| it.totals.unpaid > 0) || !credits.is_whole(federation.t())
+            }
+            Precision::Estimate => !findings.is_lower_bound,
+        };
+        if findings.shortfall() > 0 && may_improve && inexact.len() < SIZING_ROUNDS_MAX {
+            inexact.push(findings);
+        } else if is_grave
+            // Only clearing the mint takes the whole list.
+            || is_settled && (!findings.is_backed() || listed.map(|()| credits.is_whole(federation.t()))?)
+        {
             return Ok(findings);
-        }
-        // Only clearing the mint takes the whole list.
-        if is_settled && listed.map(|()| credits.is_whole(federation.t()))? {
-            return Ok(findings);
-        }
-        if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
+        } else if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
             let why = if is_settled {
                 Error::CreditsUnknown(credits.count() + 1)
             } else {
@@ -223,12 +251,14 @@ impl Findings {
         credits: &Credits,
     ) -> Self {
         let lost = credits.lost(journal);
+        let fees = pages::reached(answers, federation.f(), |totals| totals.fees);
         let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
         let checkpoint =
             certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
                 epoch: it.checkpoint.epoch,
                 signers: it.endorsement.signatures.len(),
                 reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), journal, lost),
+                fees_since: fees.saturating_sub(Totals::from(&it.checkpoint.books).fees),
             });
         let reckon =
             |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, journal, lost));
@@ -250,6 +280,7 @@ impl Findings {
             divergence: Divergence::find(answers, federation.f(), journal, credits),
             is_copy: false,
             is_lower_bound: false,
+            precision: Precision::Estimate,
             movements: journal.length,
             top_ups: journal.top_ups.len(),
         }
@@ -276,7 +307,10 @@ impl Findings {
 
     /// What the reserve lacks, by the checkpoint or by the current books.
     pub fn shortfall(&self) -> u128 {
-        let then = self.checkpoint.as_ref().map_or(0, |it| it.reckoning.shortfall());
+        let then = self
+            .checkpoint
+            .as_ref()
+            .map_or(0, |it| it.reckoning.shortfall().saturating_sub(it.fees_since));
         then.max(self.current.shortfall())
     }
 }

@@ -23,6 +23,8 @@ pub const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
 /// How often the guardians are asked while too few have reached the reserve's last payout, or agree
 /// on a page of the ledger.
 pub const ROUNDS_MAX: usize = 10;
+/// How many more rounds may go by to make a shortfall exact.
+pub const SIZING_ROUNDS_MAX: usize = 4;
 /// The pause between those rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 

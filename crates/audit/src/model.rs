@@ -87,6 +87,22 @@ fn money_that_is_gone_with_no_movement_fails_the_audit_although_the_fees_cover_i
     }
 }
 
+#[test]
+fn the_fees_since_a_checkpoint_cover_a_loss_from_before_it() {
+    let federation = federation(4);
+    let empty = Totals::from(&harbormint_ledger::Books::new(federation.id()));
+    let then = Totals { deposited: 100, fees: 1, outstanding: 99, ..empty };
+    let totals = Totals { fees: 10, outstanding: 90, ..then };
+    let answer =
+        |guardian| Answer { guardian, totals, is_halted: false, pin: None, certified: None };
+    let answers = Vec::from_iter(federation.guardian_ids().map(answer));
+    let journal = Journal { deposits: 100, vanished: 30, ..Journal::default() };
+    let now = Findings::new(&federation, &answers, &journal, &Credits::default());
+    let reckoning = Reckoning::new(then, &journal, 0);
+    let checkpoint = Some(CheckpointFindings { epoch: 1, signers: 3, reckoning, fees_since: 9 });
+    assert_eq!(Findings { checkpoint, ..now }.shortfall(), 20);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_reserve_of_a_lost_history_is_sized_to_the_unit() {
     for federation in [4, 7].map(federation) {
@@ -100,6 +116,28 @@ async fn a_reserve_of_a_lost_history_is_sized_to_the_unit() {
             short += u64::from(loss > 0);
         }
         assert!(short > SEEDS / 2, "{short}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shortfall_is_called_exact_or_a_lower_bound_only_if_it_is() {
+    for federation in [4, 7].map(federation) {
+        let (mut short, mut exact) = (0, 0);
+        for seed in 0..SEEDS {
+            let mut world = World::new(&federation, seed, Trouble::Thieves);
+            world.steals_from_receipts = true;
+            (0..seed % 3).for_each(|_| world.take_fee());
+            let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
+            let Some(it) = verdict.ok().filter(|it| it.shortfall() > 0) else { continue };
+            let is_true = |loss: &u128| match it.precision {
+                Precision::Exact => *loss == it.shortfall(),
+                Precision::AtLeast => *loss >= it.shortfall(),
+                Precision::Estimate => true,
+            };
+            assert!(world.losses.iter().any(is_true), "seed {seed}: {:?}, {it:?}", world.losses);
+            (short, exact) = (short + 1, exact + u64::from(it.precision == Precision::Exact));
+        }
+        assert!(short > SEEDS / 8 && exact > short / 4, "{exact} of {short}");
     }
 }
 
@@ -141,6 +179,10 @@ struct World {
     balance: u128,
     /// What members have redeemed, and not been paid.
     due: u128,
+    /// What the reserve lacked each time that its journal was read.
+    losses: Vec<u128>,
+    /// Whether thieves learn a request's id only from its receipt. No audit can know of it sooner.
+    steals_from_receipts: bool,
 }
 
 impl World {
@@ -160,6 +202,8 @@ impl World {
             made: BTreeMap::new(),
             balance: 0,
             due: 0,
+            losses: Vec::new(),
+            steals_from_receipts: false,
         };
         world.transfer(20);
         world.claim();
@@ -224,6 +268,14 @@ impl World {
         books.deposited += u128::from(amount.0);
         books.outstanding += u128::from(amount.0);
         self.advance(books);
+    }
+
+    fn take_fee(&mut self) {
+        let books = self.books();
+        if let Some(outstanding) = books.outstanding.checked_sub(1) {
+            self.advance(Totals { outstanding, fees: books.fees + 1, ..books });
+            self.sign(self.books().position);
+        }
     }
 
     fn lose_deposit(&mut self, amount: u64) {
@@ -317,6 +369,9 @@ impl World {
             (Some(waiting), 2) => Acceptance { id, ..waiting },
             _ => Acceptance { id, position, payout },
         };
+        if let Some(&at) = self.redemptions.get(&fact.id).filter(|_| self.steals_from_receipts) {
+            self.sign(at);
+        }
         self.pay(fact);
     }
 
@@ -376,6 +431,7 @@ impl World {
 impl Sources for World {
     async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error> {
         self.copy_to(journal);
+        self.losses.push(self.loss());
         self.go_on(20);
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use harbormint_audit::{Findings, Reckoning, audit};
+use harbormint_audit::{Findings, Precision, Reckoning, audit};
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
@@ -119,7 +119,12 @@ fn describe(federation: &Federation, findings: &Findings) {
         0 => println!("The mint is fully backed."),
         shortfall => {
             let shortfall = in_unit(federation, shortfall);
-            println!("The mint is NOT backed: it has a shortfall of {shortfall}.");
+            let bound = match findings.precision {
+                Precision::Exact => "",
+                Precision::AtLeast => "at least ",
+                Precision::Estimate => "about ",
+            };
+            println!("The mint is NOT backed: it has a shortfall of {bound}{shortfall}.");
         }
     }
 }

@@ -17,7 +17,7 @@ use axum::{
     body::Bytes,
     extract,
     http::{Method, StatusCode, Uri},
-    routing::get,
+    routing::{get, post},
 };
 use futures::future::join_all;
 use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals, secrets::read_keys};
@@ -286,6 +286,12 @@ async fn through_liar(local: &Local, lie: Lie, old_checkpoint: &[u8]) -> Invite 
             }
             encode(&page)
         };
+        let redemptions = format!("{real}/redemptions");
+        let redemptions = async move |body: Bytes| {
+            let http = harbormint_transport::tls::client_for([]).build().unwrap();
+            http.post(redemptions).body(body).send().await.unwrap().bytes().await.unwrap()
+        };
+        router = router.route(&format!("/{number}/redemptions"), post(redemptions));
         let report = async move |extract::Path(nonce): extract::Path<Nonce>| {
             let nonce = if matches!(lie, Lie::OldReport) { Nonce([0; 32]) } else { nonce };
             fetch(format!("{real}/report/{nonce}")).await
@@ -619,5 +625,36 @@ fn a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken() {
         let receipt = member.accepted(&request).await.receipt;
         assert_eq!(member.reserve.present(receipt).await, Ok(false));
         audit(&invite(local), 1, "shortfall of 512.").await;
+    });
+}
+
+/// The ledger shows the payout only of its oldest unpaid redemption, and the thief names the next.
+#[test]
+fn a_shortfall_that_may_be_greater_is_not_stated_as_exact() {
+    with_federation(4, async |local, member| {
+        bury_thefts(local).await;
+        let notes = member.deposit(&[9, 3]).await;
+        rob(local, &member, Position(1), 100).await;
+        redeem(&member, &notes[..1], 512).await;
+        let request = member.draft(&[]).paying(payout(8)).spend(&notes[1..]);
+        let payout = Some(Payout { account: Account([77; 32]), amount: Amount(8) });
+        let id = member.id(&request);
+        forge(local, &member, Acceptance { id, position: Position(3), payout }).await;
+        member.accepted(&request).await;
+        audit(&invite(local), 1, "shortfall of at least 100.").await;
+    });
+}
+
+#[test]
+fn a_true_payout_under_a_false_date_adds_nothing_to_a_shortfall() {
+    with_federation(4, async |local, member| {
+        let gate = bury_thefts(local).await;
+        let notes = member.deposit(&[3, 9]).await;
+        let _closed = gate.write().await;
+        let request = member.draft(&[]).paying(payout(8)).spend(&notes[..1]);
+        let fact = member.accepted(&request).await.receipt.fact;
+        forge(local, &member, Acceptance { position: Position(1 << 40), ..fact }).await;
+        rob(local, &member, Position(1), 100).await;
+        audit(&invite(local), 1, "shortfall of 100.").await;
     });
 }
