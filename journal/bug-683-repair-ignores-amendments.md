@@ -6,6 +6,8 @@
 
 **The cause.** The dialler learnt the chain from the books once they were installed, and that waited for the repair.
 
-**The fix.** A guardian follows the chain in its own checkpoint before it fetches what is damaged. It costs nothing.
+**The fix.** A guardian follows the chain in its newest checkpoint before it fetches what is damaged. It costs nothing.
+
+**What remains.** Later amendments are in blocks that it cannot apply yet. If those moved the reserve and every sound guardian, it needs `--reserve-url`, as in [443](bug-443-survivor-and-reserve-moved.md).
 
 **The test.** federation: `guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments`.

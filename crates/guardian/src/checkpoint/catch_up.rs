@@ -43,7 +43,9 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             return Ok(own.checkpoint);
         }
         // The peers that can mend it may have moved.
-        self.guardian.monitor.ballots.show(own.checkpoint.books.amendments());
+        if let Some(newest) = self.shelf.lock().await.kept.back() {
+            self.guardian.monitor.ballots.show(newest.checkpoint.books.amendments());
+        }
         let mut offer_patience = OFFER_PATIENCE;
         // Every later checkpoint needs these too, so none is a reason to give up our own for them.
         let mut sealed = own.checkpoint.clone();
