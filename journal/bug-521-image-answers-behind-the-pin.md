@@ -19,12 +19,13 @@ At first a round without answers let verdicts through. So an image paid twice wh
 Now transfers and debits get 630 until the journal has the pins of t guardians, or the keeper's word. A reserve that cannot call out takes the pin from each guardian's first question after its row. That is not signed, so it makes no copy.
 With several mints, one mint's pins are enough, or its guardians could stop the others' members.
 
-**The cost.** If the reserve starts while its mints are closed, no account pays until one opens. If they have ended for good, the keeper runs `reserve confirm` once.
+**The cost.** If the reserve starts while its mints are closed, no account pays until one opens. If they have ended for good without a wind-down, the keeper runs `reserve confirm` once.
 
 **What remains.**
 
 - An image from between `confirm` and the next pins holds the keeper's word. "Confirm, image, pay, the image is put back" and "backup, pay, the backup is put back, confirm" leave every disk the same, and the second must go on.
 - With several mints, an image passes if one mint has pinned nothing since. It also passes if it is from before any guardian had stored a row.
+- An image from after a wind-down passes while the guardians are down. It sees the same as the original once they have gone for good, and members must then reach their money unaided.
 - Reads do not wait.
 
 **The tests.** federation: `an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals`, `an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down` and `the_keepers_word_opens_the_accounts_for_good_if_the_guardians_are_gone`.

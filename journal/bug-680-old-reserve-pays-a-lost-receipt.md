@@ -20,5 +20,6 @@ The flag that held deposits back does this job too.
 **The cost.** A reserve that starts while a mint is closed pays no receipt until the mint opens. If it never does, the keeper must credit the receipt's holder.
 
 **What is left out.** An original folder with no row and no restart does not wait, since guardians of `977a911` could never end that.
+Nor does an image or a confirmed backup from after a wind-down, since [the guardians may be gone](bug-521-image-answers-behind-the-pin.md). It can pay what was written off later, until they remind it.
 
 **The test.** federation: `no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off`.

@@ -32,7 +32,7 @@ use crate::{
 
 /// How far one mint's guardians have been asked.
 pub(crate) struct Asked {
-    /// Whether they may know more than the folder did at the start.
+    /// Whether transfers and payouts wait for them, as they may know more than the folder does.
     may_be_ahead: bool,
     hearing: watch::Sender<Hearing>,
     wants_round: Notify,
@@ -40,11 +40,9 @@ pub(crate) struct Asked {
 
 impl Asked {
     pub fn new(book: &Book, mint: FederationId) -> Result<Self> {
-        // Guardians of the first release store no row, and have neither pin nor eras to show.
-        let rows = book.rows(mint)?;
-        let may_be_ahead = !rows.rows.is_empty()
-            || rows.era != Era::FIRST
-            || rows.has_opened && (book.tables.is_copy()? || book.tables.is_excused()?);
+        // Those of a mint that winds down may be gone for good.
+        let may_be_gone = book.is_winding_down(Account(mint.0)) && !book.tables.is_copy()?;
+        let may_be_ahead = book.expects_to_hear(mint)? && !may_be_gone;
         Ok(Self { may_be_ahead, hearing: Default::default(), wants_round: Notify::new() })
     }
 
@@ -86,7 +84,7 @@ impl Desk {
                 }
             }
         };
-        join_all(self.mints.iter().zip(&self.asked).map(call)).await;
+        join_all(self.each_mint().map(call)).await;
         pending().await
     }
 
@@ -161,7 +159,7 @@ impl Desk {
     }
 
     fn mint_at(&self, account: Account) -> Option<(&Federation, &Asked)> {
-        self.mints.iter().zip(&self.asked).find(|(it, _)| it.account() == account)
+        self.each_mint().find(|(it, _)| it.account() == account)
     }
 
     /// Waits for the first round of calls to each mint, whether or not its guardians have answered.
@@ -183,8 +181,8 @@ impl Desk {
     ///
     /// Each mint pins the whole journal. So one is enough, and none can stop another's members.
     pub fn heard(&self, payee: Option<Account>) -> (Heard, Option<(FederationId, Arc<Chain>)>) {
-        let has_pin = self.ahead().next().is_none()
-            || self.ahead().any(|(mint, asked)| asked.hearing.borrow().has_pin(mint.t()));
+        let has_pin = self.asked.iter().all(|it| !it.may_be_ahead)
+            || self.each_mint().any(|(mint, asked)| asked.hearing.borrow().has_pin(mint.t()));
         let mint = payee.and_then(|it| self.mint_at(it));
         // Before the chain is read, which may grow in between.
         let has_links = mint.is_none_or(|(mint, asked)| asked.hearing.borrow().has_links(mint.t()));
@@ -194,7 +192,7 @@ impl Desk {
     /// Asks once more for what [`Self::heard`] lacks.
     pub async fn hear_again(&self, payee: Option<Account>) {
         let rounds = FuturesUnordered::new();
-        for (mint, asked) in self.ahead() {
+        for (mint, asked) in self.each_mint() {
             rounds.push(asked.hears(|it| it.has_pin(mint.t())));
         }
         let links = async {
@@ -205,12 +203,20 @@ impl Desk {
         tokio::join!(rounds.any(std::future::ready), links);
     }
 
-    fn ahead(&self) -> impl Iterator<Item = (&Federation, &Asked)> {
-        self.mints.iter().zip(&self.asked).filter(|(_, asked)| asked.may_be_ahead)
+    fn each_mint(&self) -> impl Iterator<Item = (&Federation, &Asked)> {
+        self.mints.iter().zip(&self.asked)
     }
 }
 
 impl Book {
+    /// Whether `mint` has opened with guardians that can be heard. Those of `977a911` store no row,
+    /// and have no pin, eras or amendments.
+    pub fn expects_to_hear(&self, mint: FederationId) -> Result<bool> {
+        let rows = self.rows(mint)?;
+        let may_lack_rows = self.tables.is_copy()? || self.tables.is_excused()?;
+        Ok(!rows.rows.is_empty() || rows.era != Era::FIRST || rows.has_opened && may_lack_rows)
+    }
+
     /// More than f of `mint`'s guardians have signed a pin that the journal lacks.
     fn lack_pin(&self, mint: FederationId) -> Result<()> {
         // The guardians of one mint must not stop another's members.

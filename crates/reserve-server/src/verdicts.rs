@@ -39,7 +39,7 @@ impl Book {
                 return Ok(Err(Rejection::Arrears));
             }
             let may_have_ended =
-                !heard.has_links && self.rows(FederationId(transfer.to.0))?.has_opened;
+                !heard.has_links && self.expects_to_hear(FederationId(transfer.to.0))?;
             if may_have_ended || self.may_be_old(heard)? {
                 return Ok(Err(Rejection::MintUnheard));
             }

@@ -18,7 +18,7 @@ use axum::{
     http::{StatusCode, Uri},
     routing::get,
 };
-use common::{Cast, PAYEE};
+use common::{Cast, PAYEE, redemption};
 use futures::future::join_all;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
@@ -428,6 +428,48 @@ fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it
             }
             let rejection = reserve.transfer(payment).await.err();
             assert_eq!(rejection, is_old.then_some(Rejection::MintUnheard.into()));
+        });
+    }
+}
+
+/// They show no pin and store no row.
+#[test]
+fn a_reserve_that_is_upgraded_before_guardians_of_the_first_release_serves_them() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        reserve.transfer(cast.deposit(5, 0)).await.unwrap();
+    });
+    change(folder.path(), "DROP TABLE opened; DROP TABLE chain; PRAGMA user_version = 5");
+    run(&cast, folder.path(), async |reserve, _| {
+        assert!(reserve.rows().await.unwrap().has_opened);
+        reserve.transfer(cast.deposit(1, 1)).await.unwrap();
+        assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 6))).await, Ok(true));
+    });
+}
+
+/// The reserve cannot call out, one guardian is silent, and one asks about a false pin.
+#[test]
+fn neither_a_closed_mint_nor_f_cheats_stop_another_mint() {
+    let folder = tempfile::tempdir().unwrap();
+    let (closed, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(2), |charter| {
+        charter.reserve.identity = closed.dealt.reserve.public();
+    });
+    let dealt = Dealt { reserve: closed.dealt.reserve.clone(), ..dealt.unwrap() };
+    let cast = Cast { dealt, ..closed };
+    // It is new at the first start, and has rows at the second.
+    for start in 0..2 {
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.transfer(cast.faucet(9, start)).await.unwrap();
+            let end = ask_about(&reserve, JournalHead::EMPTY).await;
+            for number in 1..7 {
+                let guardian = as_guardian(&cast, &reserve, number);
+                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
+                ask_about(&guardian, if number == 1 { end.then(&0) } else { end }).await;
+            }
+            reserve.transfer(cast.deposit(5, start)).await.unwrap();
+            assert_eq!(reserve.present(cast.receipt(0..5, redemption(start, 5))).await, Ok(true));
         });
     }
 }

@@ -18,7 +18,7 @@ use axum::{
 };
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, HttpReserve, Refusal, Transfer};
+use harbormint_reserve::{Accounts, HttpReserve, Refusal, Reserve, Transfer};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{net::TcpListener, time::timeout};
 
@@ -169,6 +169,21 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
     });
 }
 
+#[test]
+fn members_get_their_money_from_a_reserve_that_restarts_after_the_mint_has_wound_down() {
+    with_federation(4, async |local, member| {
+        let (ada, notes) = (funded(&member, 40).await, member.deposit(&[3]).await);
+        carry(local, "--wind-down Farewell");
+        local.kill(Node::Reserve).unwrap();
+        let request = member.draft(&[]).paying(crate::harness::payout(8)).spend(&notes);
+        let receipt = member.accepted(&request).await.receipt;
+        stop(local, 0..4);
+        local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
+        assert_eq!(member.reserve.present(receipt).await, Ok(true));
+        crate::reserve_copies::pay_40(&member, &ada, 1).await.unwrap();
+    });
+}
+
 /// A reserve that cannot call out takes a row to mean that it has missed no link.
 #[test]
 fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
@@ -220,11 +235,7 @@ fn guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments()
             fs::metadata(segments(0).join(name)).unwrap().modified().unwrap()
         };
         let oldest = common.min_by_key(age).unwrap();
-        for path in (0..3).map(|it| segments(it).join(&oldest)) {
-            let mut bytes = fs::read(&path).unwrap();
-            bytes[4096] ^= 1;
-            fs::write(path, bytes).unwrap();
-        }
+        (0..3).for_each(|it| fs::remove_file(segments(it).join(&oldest)).unwrap());
         start(local, 0..3);
         local.wait_until_ready(guardian(0)).unwrap();
     });

@@ -284,7 +284,7 @@ fn an_image_from_just_after_the_keepers_word_gives_no_verdict_behind_the_pin() {
     harbormint_known_bug::fails(521, "paid twice", || assert!(!is_paid_twice, "it is paid twice"));
 }
 
-async fn pay_40(
+pub async fn pay_40(
     member: &Member,
     payer: &SigningKey,
     payee: u8,
