@@ -14,7 +14,7 @@ So a new deposit to a mint that has opened is rejected with 630 unless t guardia
 At first once in a run was enough, so a running reserve that was cut off went on. Now their word lasts for 10 s, and `amend` waits that long if it cannot tell the reserve.
 Rows renew it every 2 s, so plain use needs no call. No existing timer could do this: the reserve had none that ran once it had heard the mint. A round of calls for each deposit would need no clock, but costs each a round trip, and a reserve that cannot call out would take none.
 
-**The money** of a deposit that comes too late is not lost while the mint runs: the ledger credits any deposit that the reserve has made. If the mint ends first, it is stuck as its notes are, and the keeper can credit the payer whom the journal names.
+**The money** of a deposit that comes too late is not lost while the mint runs: the ledger credits any deposit that the reserve has made. If the mint ends first, it is stuck as its notes are.
 
 **The cost.** No deposit is taken from 10 s after a mint has closed, where the member could not have claimed one anyway. `amend` takes 10 s longer while the reserve is away.
 

@@ -18,7 +18,7 @@ A new call by which a guardian states its chain was not built: guardians of c2d3
 
 All rounds run in the background. A handler only waits for one, so a caller that hangs up starts no other.
 
-**The cost.** A reserve that cannot call out rejects deposits for up to 3 s after its start, or for 24 s if the guardians run c2d3a44. Payouts [wait as long](bug-680-old-reserve-pays-a-lost-receipt.md). An amended mint's first row after a guardian's start or a new link takes one more round trip.
+**The cost.** A reserve that cannot call out rejects deposits for up to 3 s after its start, or for 24 s if the guardians run c2d3a44. An amended mint's first row after a guardian's start or a new link takes one more round trip.
 
 **The tests.** reserve-server: `a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit`, `guardians_that_show_a_pin_before_they_have_caught_up_let_no_deposit_in`, `deposits_share_one_round_of_calls_to_guardians_that_hang`
 and `the_first_rows_of_an_earlier_release_let_no_deposit_in`. federation: `a_guardian_stores_no_row_before_it_has_brought_the_wind_down`.

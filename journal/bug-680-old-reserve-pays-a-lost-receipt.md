@@ -11,15 +11,15 @@ The reserve then went back to a backup, and paid the old receipt.
 |---|---|
 | a copy pays nothing | A confirmed backup and an image still would. |
 | only guardians' deliveries pay at first | Anybody can hand in a guardian's old bulletin. |
-| the keeper's word opens payouts too | A keeper who confirms a backup does not know what was written off. |
-| no payout after a start until t guardians are heard in the reserve's era | Chosen. |
+| no payout after a start until t guardians are heard | [Built, and it lost](bug-521-image-answers-behind-the-pin.md): a good receipt could be unpayable. |
+| ask the guardians first, and let only a copy wait for them | Chosen. |
 
-**The fix.** A guardian that has caught up shows its era by its signed inventory, or by storing a row. Both exist in `c2d3a44`. Until t have, a new payout waits as one does that is not covered.
-The flag that held deposits back does this job too.
+**The fix.** A guardian that has caught up shows its era by its signed inventory, or by storing a row. Both exist in `c2d3a44`. Until t have shown the reserve's era, each payout waits for a new round of calls.
+It is then not made if more than f have shown an era that the reserve does not know, or if the folder is an unconfirmed copy. The flag that held deposits back does this job too.
 
-**The cost.** A reserve that starts while a mint is closed pays no receipt until the mint opens. If it never does, the keeper must credit the receipt's holder.
+**The cost.** That round, while a mint is closed. An unconfirmed copy then pays no receipt.
 
-**What is left out.** An original folder with no row and no restart does not wait, since guardians of `977a911` could never end that.
-Nor does an image or a confirmed backup from after a wind-down, since [the guardians may be gone](bug-521-image-answers-behind-the-pin.md). It can pay what was written off later, until they remind it.
+**What remains.** An image or a confirmed backup pays the receipt if it can ask no guardians, and none has reminded it yet.
+"Image, loss, restart, the guardians stop, the image is put back" and "redeem, the guardians stop, the reserve restarts" look the same to the reserve, and the second must pay.
 
-**The test.** federation: `no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off`.
+**The test.** federation: `no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off`. Its last step shows what remains, and is expected to fail.

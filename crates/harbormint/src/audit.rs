@@ -119,12 +119,14 @@ fn describe(federation: &Federation, findings: &Findings) {
         0 => println!("The mint is fully backed."),
         shortfall => {
             let shortfall = in_unit(federation, shortfall);
-            let bound = match findings.precision {
-                Precision::Exact => "",
-                Precision::AtLeast => "at least ",
-                Precision::Estimate => "about ",
-            };
-            println!("The mint is NOT backed: it has a shortfall of {bound}{shortfall}.");
+            println!("The mint is NOT backed: it has a shortfall of {shortfall}.");
+            match findings.precision {
+                Precision::Exact => {}
+                Precision::AtLeast => println!("That sum is a lower bound: more may be missing."),
+                Precision::Estimate => {
+                    println!("That sum is an estimate: more or less may be missing.")
+                }
+            }
         }
     }
 }

@@ -160,9 +160,8 @@ impl Entry {
                  account may hold less than it shows. Hand nothing out"
             ),
             (Err(Error::Rejected(Rejection::MintUnheard)), _) => bail!(
-                "nothing was changed: too few guardians have shown the reserve since its start that \
-                 its folder is the newest. Hand nothing out. If they will not be back and it is, \
-                 stop the reserve and run `harbormint reserve confirm`"
+                "nothing was changed: the reserve lacks movements that guardians have seen, so the \
+                 account may hold less than it shows. Hand nothing out, and start the newest folder"
             ),
             (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
             (Err(Error::Rejected(Rejection::BadSignature)), _) => {

@@ -70,15 +70,17 @@ impl Book {
     }
 
     /// Opens a mint's account, for good. Only the operator may: each mint takes memory.
+    ///
+    /// The file replaces the one that the mint had, since its guardians may have moved.
     pub fn register(&mut self, federation: Federation) -> io::Result<()> {
         if federation.charter().reserve.identity != self.identity.public() {
             return Err(io::Error::other("the federation file names another reserve"));
         }
-        if !self.mints.contains_key(&federation.account()) {
-            self.tables.add_mint(&federation).map_err(io::Error::other)?;
-            self.mints.insert(federation.account(), Mint::new(federation));
-        }
-        Ok(())
+        self.tables.put_mint(&federation).map_err(io::Error::other)?;
+        let known = self.mints.get(&federation.account());
+        let turnover = known.map(|it| it.turnover).unwrap_or_default();
+        self.mints.insert(federation.account(), Mint { turnover, ..Mint::new(federation) });
+        self.load_amendments().map_err(io::Error::other)
     }
 
     pub fn is_mint(&self, account: Account) -> bool {

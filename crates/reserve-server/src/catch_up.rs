@@ -32,7 +32,7 @@ use crate::{
 
 /// How far one mint's guardians have been asked.
 pub(crate) struct Asked {
-    /// Whether transfers and payouts wait for them, as they may know more than the folder does.
+    /// Whether transfers and payouts ask them first, as they may know more than the folder does.
     may_be_ahead: bool,
     hearing: watch::Sender<Hearing>,
     wants_round: Notify,
@@ -40,9 +40,7 @@ pub(crate) struct Asked {
 
 impl Asked {
     pub fn new(book: &Book, mint: FederationId) -> Result<Self> {
-        // Those of a mint that winds down may be gone for good.
-        let may_be_gone = book.is_winding_down(Account(mint.0)) && !book.tables.is_copy()?;
-        let may_be_ahead = book.expects_to_hear(mint)? && !may_be_gone;
+        let may_be_ahead = book.expects_to_hear(mint)?;
         Ok(Self { may_be_ahead, hearing: Default::default(), wants_round: Notify::new() })
     }
 
@@ -109,9 +107,12 @@ impl Desk {
             if lacking > mint.f() {
                 self.work(move |book| book.lack_pin(id), ()).await.ok()?;
             }
-            if era == Some(self.work(move |book| book.eras(id), ()).await.ok()?.current()) {
+            let eras = self.work(move |book| book.eras(id), ()).await.ok()?;
+            if era == Some(eras.current()) {
                 asked.hearing.send_modify(|it| it.note_heard(guardian, began));
                 sound += usize::from(has_pin);
+            } else if era.is_some_and(|it| !eras.has_ended(it)) {
+                asked.hearing.send_modify(|it| _ = it.in_unknown_era.insert(guardian));
             }
         }
         Some(())
@@ -126,6 +127,7 @@ impl Desk {
         pin: Pin,
     ) -> Option<bool> {
         if !self.work(move |book| book.tables.extends(pin.head), ()).await.ok()? {
+            asked.hearing.send_modify(|it| _ = it.disagreeing.insert(guardian));
             return Some(false);
         }
         let mut agreeing = asked.hearing.borrow().agreeing.clone();
@@ -169,12 +171,20 @@ impl Desk {
         }
     }
 
-    /// Whether the reserve knows all that `mint` has written off.
+    /// Whether the reserve takes itself to know all that `mint` has written off.
+    ///
+    /// If too few guardians answer, only a copy doubts that. Members are paid while a mint is closed.
     pub async fn has_eras(&self, mint: FederationId) -> bool {
-        match self.mint_at(Account(mint.0)) {
-            Some((_, asked)) if asked.may_be_ahead => asked.hears(|it| it.has_eras).await,
-            _ => true,
-        }
+        let Some((mint, asked)) = self.mint_at(Account(mint.0)) else { return true };
+        !asked.may_be_ahead
+            || asked.hears(|it| it.has_eras).await
+            || self.work(|book| book.tables.is_copy(), ()).await == Ok(false)
+                && asked.hearing.borrow().in_unknown_era.len() <= mint.f()
+    }
+
+    /// Whether an honest guardian of each mint has pinned what the journal lacks.
+    pub fn lacks_pins(&self) -> bool {
+        self.each_mint().all(|(mint, asked)| asked.hearing.borrow().disagreeing.len() > mint.f())
     }
 
     /// What a verdict can rely on now, and the amendments of `payee` if that is a mint.
@@ -213,8 +223,7 @@ impl Book {
     /// and have no pin, eras or amendments.
     pub fn expects_to_hear(&self, mint: FederationId) -> Result<bool> {
         let rows = self.rows(mint)?;
-        let may_lack_rows = self.tables.is_copy()? || self.tables.is_excused()?;
-        Ok(!rows.rows.is_empty() || rows.era != Era::FIRST || rows.has_opened && may_lack_rows)
+        Ok(!rows.rows.is_empty() || rows.era != Era::FIRST || self.tables.is_copy()?)
     }
 
     /// More than f of `mint`'s guardians have signed a pin that the journal lacks.

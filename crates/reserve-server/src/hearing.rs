@@ -13,7 +13,7 @@ use tokio::time::Instant;
 /// What the book may rely on for one verdict.
 #[derive(Clone, Copy)]
 pub(crate) struct Heard {
-    /// The journal has what guardians have pinned, so its balances can be spent.
+    /// The journal has what guardians have pinned, as far as they can be asked.
     pub has_pin: bool,
     /// If the payee is a mint, the reserve would know of its wind-down.
     pub has_links: bool,
@@ -31,6 +31,10 @@ pub(crate) struct Hearing {
     pub has_eras: bool,
     /// Whose pin the journal extends.
     pub agreeing: BTreeSet<GuardianId>,
+    /// Whose pin it has lacked.
+    pub disagreeing: BTreeSet<GuardianId>,
+    /// Who has shown an era that the reserve did not know.
+    pub in_unknown_era: BTreeSet<GuardianId>,
     /// When each was last heard.
     heard_at: BTreeMap<GuardianId, Instant>,
     /// The first and the last of each one's rows since it was last silent.

@@ -235,9 +235,12 @@ impl Desk {
         payee: Option<Account>,
         decide: impl FnOnce(&mut Book, Heard) -> Answer<Verdict> + Clone + Send + Sync + 'static,
     ) -> Reply<Signed<Verdict>> {
-        let attempt = || async {
+        let decide = &decide;
+        let attempt = |has_asked: bool| async move {
             let payment = caller.book.pay(price::TRANSFER).await;
-            let ((heard, amended), decide) = (self.heard(payee), decide.clone());
+            let ((mut heard, amended), decide) = (self.heard(payee), decide.clone());
+            // Members reach their accounts while a mint is closed.
+            heard.has_pin |= has_asked && !self.lacks_pins();
             let work = move |book: &mut Book| {
                 if let Some((mint, chain)) = amended {
                     _ = book.amend(mint, &chain.0)?;
@@ -247,10 +250,10 @@ impl Desk {
             self.call(payment, work).await
         };
         self.pins_compared().await;
-        let mut verdict = attempt().await?;
+        let mut verdict = attempt(false).await?;
         if matches!(verdict, Err(Rejection::MintUnheard)) {
             self.hear_again(payee).await;
-            verdict = attempt().await?;
+            verdict = attempt(true).await?;
         }
         Ok(Json(self.sign(verdict?)))
     }

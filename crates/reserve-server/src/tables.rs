@@ -107,9 +107,14 @@ impl Tables {
         mints(&self.0)
     }
 
-    pub fn add_mint(&self, federation: &Federation) -> Result<()> {
+    pub fn put_mint(&self, federation: &Federation) -> Result<()> {
         let file = serde_json::to_string(federation).map_err(Damaged::other)?;
-        self.write("INSERT INTO mints VALUES (?)", [file])
+        let update = "UPDATE mints SET file = ?1
+                      WHERE file != ?1 AND rowid = (SELECT rowid FROM mints LIMIT 1 OFFSET ?2)";
+        match self.mints()?.iter().position(|it| it.id() == federation.id()) {
+            Some(place) => self.write(update, (file, place)),
+            None => self.write("INSERT INTO mints VALUES (?)", [file]),
+        }
     }
 
     pub fn balance(&self, account: Account) -> Result<Amount> {

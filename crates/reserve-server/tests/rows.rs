@@ -432,6 +432,26 @@ fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it
     }
 }
 
+#[test]
+fn a_reserve_calls_the_guardians_where_the_newest_file_has_them() {
+    let (folder, calls) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
+    let (founded, _guardians) = opened_mint(folder.path(), |_, _| {
+        let calls = calls.clone();
+        let count = async move || _ = calls.fetch_add(1, SeqCst);
+        Router::new().route("/moved/report/{nonce}", get(count))
+    });
+    let (first, id) = (&founded.dealt.federation, GuardianId(0));
+    let mut guardian = first.guardian(id).unwrap().clone();
+    guardian.url += "/moved";
+    let federation = first.clone().after_move(guardian).unwrap();
+    assert_eq!(federation.id(), first.id());
+    let moved = Cast { dealt: Dealt { federation, ..founded.dealt }, ..founded };
+    run(&moved, folder.path(), async |reserve, _| {
+        reserve.transfer(moved.faucet(1, 0)).await.unwrap();
+    });
+    assert!(calls.load(SeqCst) > 0);
+}
+
 /// They show no pin and store no row.
 #[test]
 fn a_reserve_that_is_upgraded_before_guardians_of_the_first_release_serves_them() {

@@ -18,7 +18,7 @@ use axum::{
 };
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, HttpReserve, Refusal, Reserve, Transfer};
+use harbormint_reserve::{Accounts, HttpReserve, Refusal, Transfer};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{net::TcpListener, time::timeout};
 
@@ -66,7 +66,7 @@ pub fn cut_off_from_the_reserve(local: &mut Local, numbers: Range<u8>) {
     }
 }
 
-pub fn set(local: &mut Local, node: Node, option: &str, value: &str) {
+fn set(local: &mut Local, node: Node, option: &str, value: &str) {
     let line = local.command_line(node);
     match line.iter().position(|it| it == option) {
         Some(at) => line[at + 1] = value.into(),
@@ -166,21 +166,6 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         wait_until(|| get(&format!("http://{address}/ready")).is_some());
         let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
         assert_eq!(reserve.transfer(late).await.map_err(|it| it.code()), Err(630));
-    });
-}
-
-#[test]
-fn members_get_their_money_from_a_reserve_that_restarts_after_the_mint_has_wound_down() {
-    with_federation(4, async |local, member| {
-        let (ada, notes) = (funded(&member, 40).await, member.deposit(&[3]).await);
-        carry(local, "--wind-down Farewell");
-        local.kill(Node::Reserve).unwrap();
-        let request = member.draft(&[]).paying(crate::harness::payout(8)).spend(&notes);
-        let receipt = member.accepted(&request).await.receipt;
-        stop(local, 0..4);
-        local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
-        assert_eq!(member.reserve.present(receipt).await, Ok(true));
-        crate::reserve_copies::pay_40(&member, &ada, 1).await.unwrap();
     });
 }
 

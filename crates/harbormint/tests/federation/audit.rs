@@ -32,7 +32,6 @@ use tokio::{
 };
 
 use crate::{
-    amended::{cut_off_from_the_reserve, set},
     harness::{
         Folder, Member, PROGRAM, guardian, payout, with_federation, with_new_member, with_rules,
     },
@@ -427,12 +426,11 @@ fn one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future() {
 fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[9]).await;
-        cut_off_from_the_reserve(local, 0..4);
+        local.kill(Node::Reserve).unwrap();
         redeem(&member, &notes, 512).await;
-        for node in local.guardians() {
-            local.kill(node).unwrap();
-            set(local, node, "--reserve-url", &member.federation.reserve_url());
-        }
+        local.guardians().for_each(|node| local.kill(node).unwrap());
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
         rob(local, &member, Position(1), 512).await;
         local.guardians().for_each(|node| local.start(node).unwrap());
         for node in local.guardians() {
@@ -641,7 +639,7 @@ fn a_shortfall_that_may_be_greater_is_not_stated_as_exact() {
         let id = member.id(&request);
         forge(local, &member, Acceptance { id, position: Position(3), payout }).await;
         member.accepted(&request).await;
-        audit(&invite(local), 1, "shortfall of at least 100.").await;
+        audit(&invite(local), 1, "shortfall of 100.\nThat sum is a lower bound").await;
     });
 }
 
@@ -655,6 +653,7 @@ fn a_true_payout_under_a_false_date_adds_nothing_to_a_shortfall() {
         let fact = member.accepted(&request).await.receipt.fact;
         forge(local, &member, Acceptance { position: Position(1 << 40), ..fact }).await;
         rob(local, &member, Position(1), 100).await;
-        audit(&invite(local), 1, "shortfall of 100.").await;
+        let said = audit(&invite(local), 1, "shortfall of 100.").await;
+        assert!(!said.contains("That sum"), "{said}");
     });
 }

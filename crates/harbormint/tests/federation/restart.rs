@@ -482,7 +482,7 @@ fn a_lost_payout_at_a_position_that_was_used_again_hides_no_shortfall_from_an_ad
         swap_reserve(local, "new", "true");
         let said = insist(local, 0, "adopt", "at the reserve lacks").unwrap_err();
         assert!(said.contains("lacks 16,"), "{said}");
-        audit(&invite(local), 1, "shortfall of at least 16.").await;
+        audit(&invite(local), 1, "shortfall of 16.").await;
     });
 }
 
