@@ -4,7 +4,7 @@ use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use harbormint_audit::{Findings, Reckoning, audit};
+use harbormint_audit::{Findings, Precision, Reckoning, audit};
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
@@ -120,6 +120,13 @@ fn describe(federation: &Federation, findings: &Findings) {
         shortfall => {
             let shortfall = in_unit(federation, shortfall);
             println!("The mint is NOT backed: it has a shortfall of {shortfall}.");
+            match findings.precision {
+                Precision::Exact => {}
+                Precision::AtLeast => println!("That sum is a lower bound: more may be missing."),
+                Precision::Estimate => {
+                    println!("That sum is an estimate: more or less may be missing.")
+                }
+            }
         }
     }
 }

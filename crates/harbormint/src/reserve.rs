@@ -159,6 +159,10 @@ impl Entry {
                 "nothing was changed: a debit --from-records still waits for its money, so this \
                  account may hold less than it shows. Hand nothing out"
             ),
+            (Err(Error::Rejected(Rejection::MintUnheard)), _) => bail!(
+                "nothing was changed: the reserve lacks movements that guardians have seen, so the \
+                 account may hold less than it shows. Hand nothing out, and start the newest folder"
+            ),
             (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
             (Err(Error::Rejected(Rejection::BadSignature)), _) => {
                 bail!("the reserve at {url} does not have the key in {folder}")

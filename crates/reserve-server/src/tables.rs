@@ -107,9 +107,14 @@ impl Tables {
         mints(&self.0)
     }
 
-    pub fn add_mint(&self, federation: &Federation) -> Result<()> {
+    pub fn put_mint(&self, federation: &Federation) -> Result<()> {
         let file = serde_json::to_string(federation).map_err(Damaged::other)?;
-        self.write("INSERT INTO mints VALUES (?)", [file])
+        let update = "UPDATE mints SET file = ?1
+                      WHERE file != ?1 AND rowid = (SELECT rowid FROM mints LIMIT 1 OFFSET ?2)";
+        match self.mints()?.iter().position(|it| it.id() == federation.id()) {
+            Some(place) => self.write(update, (file, place)),
+            None => self.write("INSERT INTO mints VALUES (?)", [file]),
+        }
     }
 
     pub fn balance(&self, account: Account) -> Result<Amount> {
@@ -300,7 +305,7 @@ pub(crate) fn sound<T: BorshDeserialize + BorshSerialize>(row: &Row) -> Result<O
 }
 
 /// Nothing else would show rot in a refusal, or in what a movement's id leaves out, such as signatures.
-fn checksum(id: MovementId, value: &impl BorshSerialize) -> u32 {
+pub(crate) fn checksum(id: MovementId, value: &impl BorshSerialize) -> u32 {
     let [a, b, c, d, ..] = hash("harbormint/1/reserve/row", &(id, value)).0;
     u32::from_le_bytes([a, b, c, d])
 }

@@ -42,6 +42,10 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         if self.install(&own.checkpoint).await? {
             return Ok(own.checkpoint);
         }
+        // The peers that can mend it may have moved.
+        if let Some(newest) = self.shelf.lock().await.kept.back() {
+            self.guardian.monitor.ballots.show(newest.checkpoint.books.amendments());
+        }
         let mut offer_patience = OFFER_PATIENCE;
         // Every later checkpoint needs these too, so none is a reason to give up our own for them.
         let mut sealed = own.checkpoint.clone();

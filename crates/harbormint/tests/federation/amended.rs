@@ -133,7 +133,6 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
 
 #[test]
 fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
-    let mut is_made = false;
     with_federation(4, async |local, member| {
         let owner = funded(&member, 2).await;
         // Only the member reaches it there.
@@ -166,9 +165,65 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         // The pause may have outlasted its connection.
         wait_until(|| get(&format!("http://{address}/ready")).is_some());
         let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
-        is_made = reserve.transfer(late).await.is_ok();
+        assert_eq!(reserve.transfer(late).await.map_err(|it| it.code()), Err(630));
     });
-    harbormint_known_bug::fails(223, "it was made", || assert!(!is_made, "it was made"));
+}
+
+/// A reserve that cannot call out takes a row to mean that it has missed no link.
+#[test]
+fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    with_federation(4, async |local, _| {
+        carry(local, "--wind-down Farewell");
+        local.settled_status().unwrap();
+        let [is_open, has_link] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let (opener, (rows, first_row)) = (is_open.clone(), std::sync::mpsc::channel());
+        let reserve = Router::new().fallback(async move |method: Method, uri: Uri| {
+            if uri.path().ends_with("/amendments") && is_open.load(SeqCst) {
+                has_link.store(true, SeqCst);
+                return Ok("1");
+            } else if method == Method::POST && uri.path().ends_with("/rows") {
+                _ = rows.send(has_link.load(SeqCst));
+            }
+            Err(StatusCode::BAD_GATEWAY)
+        });
+        let listener = runtime.spawn(TcpListener::bind("127.0.0.1:0")).await.unwrap().unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, reserve).into_future());
+        set(local, guardian(0), "--reserve-url", &url);
+        local.restart(guardian(0)).and_then(|()| local.wait_until_ready(guardian(0))).unwrap();
+        // A row is due every 2 s.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        opener.store(true, SeqCst);
+        assert_eq!(first_row.recv_timeout(PATIENCE), Ok(true));
+    });
+}
+
+#[test]
+fn guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments() {
+    with_rules(4, EpochRules { segment_entries_min: 1, ..SHORT_EPOCHS }, async |local, member| {
+        let mut notes = member.deposit(&[0]).await;
+        let moved = format!("http://{}/ready", amend_last(local)[2]);
+        move_reserve(local);
+        let epoch = || local.status(guardian(0)).unwrap().certified_epoch;
+        let amended_in = epoch();
+        while epoch() < amended_in + 8 || get(&moved).is_none() {
+            notes = member.reissue(&notes).await;
+        }
+        stop(local, 0..3);
+        let segments = |it| local.layout().data(guardian(it)).join("segments");
+        let names = fs::read_dir(segments(3)).unwrap().map(|it| it.unwrap().file_name());
+        let common = names.filter(|name| (0..3).all(|it| segments(it).join(name).exists()));
+        let age = |name: &std::ffi::OsString| {
+            fs::metadata(segments(0).join(name)).unwrap().modified().unwrap()
+        };
+        let oldest = common.min_by_key(age).unwrap();
+        (0..3).for_each(|it| fs::remove_file(segments(it).join(&oldest)).unwrap());
+        start(local, 0..3);
+        local.wait_until_ready(guardian(0)).unwrap();
+    });
 }
 
 #[test]
