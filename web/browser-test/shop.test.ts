@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { readdirSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
@@ -11,7 +12,12 @@ import { MemoryStore, RequestText, Wallet } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
 import { LocalFederation, PATIENCE_MS } from "./federation.ts";
 
-test("an order is seen though its payer never asks again", { timeout: PATIENCE_MS }, async (t) => {
+/** Makes a shop stand still in the middle of its first hand-over. */
+const FREEZE = `data:text/javascript,
+  const { log } = console;
+  console.log = (line) => (log(line), /^order/.test(line) && process.kill(process.pid, "SIGSTOP"));`;
+
+test("an order is handed over unasked, and only once", { timeout: PATIENCE_MS }, async (t) => {
   const mint = new LocalFederation();
   t.after(() => mint.stop());
   const [outfile, folder] = [resolve(`.build/shop-${process.pid}.js`), join(mint.folder, "till")];
@@ -36,22 +42,37 @@ test("an order is seen though its payer never asks again", { timeout: PATIENCE_M
   assert.equal(answer.status, "pending");
   await store.close();
 
-  const start = async () => {
-    const shop = spawn(process.execPath, [outfile, folder, mint.invite, "0"], {
+  const start = async (...options: string[]) => {
+    const shop = spawn(process.execPath, [...options, outfile, folder, mint.invite, "0"], {
       stdio: ["ignore", "pipe", "inherit"],
     });
-    t.after(() => shop.kill());
+    t.after(() => shop.kill("SIGKILL"));
     const lines = createInterface(shop.stdout)[Symbol.asyncIterator]();
     const line = async () => (await lines.next()).value as string;
     return { shop, line, url: await line() };
   };
+  const frozen = await start("--import", FREEZE);
+  assert.equal(await frozen.line(), "order A-1 is paid");
+  // To a second shop on the store, that one may as well have been killed.
   const { shop, line, url } = await start();
-  assert.equal(await line(), "order A-1 is paid");
   const again = { method: "POST", body: JSON.stringify({ request, token }) };
   assert.equal((await (await fetch(`${url}/pay`, again)).json()).status, "paid");
   const next = await (await fetch(url)).text();
   await ada.pay(next);
-  assert.equal(await line(), `order ${RequestText.parse(next).terms.id} is paid`);
+  const { id } = RequestText.parse(next).terms;
+  assert.equal(await line(), `order ${id} is paid`);
+  assert.deepEqual(new Set(readdirSync(join(folder, "orders"))), new Set(["A-1", id]));
+
+  // A proxy may pass a body on in chunks, with no length.
+  for (const [padding, status] of [
+    [0, "paid"],
+    [64 * 1024, "invalid"],
+  ] as const) {
+    const body = new Blob([again.body, " ".repeat(padding)]).stream();
+    const chunked = { ...again, body, duplex: "half" };
+    assert.equal((await (await fetch(`${url}/pay`, chunked)).json()).status, status);
+  }
+  frozen.shop.kill("SIGKILL");
   shop.kill();
   await once(shop, "exit");
 });

@@ -1,13 +1,13 @@
 // A shop that sells one thing: `node shop.js FOLDER INVITE PORT`.
 // `GET /` gives a payment request. The payer's wallet posts its token to `/pay`.
+// Each paid order becomes one file in `FOLDER/orders`, for whoever packs the goods. The files must stay there.
 
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdirSync, writeFileSync } from "node:fs";
+import { mkdirSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { json } from "node:stream/consumers";
 import { Wallet, type Operation } from "harbormint-web";
 import { NodeStore } from "harbormint-web/node";
 
@@ -45,11 +45,22 @@ async function answer(request: IncomingMessage): Promise<string> {
     const [id, expires] = [randomUUID(), new Date(Date.now() + 15 * 60_000)];
     return wallet.request({ amount: 1999n, id, memo: "Beans", expires, deliverTo: `${url}/pay` });
   }
-  const isShort = Number(request.headers["content-length"]) <= BODY_BYTES_MAX;
-  const body = isShort ? await json(request).catch(() => undefined) : undefined;
-  const { answer, operation } = await wallet.takeDelivery(body);
+  const { answer, operation } = await wallet.takeDelivery(await bodyOf(request));
   if (operation) handOver(operation);
   return JSON.stringify(answer);
+}
+
+/** There is none if it is too long, or no JSON. */
+async function bodyOf(request: IncomingMessage): Promise<unknown> {
+  const chunks: Buffer[] = [];
+  let size = 0;
+  for await (const chunk of request as AsyncIterable<Buffer>)
+    if ((size += chunk.length) <= BODY_BYTES_MAX) chunks.push(chunk);
+  try {
+    return size <= BODY_BYTES_MAX ? JSON.parse(Buffer.concat(chunks).toString()) : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 /** `resume` may finish a payment whose payer never asks again. */
@@ -64,9 +75,18 @@ async function handOverAll(): Promise<void> {
   }
 }
 
-/** A payment is seen many times, and its goods are handed over once. */
+/**
+ * A payment is seen many times, also by other processes and after a kill. So the hand-over and its record
+ * are one step that only one can take: here a new file, and in a database a row with the id as its unique key.
+ */
 function handOver({ status, asked }: Operation): void {
-  if (status !== "done" || !asked || existsSync(join(orders, asked.id))) return;
+  if (status !== "done" || !asked) return;
+  try {
+    writeFileSync(join(orders, asked.id), "", { flag: "wx" });
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code === "EEXIST") return;
+    throw error;
+  }
+  // A kill can lose this line, so the goods follow the file.
   console.log(`order ${asked.id} is paid`);
-  writeFileSync(join(orders, asked.id), "");
 }
