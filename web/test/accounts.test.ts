@@ -6,7 +6,7 @@ import { ask } from "../core/net/http.ts";
 import { connectionTo } from "../core/net/routes.ts";
 import { wordingOf } from "../app/outcomes.ts";
 import { AccountText, Wallet } from "../core/index.ts";
-import { Simulation, SOUND, without, type Device } from "./simulation.ts";
+import { SILENCE, Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("each payout has a fresh account, and a restore finds them all", async (t) => {
   const world = new Simulation(t);
@@ -44,6 +44,39 @@ test("no transfer is sent that the account cannot cover, even of two at once", a
   ada.network = (call) => ((transfers += +(call.url === "reserve/transfers")), SOUND(call));
   const both = await world.run(Promise.all([ada.wallet.deposit(10n), ada.wallet.deposit(10n)]));
   assert.deepEqual([both.map((it) => it.progress), transfers], [["done", "failed"], 1]);
+});
+
+test("a deposit that waits counts once, with its fee, whenever its transfer is made", async (t) => {
+  const world = new Simulation(t);
+  // The second deposit makes fewer calls than that before its own transfer.
+  for (let madeAt = 0; madeAt < 12; madeAt++) {
+    const ada = await world.member();
+    world.mint.transferFee = 0n;
+    await world.run(ada.wallet.faucet(8n));
+    world.mint.transferFee = 1n;
+    let [make, calls] = [() => {}, 0];
+    ada.network = (call) =>
+      call.url === "reserve/transfers" ? ((make = call.deliver), SILENCE) : SOUND(call);
+    assert.equal((await world.run(ada.wallet.deposit(4n))).step, "transferring");
+    await assert.rejects(world.run(ada.wallet.quote("deposit", 3n)), { code: 602 });
+    ada.network = (call) => (calls++ === madeAt && make(), SOUND(call));
+    assert.equal((await world.run(ada.wallet.deposit(2n))).progress, "done", `at ${madeAt}`);
+  }
+});
+
+test("a deposit that begins while another reads the balance counts once", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  await world.run(ada.wallet.faucet(6n));
+  ada.network = async (call) => {
+    if (call.url.startsWith("reserve/accounts")) {
+      ada.network = SOUND;
+      await ada.wallet.deposit(4n);
+    }
+    return SOUND(call);
+  };
+  assert.equal((await world.run(ada.wallet.deposit(2n))).progress, "done");
+  assert.equal(await ada.spendable(), 6n);
 });
 
 test("a restore claims a deposit from a payout account that was cut short", async (t) => {

@@ -1,7 +1,7 @@
 // The member's accounts. See "Accounts at the reserve" in `docs/wallet.md`.
 
 import { Code, Problem } from "../errors.ts";
-import { REFUSALS, type Refusal, type Transfer } from "../net/reserve.ts";
+import { REFUSALS, type Refusal, type Reserve, type Transfer } from "../net/reserve.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { AccountText } from "../protocol/text.ts";
@@ -27,7 +27,9 @@ export interface Funding {
   spare: bigint;
   /** What is first moved there from the others. */
   moves: Holding[];
-  /** What the reserve takes for all of that. */
+  /** What the reserve takes for one transfer. */
+  fee: bigint;
+  /** What it takes for all of them. */
   fees: bigint;
 }
 
@@ -69,36 +71,57 @@ export async function fundingFor(
 ): Promise<Funding | undefined> {
   if (amendedFor(mint, purse).windDown) throw new Problem(Code.windingDown, REFUSALS.winding_down);
   const accounts = accountsOf(secrets, purse);
+  const { transferFee } = await reserve.terms();
   const waiting = purse.operations.filter(({ step }) => step === "transferring");
-  const holdings = async (some: Hex[]): Promise<Holding[]> => {
-    const amounts = await reserve.balances(some);
-    return some.map((account, i) => ({
-      account,
-      amount: amounts[i]! - drawnFrom(account, waiting),
-    }));
-  };
-  const [[standing], { transferFee }] = await Promise.all([
-    holdings(accounts.slice(0, 1)),
-    reserve.terms(),
-  ]);
+  const holdings = (some: Hex[]) => leftAfter(reserve, waiting, some, transferFee);
+  const [standing] = await holdings(accounts.slice(0, 1));
   // Asking about the others shows the reserve that they belong together.
   const others = standing!.amount < amount + transferFee ? await holdings(accounts.slice(1)) : [];
   return planFunding(standing!, others, amount, transferFee);
 }
 
-/** What the deposits among these operations take from the account. */
-function drawnFrom(account: Hex, operations: Operation[]): bigint {
-  return operations
-    .filter(({ transfer, status }) => transfer?.from === account && status !== "failed")
-    .reduce((sum, { amount }) => sum + amount, 0n);
+/** What the accounts will hold once the transfers of these operations are made, as some may be already. */
+async function leftAfter(
+  reserve: Reserve,
+  operations: Operation[],
+  accounts: Hex[],
+  fee: bigint,
+): Promise<Holding[]> {
+  const unmadeOf = async (some: Operation[]) => {
+    const payers = accounts.filter((it) => some.some(({ transfer }) => transfer!.from === it));
+    if (payers.length === 0) return some;
+    const made = new Set((await reserve.transfersFrom(payers)).map(({ nonce }) => nonce));
+    return some.filter(({ transfer }) => !made.has(transfer!.nonce));
+  };
+  for (let before = await unmadeOf(operations); ;) {
+    const amounts = await reserve.balances(accounts);
+    const after = await unmadeOf(before);
+    // A transfer that was made meanwhile may or may not be in the balances.
+    if (after.length === before.length)
+      return accounts.map((account, i) => ({
+        account,
+        amount: amounts[i]! - drawnFrom(account, after, fee),
+      }));
+    before = after;
+  }
 }
 
-/** Brings the money into one account, and returns the write that begins its deposit. */
+/** What the deposits among these operations take from the account. */
+function drawnFrom(account: Hex, operations: Operation[], fee: bigint): bigint {
+  return operations
+    .filter(({ transfer, status }) => transfer?.from === account && status !== "failed")
+    .reduce((sum, { amount }) => sum + amount + fee, 0n);
+}
+
+/**
+ * Brings the money into one account, and returns the write that begins its deposit. That begins nothing if
+ * another deposit may have taken the money meanwhile.
+ */
 export async function prepareDeposit(
   context: Context,
   amount: bigint,
   signal: AbortSignal | undefined,
-): Promise<(purse: Purse) => Operation> {
+): Promise<(purse: Purse) => Operation | undefined> {
   const { store, secrets, mint } = context;
   const before = await store.read();
   const funding = await fundingFor(context, before, amount);
@@ -114,13 +137,15 @@ export async function prepareDeposit(
   const transfer = { from, to: mint.id, amount, claim: publicKey(secrets.claim(nonce)), nonce };
   const deposit = { kind: "deposit", amount, transfer } as const;
   return (purse) => {
+    if (!funding) {
+      const { code, message } = tooLittleAtReserve();
+      return begin(purse, { ...deposit, status: "failed", problem: { code, message } });
+    }
     // An empty account gets no verdict, so a transfer from it would wait until money arrives.
-    const meanwhile = drawnFrom(from, operationsBetween(purse, nextNumber(before)));
+    const meanwhile = drawnFrom(from, operationsBetween(purse, nextNumber(before)), funding.fee);
+    if (meanwhile > funding.spare) return undefined;
     const feeQuoted = quoteDeposit(amount, purse, mint.noteFee).fee;
-    if (funding && meanwhile <= funding.spare)
-      return begin(purse, { ...deposit, ...at("transferring"), feeQuoted });
-    const { code, message } = tooLittleAtReserve();
-    return begin(purse, { ...deposit, status: "failed", problem: { code, message } });
+    return begin(purse, { ...deposit, ...at("transferring"), feeQuoted });
   };
 }
 
@@ -140,7 +165,7 @@ function planFunding(
   const ascending = others.toSorted((a, b) => Number(a.amount - b.amount));
   const enough = [standing, ...ascending].find((it) => it.amount >= amount + fee);
   if (enough)
-    return { from: enough.account, spare: enough.amount - amount - fee, moves: [], fees: fee };
+    return { from: enough.account, spare: enough.amount - amount - fee, moves: [], fee, fees: fee };
 
   const [fullest, ...rest] = [...ascending.reverse(), standing];
   const moves: Holding[] = [];
@@ -152,5 +177,5 @@ function planFunding(
     missing -= moved;
   }
   const fees = fee * BigInt(moves.length + 1);
-  return missing > 0n ? undefined : { from: fullest.account, spare: 0n, moves, fees };
+  return missing > 0n ? undefined : { from: fullest.account, spare: 0n, moves, fee, fees };
 }

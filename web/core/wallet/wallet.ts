@@ -262,7 +262,9 @@ export class Wallet {
   async deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("deposit", amount, this.mint);
     await this.#upkeep.catchUp();
-    return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
+    const start = await prepareDeposit(this.#context, amount, signal);
+    const begun = await this.#runner.update((purse) => (signal?.throwIfAborted(), start(purse)));
+    return begun ? this.finish(begun) : this.deposit(amount, signal);
   }
 
   /**
