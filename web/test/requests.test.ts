@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
-import { missing, verifyProof, type Answer, type Wish } from "../core/index.ts";
+import { missing, verifyProof, Wallet, type Answer, type Wish } from "../core/index.ts";
+import { OPERATIONS_AT_ONCE_MAX } from "../core/limits.ts";
 import { ProofText, RequestText } from "../core/protocol/payments.ts";
 import { TokenText } from "../core/protocol/text.ts";
 import { json } from "./memory-mint.ts";
@@ -104,7 +105,14 @@ test("a proof shows nothing for another request, or with too few notes", async (
   assert(evidence.kind === "locked");
   const four = evidence.value[1]!;
   for (const [forged, code] of [
-    [{ request: RequestText.parse(stall.wallet.request({ amount: 6n })), evidence }, 111],
+    [{ request: RequestText.parse(stall.wallet.request({ amount: 6n })), evidence }, 734],
+    [
+      {
+        request,
+        evidence: { ...evidence, value: [{ ...four, keyset: four.keyset.replace(/./g, "9") }] },
+      },
+      734,
+    ],
     [{ request, evidence: { ...evidence, value: [four] } }, 734],
     [{ request, evidence: { ...evidence, value: [four, four] } }, 734],
   ] as const)
@@ -138,6 +146,46 @@ test("of two payers at once one pays, and the other gets its money back", async 
   assert.deepEqual(outcomes.sort(), ["done undefined", "failed late"]);
   const balances = await Promise.all([ada, bo, shop].map((it) => it.spendable()));
   assert.deepEqual([balances[0]! + balances[1]!, balances[2]], [1900n, 100n]);
+});
+
+test("a shop's refusal with another HTTP status than 200 is no answer", async (t) => {
+  const { world, ada, order } = await shopping(t);
+  const usual = ada.options();
+  const accepting: typeof fetch = async (url, options) =>
+    url === SHOP ? new Response('{"status":"late"}', { status: 202 }) : usual.fetch!(url, options);
+  const wallet = (await Wallet.open(ada.disk, { ...usual, fetch: accepting }))!;
+  const { progress, refusal } = await world.run(wallet.pay(order()));
+  assert.deepEqual([progress, refusal], ["pending", undefined]);
+});
+
+test("a shop takes a rush in turns, and what needs no turn is answered meanwhile", async (t) => {
+  const { world, ada, shop } = await shopping(t);
+  const sales = [];
+  for (let i = 0; i < 2 * OPERATIONS_AT_ONCE_MAX + 2; i++) {
+    const { token } = await world.run(ada.wallet.send(1n));
+    sales.push({ request: shop.wallet.request({ amount: 1n, deliverTo: SHOP }), token });
+  }
+  const say = async (sale: unknown) => (await shop.wallet.takeDelivery(sale)).answer.status;
+  const [first, ...rush] = sales;
+  assert.equal(await world.run(say(first)), "paid");
+
+  // A turn that ends in an error is passed on too.
+  const { write } = shop;
+  shop.write = () => Promise.reject(new Error("the disk is full"));
+  await world.run(Promise.all(rush.map((it) => assert.rejects(say(it)))));
+  shop.write = write;
+
+  let answer = () => {};
+  const answering = new Promise<void>((resolve) => (answer = resolve));
+  shop.network = (call) => answering.then(() => SOUND(call));
+  const answers = Promise.all([...rush, ...rush].map((it) => say(it)));
+  await world.pass(1000);
+  assert.equal(await world.run(say(first)), "paid");
+  const pending = (await shop.purse()).operations.filter((it) => it.status === "pending");
+  assert.equal(pending.length, OPERATIONS_AT_ONCE_MAX);
+  answer();
+  assert.deepEqual(new Set(await world.run(answers)), new Set(["paid"]));
+  assert.equal(await shop.spendable(), BigInt(sales.length));
 });
 
 test("a shop touches no token that it refuses, and the order stays open", async (t) => {

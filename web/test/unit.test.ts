@@ -14,6 +14,12 @@ test("an amount is taken only if it can be read in one way", () => {
     assert.throws(() => parseAmount(typed, undefined, "en"), { code: 711 }, typed);
 });
 
+test("a raised, lowered or circled figure is no digit, and a wide one is", () => {
+  for (const typed of ["2²", "12⁵⁰", "1₂", "①", "⒈5", "2½"])
+    assert.throws(() => parseAmount(typed, EUR, "en"), { code: 711 }, typed);
+  assert.equal(parseAmount("１２．５", EUR, "en"), 1250n);
+});
+
 test("decimals follow either mark, and thousands only the locale's", () => {
   for (const [locale, unit, typed, amount] of [
     ["en", EUR, "12", 1200n],

@@ -137,7 +137,12 @@ class Rejected {
 async function fetchOnce(
   connection: Connection,
   url: string,
-  { path, body, mayBeAbsent }: Pick<Call<unknown>, "path" | "body" | "mayBeAbsent">,
+  {
+    party,
+    path,
+    body,
+    mayBeAbsent,
+  }: Pick<Call<unknown>, "party" | "path" | "body" | "mayBeAbsent">,
   isRetry: boolean,
   signal: AbortSignal,
 ): Promise<Uint8Array> {
@@ -155,7 +160,8 @@ async function fetchOnce(
     referrerPolicy: "no-referrer",
   });
   const answer = await readBounded(response);
-  if (response.ok) return answer;
+  // A shop's refusal is not signed, so only the status shows that it is meant.
+  if (party === "shop" ? response.status === 200 : response.ok) return answer;
   if (mayBeAbsent && response.status === 404) return new Uint8Array();
   const field = (name: string) => new RegExp(`"${name}":\\s*(\\d+)`).exec(utf8(answer))?.[1];
   const hint = field("retry_after_ms");

@@ -50,7 +50,11 @@ export function cleaned(text: string): string {
   if (typeof text !== "string") throw new Problem(Code.wrongText, "That is not a text.");
   if (text.length > PASTED_CHARACTERS_MAX)
     throw new Problem(Code.wrongText, "That text is far too long. Paste only the code.");
-  return text.replace(/[\u00ad\u200b-\u200f\u202a-\u202e\u2060-\u2069\ufeff]/g, "").toLowerCase();
+  // Of Unicode's white space, `\s` lacks only U+0085.
+  return text
+    .replaceAll("\u0085", " ")
+    .replace(/[\u00ad\u200b-\u200f\u202a-\u202e\u2060-\u2069\ufeff]/g, "")
+    .toLowerCase();
 }
 
 export function candidatesIn(text: string): Candidate[] {

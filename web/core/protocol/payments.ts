@@ -85,14 +85,18 @@ export function verifyProof(mint: Federation, text: string): Terms {
     const { tokenId, signature } = evidence.value;
     if (isSigned(terms.payee.key, acknowledgement(terms, tokenId), signature)) return terms;
   } else {
-    const notes = evidence.value.map((note) => ({
-      ...note,
-      ...lock(terms.payee, note),
-      signature: lengthen(note.signature),
-    }));
-    verifyNotes(mint, notes);
-    const areDistinct = new Set(notes.map(({ serial }) => serial)).size === notes.length;
-    if (areDistinct && worth(notes) >= terms.amount) return terms;
+    try {
+      const notes = evidence.value.map((note) => ({
+        ...note,
+        ...lock(terms.payee, note),
+        signature: lengthen(note.signature),
+      }));
+      verifyNotes(mint, notes);
+      const areDistinct = new Set(notes.map(({ serial }) => serial)).size === notes.length;
+      if (areDistinct && worth(notes) >= terms.amount) return terms;
+    } catch (error) {
+      if (!(error instanceof Problem)) throw error;
+    }
   }
   throw new Problem(Code.falseProof, "That proof does not show that its request was paid.");
 }

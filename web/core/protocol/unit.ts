@@ -35,7 +35,9 @@ export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint
   const amount = [point!, point === "." ? "," : "."]
     .map((mark) => read(text, decimals, mark, group!))
     .find((it) => it !== undefined);
-  if (amount !== undefined && (!doubtful || isClear)) return amount;
+  // In ASCII, `2²` would be 22.
+  const hasFalseDigit = /\p{No}/u.test(typed);
+  if (amount !== undefined && !hasFalseDigit && (!doubtful || isClear)) return amount;
   const example = formatOf(locale, decimals).format(12.5);
   throw new Problem(
     Code.badAmount,

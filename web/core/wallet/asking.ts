@@ -2,7 +2,7 @@
 
 import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { DELIVERED_NOTES_MAX, ID_BYTES_MAX, MEMO_BYTES_MAX, TIME_S_MAX } from "../limits.ts";
-import { WAITING_REQUESTS_MAX } from "../limits.ts";
+import { OPERATIONS_AT_ONCE_MAX, WAITING_REQUESTS_MAX } from "../limits.ts";
 import { checkUrl } from "../net/routes.ts";
 import { isObject, type Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
@@ -21,6 +21,7 @@ import { beginReceiving } from "./receiving.ts";
 import { Repeated } from "./repeats.ts";
 import type { Runner } from "./runner.ts";
 import { openToken } from "./tokens.ts";
+import { Turns } from "./turns.ts";
 
 export interface Wish {
   amount: bigint;
@@ -73,6 +74,8 @@ export class Till {
   #reading: Promise<unknown> | undefined;
   /** It looks only once, since that shows the guardians the next tag, and any payer can cause a refusal. */
   #hasLookedForCopy = false;
+  /** Every step rewrites all pending operations, so a rush that began at once would end only after minutes. */
+  readonly #turns = new Turns(OPERATIONS_AT_ONCE_MAX);
 
   constructor(
     private readonly context: Context,
@@ -154,7 +157,19 @@ export class Till {
     }
 
     await this.#reading;
-    const taken = await this.#take(terms, notes, isOpen(terms));
+    const decide = (hasTurn: boolean) => this.#decide(terms, notes, isOpen, hasTurn);
+    return this.#turns.areTaken ? decide(false) : this.#turns.take(() => decide(true));
+  }
+
+  /** Only a token that is to be written down waits for a turn. */
+  async #decide(
+    terms: Terms,
+    notes: Held[],
+    isOpen: (terms: Terms) => boolean,
+    hasTurn: boolean,
+  ): Promise<Delivery> {
+    const taken = await this.#take(terms, notes, isOpen(terms), hasTurn);
+    if (!taken) return this.#turns.take(() => this.#decide(terms, notes, isOpen, true));
     if (taken === "paid") return { answer: this.#paid(terms, notes), terms };
     if (taken === "late" || taken === "spent") return this.#refuse(terms, notes, taken);
     if (typeof taken === "string") return { answer: { status: taken }, terms };
@@ -162,7 +177,7 @@ export class Till {
     if (taken.search)
       return operation.search
         ? { answer: { status: "pending" }, terms }
-        : this.takeDelivery(body, isOpen);
+        : this.#decide(terms, notes, isOpen, hasTurn);
     const isThisToken = operation.tokenId === tokenId(notes);
     if (operation.status !== "done") {
       const isOver = isThisToken && operation.status === "failed";
@@ -195,9 +210,9 @@ export class Till {
 
   /**
    * The one operation that pays the request, whether or not it is for these notes, or the search that must
-   * end before that is known, or else the answer.
+   * end before that is known, or else the answer. There is none if that needs a turn.
    */
-  #take(asked: Terms, notes: Held[], isOpen: boolean) {
+  #take(asked: Terms, notes: Held[], isOpen: boolean, hasTurn: boolean) {
     const { mint, secrets } = this.context;
     const take = (purse: Purse) => {
       const [first] = operationsNamed(purse, [NAME.answered(digestOf(asked))]);
@@ -211,7 +226,7 @@ export class Till {
       if (!isOpen || isExpired(asked) || !knowsAllOf(secrets, purse, asked)) return "late";
       if (worth(notes) < asked.amount) return "too_little";
       if (worth(notes) > asked.amount) return "too_much";
-      return beginReceiving(purse, { notes, asked }, mint.noteFee);
+      return hasTurn ? beginReceiving(purse, { notes, asked }, mint.noteFee) : undefined;
     };
     return this.runner.update(take).catch((error: unknown) => {
       if (error instanceof Problem && error.code === Code.seenBefore) return "spent" as const;

@@ -1,0 +1,14 @@
+# Bug 743: A rush silenced a shop for minutes
+
+**Found by** a separate test of the wallets.
+
+**How it showed.** The example shop got 200 deliveries at once, on an overloaded machine. Its first answer came after 133 s, and a `GET /` waited 172 s.
+
+**Cause.** Each delivery began its operation at once. Every step reads and rewrites all pending operations, and they all took their steps side by side, so none ended early.
+
+**Fix.** A wallet reissues eight delivered tokens at a time, and the others wait before they are written down. A repeat or a refusal waits for no turn.
+`atOnce` could not do that, since it needs the whole list first. The wait has no limit: a till that is told `pending` may leave the rest to `resume`, which finds only what is written down.
+
+**Cost.** While the mint is silent, each eight new deliveries take the wallet's patience before the next eight begin. A request that expires in the queue is `late`, and its payer takes the token back.
+
+**Test.** "a shop takes a rush in turns" in `web/test/requests.test.ts`.
