@@ -16,6 +16,17 @@ test("known bug: a request that was paid offline is paid again after a restore",
   stillFails(() => assert.equal(again.code, 731));
 });
 
+test("known bug: a small fresh deposit at a mint with a fee cannot pay three prices offline", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const ada = await world.member(600n);
+  ada.network = without(/./);
+  const codes: (number | undefined)[] = [];
+  for (let i = 0; i < 3; i++)
+    codes.push((await world.run(ada.wallet.send(63n)).catch((error) => error)).code);
+  assert(codes.every((code) => code === undefined || code === 713));
+  stillFails(() => assert(!codes.includes(713)));
+});
+
 test("known bug: an overtaken device doubts a token that was collected before", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(1000n), await world.member()];
