@@ -14,7 +14,7 @@ The first contradicts each of the others, and the wallets keep those.
 
 - **A small deposit.** A price of 63 takes at least six notes, so three take 18, and 18 in fees. The fewest notes for 600 cost 4, and 1% allows 6 more. No choice of notes keeps both promises.
 - **A large one.** Here 1% would do, if the wallet bought three of each denomination and not one of each in three rounds. But the vectors pin the rounds. For 20,000 at a fee of 2, their notes
-  below 4,096 are worth 7,632, which cannot pay 3,333 three times.
+  below 4,096 are worth 7,630, which cannot pay 3,333 three times.
 
 **Fix.** None keeps all three. Buying three of each wherever 1% allows it would mend large deposits alone. It needs new vectors, and guardians could then tell wallets of two releases apart.
 
