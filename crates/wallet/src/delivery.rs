@@ -32,7 +32,9 @@ pub enum ShopRefusal {
 #[derive(Deserialize)]
 struct Answer {
     status: serde_json::Value,
-    signature: Option<Signature>,
+    /// It is read only with `paid`.
+    #[serde(default)]
+    signature: serde_json::Value,
 }
 
 /// The shop's signature for `token`, or its refusal. It asks until there is one, for at most `patience`.
@@ -57,7 +59,8 @@ pub(crate) async fn post(
             let Answer { status, signature } = serde_json::from_slice(&bytes).map_err(senseless)?;
             match status.as_str() {
                 Some("pending") => Err(Miss::new("it is still taking the token")),
-                Some("paid") => signature
+                Some("paid") => serde_json::from_value(signature)
+                    .ok()
                     .filter(|it| request.is_acknowledged(token.id(), it))
                     .map(Ok)
                     .ok_or_else(|| Miss::new("its receipt is not signed by the payee")),

@@ -94,6 +94,8 @@ fn a_payer_loses_nothing_whatever_a_shop_answers() {
         }
         let signed = if status == "paid" { token.id() } else { request.digest() };
         let signature = request.acknowledge(signed, &shop_key);
+        // A refusal counts whatever stands in that field.
+        let signature = if status == "late" { json!("") } else { json!(signature) };
         Json(json!({ "status": status.replace("forged", "paid"), "signature": signature }))
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
