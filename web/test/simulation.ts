@@ -126,7 +126,7 @@ export class Device {
       const aborted = new Promise<never>((_, reject) => signal!.addEventListener("abort", reject));
       const chunks = [await Promise.race([this.network({ url, body, deliver }), aborted])];
       const read = async () => ({ value: chunks.pop() });
-      return { ok: true, status: 200, body: { getReader: () => ({ read }) } };
+      return { ok: true, body: { getReader: () => ({ read }) } };
     };
     return { fetch: this.#mortal(fetch) as never, crew: HASTY, isOffline: () => false };
   }

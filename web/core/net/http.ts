@@ -161,7 +161,7 @@ async function fetchOnce(
   });
   const answer = await readBounded(response);
   // A shop's refusal is not signed, so only the status shows that it is meant.
-  if (party === "shop" ? response.status === 200 : response.ok) return answer;
+  if (response.ok && !(party === "shop" && response.status > 200)) return answer;
   if (mayBeAbsent && response.status === 404) return new Uint8Array();
   const field = (name: string) => new RegExp(`"${name}":\\s*(\\d+)`).exec(utf8(answer))?.[1];
   const hint = field("retry_after_ms");
