@@ -14,6 +14,7 @@ use rusqlite::{Connection, backup::Backup};
 use crate::{
     book::{Book, Genuine},
     endorsements::Delivery,
+    hearing::Heard,
 };
 
 /// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
@@ -65,17 +66,20 @@ impl Reserve for LocalReserve {
     }
 
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        Ok(self.call(|book| book.deposit_to_attest(self.mint.id(), transfer)))
+        let mint = self.mint.id();
+        let deposit = self.call(|book| book.deposit(mint, transfer));
+        // There are no passes here, so one caller stands for all guardians.
+        Ok(deposit.inspect(|_| self.call(|book| book.note_opened(mint))))
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
         let delivery = Delivery::open(&self.mint, bulletins)?;
-        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery)))
+        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery, true)))
     }
 
     async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
         let receipt = Genuine::verify(&self.mint, receipt)?;
-        Ok(!self.call(|book| book.present(self.mint.id(), receipt)).requests.is_empty())
+        Ok(!self.call(|book| book.present(self.mint.id(), receipt, true)).requests.is_empty())
     }
 
     async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
@@ -89,7 +93,7 @@ impl Accounts for LocalReserve {
     }
 
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
-        let verdict = self.call(|book| book.transfer(transfer))?;
+        let verdict = self.call(|book| book.transfer(transfer, Heard::ALL))?;
         verdict.refusal.map_or(Ok(verdict.transfer), |refusal| Err(refusal.into()))
     }
 

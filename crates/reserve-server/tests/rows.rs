@@ -18,7 +18,7 @@ use axum::{
     http::{StatusCode, Uri},
     routing::get,
 };
-use common::Cast;
+use common::{Cast, PAYEE, redemption};
 use futures::future::join_all;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
@@ -26,8 +26,8 @@ use harbormint_protocol::{
     PinReport, Position, Restart, decode, encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
-    Transfer, limits::GUARDIAN_PATIENCE, wire::Hex,
+    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows,
+    Subject, Terms, Transfer, limits::GUARDIAN_PATIENCE, wire::Hex,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
 use rand::SeedableRng;
@@ -256,12 +256,21 @@ fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
             reserve.transfer(cast.deposit(5, 0)).await.unwrap();
             assert!(reserve.deposit(deposit).await.unwrap().is_some());
             assert_eq!(reserve.rows().await, Ok(NO_ROWS), "a stranger has opened it");
+            for cheat in [0, 1, 0] {
+                as_guardian(&cast, &reserve, cheat).deposit(deposit).await.unwrap();
+            }
+            // Behind a proxy, strangers call from a guardian's address.
+            as_guardian(&cast, &reserve, 2).rows().await.unwrap();
+            reserve.deposit(deposit).await.unwrap();
+            let impostor = reserve.clone().of_guardian(GuardianId(2), &cast.member);
+            impostor.deposit(deposit).await.unwrap();
+            assert_eq!(reserve.rows().await, Ok(NO_ROWS), "cheats have opened it");
         });
         if is_upgraded {
             change(folder.path(), downgrade);
         }
         run(&cast, folder.path(), async |reserve, _| {
-            let reserve = reserve.of_guardian(GuardianId(0), &cast.dealt.guardians[0].identity);
+            let reserve = as_guardian(&cast, &reserve, 2);
             if !is_upgraded {
                 reserve.deposit(deposit).await.unwrap();
             }
@@ -392,7 +401,7 @@ fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
     run(&cast, folder.path(), async |reserve, _| {
         reserve.transfer(cast.faucet(9, 1)).await.unwrap();
         reserve.transfer(cast.deposit(1, 0)).await.unwrap();
-        let guardians = (0..3).zip(&cast.dealt.guardians).map(|(number, keys)| {
+        let guardians = (0..5).zip(&cast.dealt.guardians).map(|(number, keys)| {
             (
                 reserve.clone().of_guardian(GuardianId(number), &keys.identity),
                 row(&cast, number, 5, 0),
@@ -409,8 +418,125 @@ fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
                 Err(Rejection::MintUnheard.into())
             );
             guardian.put_row(row).await.unwrap();
+            ask_about(&guardian, JournalHead::EMPTY).await;
         }
         reserve.transfer(cast.deposit(1, 1)).await.unwrap();
+    });
+}
+
+/// Returns the end of the journal.
+async fn ask_about(reserve: &HttpReserve, head: JournalHead) -> JournalHead {
+    let excerpt = reserve.excerpt(Pin { generation: None, head }, Subject::Extension { hashes: 0 });
+    excerpt.await.expect("it answers").head
+}
+
+fn as_guardian(cast: &Cast, reserve: &HttpReserve, number: u8) -> HttpReserve {
+    let identity = &cast.dealt.guardians[usize::from(number)].identity;
+    reserve.clone().of_guardian(GuardianId(number), identity)
+}
+
+#[test]
+fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it_is_asked_about() {
+    for is_old in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+        let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+            let end = ask_about(&reserve, JournalHead::EMPTY).await;
+            for number in 0..5 {
+                let guardian = as_guardian(&cast, &reserve, number);
+                // It replays its ledger, serves, and is restarted.
+                ask_about(&guardian, JournalHead::EMPTY).await;
+                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
+                ask_about(&reserve, JournalHead::EMPTY).await;
+                ask_about(&guardian, if is_old { end.then(&0) } else { end }).await;
+                ask_about(&guardian, JournalHead::EMPTY).await;
+            }
+            let rejection = reserve.transfer(payment).await.err();
+            assert_eq!(rejection, is_old.then_some(Rejection::MintUnheard.into()));
+        });
+    }
+}
+
+#[test]
+fn a_reserve_calls_the_guardians_where_the_newest_file_has_them() {
+    let (folder, calls) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
+    let (founded, _guardians) = opened_mint(folder.path(), |_, _| {
+        let calls = calls.clone();
+        let count = async move || _ = calls.fetch_add(1, SeqCst);
+        Router::new().route("/moved/report/{nonce}", get(count))
+    });
+    let (first, id) = (&founded.dealt.federation, GuardianId(0));
+    let mut guardian = first.guardian(id).unwrap().clone();
+    guardian.url += "/moved";
+    let federation = first.clone().after_move(guardian).unwrap();
+    assert_eq!(federation.id(), first.id());
+    let moved = Cast { dealt: Dealt { federation, ..founded.dealt }, ..founded };
+    run(&moved, folder.path(), async |reserve, _| {
+        reserve.transfer(moved.faucet(1, 0)).await.unwrap();
+    });
+    assert!(calls.load(SeqCst) > 0);
+}
+
+/// They show no pin and store no row.
+#[test]
+fn a_reserve_that_is_upgraded_before_guardians_of_the_first_release_serves_them() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        reserve.transfer(cast.deposit(5, 0)).await.unwrap();
+    });
+    change(folder.path(), "DROP TABLE opened; DROP TABLE chain; PRAGMA user_version = 5");
+    run(&cast, folder.path(), async |reserve, _| {
+        assert!(reserve.rows().await.unwrap().has_opened);
+        reserve.transfer(cast.deposit(1, 1)).await.unwrap();
+        assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 6))).await, Ok(true));
+    });
+}
+
+/// The reserve cannot call out, one guardian is silent, and one asks about a false pin.
+#[test]
+fn neither_a_closed_mint_nor_f_cheats_stop_another_mint() {
+    let folder = tempfile::tempdir().unwrap();
+    let (closed, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(2), |charter| {
+        charter.reserve.identity = closed.dealt.reserve.public();
+    });
+    let dealt = Dealt { reserve: closed.dealt.reserve.clone(), ..dealt.unwrap() };
+    let cast = Cast { dealt, ..closed };
+    // It is new at the first start, and has rows at the second.
+    for start in 0..2 {
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.transfer(cast.faucet(9, start)).await.unwrap();
+            let end = ask_about(&reserve, JournalHead::EMPTY).await;
+            for number in 1..7 {
+                let guardian = as_guardian(&cast, &reserve, number);
+                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
+                ask_about(&guardian, if number == 1 { end.then(&0) } else { end }).await;
+            }
+            reserve.transfer(cast.deposit(5, start)).await.unwrap();
+            assert_eq!(reserve.present(cast.receipt(0..5, redemption(start, 5))).await, Ok(true));
+        });
+    }
+}
+
+/// Those send no nonce, and may bring a wind-down only later.
+#[test]
+fn the_first_rows_of_an_earlier_release_let_no_deposit_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    run(&cast, folder.path(), async |reserve, url| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        let rows = format!("{url}/mints/{}/rows", cast.dealt.federation.id());
+        for number in 0..7 {
+            let guardian = as_guardian(&cast, &reserve, number);
+            guardian.rows().await.unwrap();
+            let call = reqwest::Client::new().post(&rows).json(&Hex(row(&cast, number, 5, 0)));
+            call.send().await.unwrap().error_for_status().unwrap();
+            ask_about(&guardian, JournalHead::EMPTY).await;
+        }
+        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::MintUnheard.into()));
     });
 }
 
@@ -464,7 +590,7 @@ fn deposits_share_one_round_of_calls_to_guardians_that_hang() {
             rounds.fetch_add(u64::from(number == 0), SeqCst);
             pending::<()>().await;
         };
-        Router::new().route("/pin/{nonce}", get(hang))
+        Router::new().route("/report/{nonce}", get(hang))
     });
     let began = Instant::now();
     run(&cast, folder.path(), async |reserve, _| {
@@ -481,19 +607,29 @@ fn deposits_share_one_round_of_calls_to_guardians_that_hang() {
 }
 
 #[test]
-fn a_refusal_outlasts_rot_in_its_expiry_while_the_reserve_is_stopped() {
-    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+fn rot_in_an_expiry_or_the_flag_of_a_copy_stops_the_next_start() {
+    let cast = Cast::new(1);
     let nonce = Transfer::expiring_nonce(65, [0; 16]);
     let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
-    run(&cast, folder.path(), async |reserve, _| {
-        assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::InsufficientFunds.into()));
-    });
-    change(folder.path(), "UPDATE refusals_by_payer SET expiry = 1");
-    run(&cast, folder.path(), async |reserve, _| {
-        let _ = reserve.transfer(cast.faucet(9, 0)).await;
-        let verdict = reserve.transfer(overdraft).await;
-        harbormint_known_bug::fails(522, "it was made", || {
-            assert!(verdict.is_err(), "it was made")
-        });
-    });
+    let refuse = async |reserve: HttpReserve, _| {
+        for transfer in [overdraft, cast.deposit(5, 1)] {
+            assert_eq!(reserve.transfer(transfer).await, Err(Refusal::InsufficientFunds.into()));
+        }
+    };
+    let downgrade = "ALTER TABLE refusals_by_payer DROP checksum; ALTER TABLE folder DROP checksum;
+                     PRAGMA user_version = 7";
+    for rot in ["UPDATE refusals_by_payer SET expiry = 1", "UPDATE folder SET is_copy = 0"] {
+        for age in ["", downgrade] {
+            let folder = tempfile::tempdir().unwrap();
+            run(&cast, folder.path(), refuse);
+            std::fs::remove_dir_all(folder.path().join("anchor")).unwrap();
+            run(&cast, folder.path(), refuse);
+            change(folder.path(), age);
+            run(&cast, folder.path(), refuse);
+            run(&cast, folder.path(), async |it, _| assert_eq!(it.is_copy().await, Ok(true)));
+            change(folder.path(), rot);
+            let error = harbormint_reserve_server::confirm(folder.path()).expect_err(rot);
+            assert!(error.to_string().contains("is damaged"), "{error}");
+        }
+    }
 }

@@ -3,13 +3,14 @@
 import { ignoreSilence } from "../errors.ts";
 import { NOTICES_INTERVAL_MS, HOPE_MS } from "../limits.ts";
 import { reroute, type Context } from "./context.ts";
-import { moveTo, type Operation } from "./operation.ts";
+import { isSearch, moveTo, type Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
 import { operationAt } from "./past.ts";
 import { tidy } from "./paying.ts";
 import { at } from "./purse.ts";
 import { allOf, awaited, type Runner } from "./runner.ts";
 import { carry } from "./sending.ts";
+import { finishTakeover } from "./takeover.ts";
 
 export class Upkeep {
   /** `resume` got no answer when it last read the restore notices. */
@@ -37,8 +38,16 @@ export class Upkeep {
 
   async resume(): Promise<void> {
     const reviving = this.runner.once("refused", () => this.#revive());
-    await allOf([this.runner.finishAll(), this.#restock(), this.#deliver(), reviving]);
+    await allOf([this.#finishAll(), this.#restock(), this.#deliver(), reviving]);
     if (!this.isMintSilent) await this.#restock();
+  }
+
+  async #finishAll(): Promise<void> {
+    const { context, runner } = this;
+    const { operations } = await runner.read();
+    await runner.finishAll();
+    if (operations.some((it) => isSearch(it) && it.status === "pending"))
+      await finishTakeover(context, runner).catch(ignoreSilence);
   }
 
   async #restock(): Promise<void> {
