@@ -26,6 +26,8 @@ pub struct Survey {
 pub struct Choices {
     /// To go on although the ledger lacks something that the mint has signed for.
     pub accept_loss: bool,
+    /// To go on although nothing rules that out. It writes nothing off, so a lost receipt still halts the mint.
+    pub accept_risk: bool,
     /// The guardians whose silence, longer ledger or halt is not to hold up the restart. They may be lying.
     pub without: BTreeSet<GuardianId>,
 }
@@ -68,6 +70,12 @@ pub enum Objection {
     )]
     OtherBranch,
     #[error(
+        "guardian {0} has your ledger, and has not found all of the reserve's rows in it. No other \
+         can check them all. Try again in a moment. If it cannot reach the reserve, or may be lying, \
+         add `--without {0}`. Otherwise the history has forked"
+    )]
+    Disputed(GuardianId),
+    #[error(
         "guardian {0} has halted for a receipt at position {1}, which it does not find in its \
          ledger. Look for a data folder that holds it. If there is none, add `--accept-loss`"
     )]
@@ -91,6 +99,19 @@ pub enum Objection {
          backups are left, add `--accept-loss`"
     )]
     NoOriginal,
+    #[error(
+        "the ledger may lack receipts that the reserve has not heard of, so spent notes may be spent \
+         again. It takes {needed} original folders to rule that out, and this mint has {originals}. \
+         Start any other that is left. If there is none, add `--accept-risk`: a lost receipt that \
+         turns up then halts the mint. `--accept-loss` would give it up unseen"
+    )]
+    FewOriginals { originals: usize, needed: usize },
+    #[error(
+        "the reserve has a row for block {0}, which every guardian with your ledger has jumped over. \
+         If the history has forked, that row may hold receipts that the ledger lacks. Try again when \
+         all have caught up. If this stays, add `--accept-risk`"
+    )]
+    UncheckedRow(u64),
 }
 
 impl Survey {
@@ -145,6 +166,10 @@ impl Survey {
         if let Some(loss) = self.loss(own, &choices.without).filter(|_| !choices.accept_loss) {
             return Err(loss);
         }
+        let accepts_risk = choices.accept_risk || choices.accept_loss;
+        if let Some(risk) = self.risk(own, &choices.without).filter(|_| !accepts_risk) {
+            return Err(risk);
+        }
         let Inventory { era: previous, height, block, ledger, .. } = *own;
         let writes_off = choices.accept_loss;
         Ok(Motion::Restart(Restart { previous, height, block, ledger, writes_off }))
@@ -157,7 +182,10 @@ impl Survey {
             halt.or((it.answered_height > own.height)
                 .then_some(Objection::LostBlock(id, it.answered_height)))
         };
-        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch);
+        let doubter = self.alike(own, without).find(|(_, it)| !it.holds_rows);
+        let dispute =
+            self.unchecked_row(own, without).and(doubter).map(|it| Objection::Disputed(it.0));
+        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch).or(dispute);
         self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
     }
 
@@ -166,14 +194,42 @@ impl Survey {
     /// Emptied folders fetch their ledger from any other. So with no original it does not help that
     /// the copy is left out, or has been stopped.
     fn copies(&self, without: &BTreeSet<GuardianId>) -> Option<Objection> {
-        let originals = self.heeded(without).filter(|it| it.1.provenance == Provenance::Original);
-        let (originals, needed) = (originals.count(), self.originals_min);
+        let (originals, needed) = (self.count_originals(without), self.originals_min);
         match self.heeded(without).find(|(_, it)| it.provenance == Provenance::Copy) {
             Some((guardian, _)) if originals < needed => {
                 Some(Objection::Copies { guardian, originals, needed })
             }
             _ => (originals == 0).then_some(Objection::NoOriginal),
         }
+    }
+
+    /// Why a loss cannot be ruled out, though there is no sign of one.
+    fn risk(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<Objection> {
+        let (originals, needed) = (self.count_originals(without), self.originals_min);
+        let few = (originals < needed).then_some(Objection::FewOriginals { originals, needed });
+        few.or_else(|| self.unchecked_row(own, without).map(Objection::UncheckedRow))
+    }
+
+    /// The height of a row that neither `own` nor any guardian with the same ledger has found in it.
+    fn unchecked_row(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<u64> {
+        let is_found = |height| {
+            self.alike(own, without)
+                .any(|(_, it)| it.holds_rows && !it.unchecked_rows.contains(height))
+        };
+        own.unchecked_rows.iter().find(|height| !is_found(height)).copied()
+    }
+
+    /// Those that end at the same block as `own`, and so have the same history.
+    fn alike(
+        &self,
+        own: &Inventory,
+        without: &BTreeSet<GuardianId>,
+    ) -> impl Iterator<Item = (GuardianId, &Inventory)> {
+        self.heeded(without).filter(|(_, it)| it.block == own.block)
+    }
+
+    fn count_originals(&self, without: &BTreeSet<GuardianId>) -> usize {
+        self.heeded(without).filter(|it| it.1.provenance == Provenance::Original).count()
     }
 
     /// Who has the longest ledger, and its height.
@@ -243,6 +299,7 @@ mod tests {
                 holds_rows: true,
                 halted_for: None,
                 provenance: Provenance::Original,
+                unchecked_rows: Vec::new(),
             };
             change(id.0, &mut it);
             (id, it)
@@ -253,10 +310,28 @@ mod tests {
 
     fn restart(survey: &Survey, accept_loss: bool, without: &[u8]) -> Result<u64, Objection> {
         let without = without.iter().copied().map(GuardianId).collect();
-        match survey.restart(GuardianId(0), &Choices { accept_loss, without })? {
+        match survey
+            .restart(GuardianId(0), &Choices { accept_loss, accept_risk: false, without })?
+        {
             Motion::Restart(restart) => Ok(restart.height),
             other => panic!("{other:?}"),
         }
+    }
+
+    fn restart_at_risk(survey: &Survey) -> Result<Motion, Objection> {
+        survey.restart(GuardianId(0), &Choices { accept_risk: true, ..Choices::default() })
+    }
+
+    const ONE_ORIGINAL: Objection = Objection::FewOriginals { originals: 1, needed: 2 };
+
+    #[test]
+    fn at_most_f_originals_are_a_risk_whose_acceptance_writes_nothing_off() {
+        let survivor = survey(true, &[6; 4], |id, it| {
+            it.provenance = if id == 3 { Provenance::Original } else { Provenance::Blank };
+        });
+        assert_eq!(restart(&survivor, false, &[]), Err(ONE_ORIGINAL));
+        assert_eq!(restart(&survivor, true, &[]), Ok(6));
+        assert!(matches!(restart_at_risk(&survivor), Ok(Motion::Restart(it)) if !it.writes_off));
     }
 
     /// W14 of the model.
@@ -313,14 +388,34 @@ mod tests {
         };
         let copies = Objection::Copies { guardian: GuardianId(3), originals: 1, needed: 2 };
         let one = of([Original, Blank, Blank, Copy]);
-        assert_eq!(restart(&one, false, &[]), Err(copies));
+        assert_eq!(restart(&one, false, &[]), Err(copies.clone()));
+        assert_eq!(restart_at_risk(&one), Err(copies));
         assert_eq!(restart(&one, true, &[]), Ok(6));
-        assert_eq!(restart(&one, false, &[3]), Ok(6));
+        assert_eq!(restart(&one, false, &[3]), Err(ONE_ORIGINAL));
         assert_eq!(restart(&of([Blank; 4]), false, &[]), Err(Objection::NoOriginal));
         let survivor = of([Blank, Blank, Blank, Original]);
-        assert_eq!(restart(&survivor, false, &[]), Ok(6));
         assert_eq!(restart(&survivor, false, &[3]), Err(Objection::NoOriginal));
         assert_eq!(restart(&of([Copy, Copy, Original, Original]), false, &[]), Ok(6));
+    }
+
+    #[test]
+    fn a_row_that_was_jumped_over_takes_the_word_of_a_guardian_with_the_same_ledger() {
+        let beside = |height, last: fn(&mut Inventory)| {
+            survey(true, &[6, 6, 6, height], |id, it| match id {
+                3 => last(it),
+                _ => it.unchecked_rows = vec![5],
+            })
+        };
+        let unchecked = Err(Objection::UncheckedRow(5));
+        assert_eq!(restart(&beside(6, |it| it.unchecked_rows = vec![4]), false, &[]), Ok(6));
+        assert_eq!(restart(&beside(6, |_| ()), false, &[3]), unchecked);
+        assert_eq!(restart(&beside(5, |_| ()), false, &[]), unchecked);
+        let all = beside(6, |it| it.unchecked_rows = vec![5]);
+        assert_eq!(restart(&all, false, &[]), unchecked);
+        assert!(restart_at_risk(&all).is_ok());
+        let disputed = beside(6, |it| it.holds_rows = false);
+        assert_eq!(restart_at_risk(&disputed), Err(Objection::Disputed(GuardianId(3))));
+        assert_eq!(restart(&disputed, false, &[3]), unchecked);
     }
 
     #[test]

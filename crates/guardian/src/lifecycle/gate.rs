@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     lineage::{BlockId, Fit, Lineage},
-    securing::{Anchored, provenance},
+    securing::{Anchored, OwnRow, provenance},
 };
 use crate::{Error, era::Provenance};
 
@@ -107,17 +107,18 @@ impl Testimony<'_> {
                 Fit::Ahead if height > furthest => {
                     (furthest, verdict) = (height, Err(Wait::Block { height, witness }));
                 }
-                Fit::Ahead | Fit::Contained => {}
+                Fit::Ahead | Fit::Contained | Fit::Unknown => {}
             }
         }
         // Both may be stale, since a guardian that cannot reach the reserve goes on.
         // A row may be ahead of what a kill left in the log, and a run file never is.
-        let own_row = self.own_row().filter(|_| opener == Witness::Reserve);
+        let own_row = self.own_row().filter(|it| opener == Witness::Reserve || it.is_anchored);
         let folder = provenance(self.origin, (self.eras.current(), lineage.height()), own_row);
+        let has_row = own_row.is_some_and(|it| it.height > 0);
         Ok(match verdict {
             Ok(_) if folder == Provenance::Copy => Err(Wait::Copy),
             // The guardian has answered from another folder, maybe beyond its row.
-            Ok(_) if folder == Provenance::Blank && own_row > Some(0) => Err(Wait::Copy),
+            Ok(Witness::Reserve) if folder == Provenance::Blank && has_row => Err(Wait::Copy),
             Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
                 Err(Wait::ReserveCopy)
             }
@@ -132,9 +133,23 @@ impl Testimony<'_> {
     ) -> Result<bool, Error> {
         let mut holds = self.rows.is_some_and(|it| it.is_frozen && it.era == self.eras.current());
         for block in self.secured() {
-            holds = holds && lineage.fit(block).await? == Fit::Contained;
+            holds = holds && matches!(lineage.fit(block).await?, Fit::Contained | Fit::Unknown);
         }
         Ok(holds)
+    }
+
+    /// The heights of the frozen rows that the ledger has passed, and cannot compare with its own blocks.
+    pub async fn unchecked_rows(
+        &self,
+        lineage: &Lineage<impl commonware_runtime::Storage>,
+    ) -> Result<Vec<u64>, Error> {
+        let mut heights = Vec::new();
+        for block in self.blocks().filter(|_| self.rows.is_some_and(|it| it.is_frozen)) {
+            if lineage.fit(BlockId::of(&block.anchor())).await? == Fit::Unknown {
+                heights.push(block.height());
+            }
+        }
+        Ok(heights)
     }
 
     /// The highest block in the rows. After a power cut, nobody else may know that it is final.
@@ -147,8 +162,8 @@ impl Testimony<'_> {
         self.run_file.is_none() && self.rows.is_some_and(|it| !it.has_opened && it.rows.is_empty())
     }
 
-    fn own_row(&self) -> Option<u64> {
-        self.rows.map(|rows| rows.height_of(self.me))
+    fn own_row(&self) -> Option<OwnRow> {
+        self.rows.map(|rows| OwnRow::among(rows, self.me))
     }
 
     /// The blocks of the rows, and the one at which the era began.

@@ -10,7 +10,8 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Anchoring, Folder, Origin};
 use harbormint_ordering::{Handle, Status};
-use harbormint_protocol::Era;
+use harbormint_protocol::{Era, GuardianId};
+use harbormint_reserve::Rows;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
@@ -22,23 +23,40 @@ use crate::{
 };
 
 /// The era in which the folder was anchored, a height that its log had durably reached, and what it
-/// counts as until that era ends. Until it is anchored, they are those of this start, or of the first
-/// if it was empty then.
+/// counts as until that era ends. Until it is anchored: the era and the height that it has come with, and
+/// what it counts as unless its guardian's row vouches for it.
 pub(crate) type Anchored = (Era, u64, Provenance);
+
+/// What the reserve says of this guardian.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnRow {
+    /// How far it has come, or 0 if it has no row.
+    pub height: u64,
+    /// Whether its data folder had an anchor by then.
+    pub is_anchored: bool,
+}
+
+impl OwnRow {
+    pub fn among(rows: &Rows, me: GuardianId) -> Self {
+        let is_anchored = rows.of(me).is_some_and(|row| row.anchored.is_some());
+        Self { height: rows.height_of(me), is_anchored }
+    }
+}
 
 /// What a folder of this `origin` is, once its ledger has come to `height` in `era`.
 ///
-/// `own_row` is how far the reserve says that this guardian has come, if it has answered.
+/// `own_row` is `None` until the reserve has answered.
 pub(crate) fn provenance(
     origin: Origin<Anchored>,
     (era, height): (Era, u64),
-    own_row: Option<u64>,
+    own_row: Option<OwnRow>,
 ) -> Provenance {
     match origin {
         Origin::Unanchored((_, 0, _)) => Provenance::Blank,
         // An earlier release wrote it. What it has fetched in this run does not count.
-        Origin::Unanchored((its_era, brought, _)) => match own_row {
-            Some(row) if row > brought || row > 0 && its_era != era => Provenance::Copy,
+        Origin::Unanchored((its_era, brought, otherwise)) => match own_row {
+            Some(row) if row.is_anchored || row.height > brought => otherwise,
+            Some(row) if row.height > 0 && its_era != era => otherwise,
             Some(_) => Provenance::Original,
             None => Provenance::Blank,
         },
@@ -88,12 +106,17 @@ impl<E: Runtime> Securing<E> {
         ordering: &Handle<Checked>,
         metrics: Arc<Metrics>,
     ) -> Result<Self, Error> {
-        let brought = (era, ordering.recalled_height(), Provenance::Blank);
-        let (anchor, ordering) =
-            (Anchoring::open(&context, folder, brought).await?, ordering.status());
+        let brought = |otherwise| (era, ordering.recalled_height(), otherwise);
+        let has_voted = harbormint_ordering::has_voted(&context).await?;
+        let (anchor, ordering) = (
+            Anchoring::open(&context, folder, brought(Provenance::Blank)).await?,
+            ordering.status(),
+        );
         let origin = match anchor.origin()? {
             // The release that wrote it may have served from it again since then.
-            Origin::Unanchored((_, 1.., _)) => Origin::Unanchored(brought),
+            Origin::Unanchored((_, 1.., _)) => Origin::Unanchored(brought(Provenance::Copy)),
+            // It came empty. To fetch blocks takes no vote, so a gate has opened for it since.
+            Origin::Unanchored(_) if has_voted => Origin::Unanchored(brought(Provenance::Blank)),
             origin => origin,
         };
         let anchor = AsyncMutex::new((anchor, None));
@@ -139,7 +162,7 @@ impl<E: Runtime> Securing<E> {
     }
 
     /// Makes this folder the original of the next era. In this one it stays what it is.
-    pub(super) async fn anchor_for_next_era(&self, own_row: u64) -> Result<(), Error> {
+    pub(super) async fn anchor_for_next_era(&self, own_row: OwnRow) -> Result<(), Error> {
         let (anchor, _) = &mut *self.anchor.lock().await;
         let provenance = match anchor.origin()? {
             Origin::Original(_) => return Ok(()),

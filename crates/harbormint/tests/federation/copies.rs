@@ -308,8 +308,7 @@ fn a_signed_restart_from_the_only_backup_takes_an_accepted_loss_though_that_is_l
 
 /// Guardian 3 and the reserve miss a receipt, and then its three signers lose their disks.
 #[test]
-fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_loss_is_accepted() {
-    let mut is_lost = false;
+fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_risk_is_accepted() {
     with_federation(4, async |local, member| {
         let spent = member.deposit(&[3]).await;
         secure(local, &member).await;
@@ -323,14 +322,14 @@ fn a_signed_restart_from_one_original_loses_no_receipt_unless_the_loss_is_accept
         start(local, ALL);
 
         (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
-        let ask = || recover(local, 0, "restart 0");
-        wait_until(|| ask().err().is_none_or(|said| said.contains("--accept-loss")));
-        if !ask().is_err_and(|said| said.contains("--accept-loss")) {
-            restart(local, 0, ALL, "");
-            is_lost = member.are_spent(&spent).await == [false];
+        for operator in ALL {
+            wait_until(|| {
+                let said = recover(local, operator, "restart 0").expect_err("it is approved");
+                said.contains("takes 2 original folders") && said.contains("--accept-risk")
+            });
         }
+        restart(local, 0, ALL, "--accept-risk");
     });
-    harbormint_known_bug::fails(210, "unspent again", || assert!(!is_lost, "it is unspent again"));
 }
 
 #[test]
@@ -352,7 +351,6 @@ fn backups_without_the_record_of_their_anchor_stay_closed() {
     });
 }
 
-/// The earlier release serves, and leaves the record of the first try as it is.
 #[test]
 fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
     with_federation(4, async |local, member| {
@@ -364,21 +362,48 @@ fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
         wait_at_gate(local, ALL, |wait| wait == Wait::Reserve);
         stop(local, ALL);
         copy_all(local, "", "old");
-
-        local.start_all().unwrap();
-        secure(local, &member).await;
-        local.settled_status().unwrap();
-        power_off(local);
-        for data in local.guardians().map(|node| local.layout().data(node)) {
-            ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
-            fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
-        }
-        local.start_all().unwrap();
+        serve_and_upgrade_again(local, &member).await;
     });
 }
 
-/// Makes each folder what a release without anchors would have left.
-fn forget_anchors(local: &Local) {
+#[test]
+fn true_folders_open_at_an_upgrade_that_was_first_tried_while_they_were_empty() {
+    with_federation(4, async |local, member| {
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        power_off(local);
+        move_all(local, "", "true");
+        start(local, ALL);
+        let is_held = |node| local.status(node).is_ok_and(|it| is_held_back(it.phase));
+        wait_until(|| local.guardians().all(is_held));
+        stop(local, ALL);
+        move_all(local, "", "old");
+        move_all(local, "true", "");
+        serve_and_upgrade_again(local, &member).await;
+    });
+}
+
+/// The earlier release leaves the record of the first try as it is in the folders named "old".
+async fn serve_and_upgrade_again(local: &mut Local, member: &Member) {
+    local.start_all().unwrap();
+    secure(local, member).await;
+    local.settled_status().unwrap();
+    power_off(local);
+    for data in local.guardians().map(|node| local.layout().data(node)) {
+        ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
+        fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
+    }
+    forget_anchors_in_rows(local);
+    assert!(opens(local), "the true folders count as copies");
+}
+
+fn forget_anchors_in_rows(local: &mut Local) {
+    change_reserve(local, "UPDATE guardian_rows SET row = substr(row, 1, length(row) - 64)");
+}
+
+/// Makes each folder and row what a release without anchors would have left.
+fn forget_anchors(local: &mut Local) {
+    forget_anchors_in_rows(local);
     for data in local.guardians().map(|node| local.layout().data(node)) {
         ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
         let standing = fs::read_dir(data.join("ordering-standing")).unwrap().flatten();
@@ -388,36 +413,70 @@ fn forget_anchors(local: &Local) {
     }
 }
 
-/// The backups reach every row, as when no request comes between the upgrade and the reserve's outage.
+/// No request comes between the upgrade and the reserve's outage, so the backups mostly reach every row.
 #[test]
 fn backups_of_a_release_without_anchors_stay_closed_once_their_originals_have_been_upgraded() {
-    harbormint_known_bug::fails(432, "a note is spent twice", || {
-        with_federation(4, async |local, member| {
-            let (spent, other) = (member.deposit(&[3]).await, member.deposit(&[3]).await);
-            local.kill(Node::Reserve).unwrap();
-            // Without a later change, a kill may leave a log behind its guardian's row.
-            member.reissue(&other).await;
-            local.settled_status().unwrap();
-            stop(local, ALL);
-            copy_all(local, "", "old");
+    with_federation(4, async |local, member| {
+        let spent = back_up_without_anchors(local, &member).await;
+        local.start_all().unwrap();
+        wait_until(|| count_unsecured(local) == 0);
+        local.kill(Node::Reserve).unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        move_all(local, "", "true");
+        copy_all(local, "old", "");
+        local.start(Node::Reserve).unwrap();
+        for _ in 0..2 {
             start(local, ALL);
-            member.reissue(&spent).await;
-            power_off(local);
-            empty(local, ALL);
-            copy_all(local, "old", "");
-            forget_anchors(local);
-            local.start(Node::Reserve).unwrap();
-            start(local, ALL);
-            let phase = |number| local.status(guardian(number)).map(|it| it.phase).ok();
-            let all_are = |it| ALL.map(phase).all(|phase| phase == Some(it));
-            wait_until(|| all_are(Phase::Waiting(Wait::Copy)) || all_are(Phase::Live));
-            if !all_are(Phase::Waiting(Wait::Copy)) {
-                member.reissue(&spent).await;
-                panic!("a note is spent twice");
-            }
             assert_stay_closed(local, &member, &spent).await;
-        });
+            power_off(local);
+        }
+        empty(local, ALL);
+        move_all(local, "true", "");
+        local.start_all().unwrap();
+        assert_eq!(member.are_spent(&spent).await, [true]);
     });
+}
+
+#[test]
+fn backups_of_a_release_without_anchors_stay_closed_though_the_reserve_has_missed_the_upgrade() {
+    let mut is_lost = false;
+    with_federation(4, async |local, member| {
+        let spent = back_up_without_anchors(local, &member).await;
+        start(local, ALL);
+        member.reissue(&spent).await;
+        power_off(local);
+        empty(local, ALL);
+        copy_all(local, "old", "");
+        local.start(Node::Reserve).unwrap();
+        is_lost = opens(local);
+        if is_lost {
+            member.reissue(&spent).await;
+        }
+    });
+    harbormint_known_bug::fails(432, "spent twice", || assert!(!is_lost, "it is spent twice"));
+}
+
+/// Starts all guardians. Returns whether they open, or else wait as copies.
+fn opens(local: &mut Local) -> bool {
+    start(local, ALL);
+    let phase = |number| local.status(guardian(number)).map(|it| it.phase).ok();
+    let all_are = |it| ALL.map(phase).all(|phase| phase == Some(it));
+    wait_until(|| all_are(Phase::Waiting(Wait::Copy)) || all_are(Phase::Live));
+    all_are(Phase::Live)
+}
+
+/// Leaves the servers off, with folders and backups of an earlier release. Returns unspent notes.
+async fn back_up_without_anchors(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let (notes, other) = (member.deposit(&[3]).await, member.deposit(&[3]).await);
+    local.kill(Node::Reserve).unwrap();
+    // Without a later change, a kill may leave a log behind its guardian's row.
+    member.reissue(&other).await;
+    local.settled_status().unwrap();
+    stop(local, ALL);
+    forget_anchors(local);
+    copy_all(local, "", "old");
+    notes
 }
 
 /// Leaves the reserve and the guardians off. Returns notes whose spend no row or folder holds.

@@ -21,7 +21,12 @@ fn id(at: (u64, u8)) -> BlockId {
 
 fn rows(blocks: &[(u64, u8)]) -> Rows {
     let signature = Signature([0; 64]);
-    let row = |(id, at): (u8, &_)| Row { guardian: GuardianId(id), block: block(*at), signature };
+    let row = |(id, at): (u8, &_)| Row {
+        guardian: GuardianId(id),
+        block: block(*at),
+        signature,
+        anchored: None,
+    };
     let rows = (0..).zip(blocks).map(row).collect();
     Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows, is_copy: false }
 }
@@ -79,15 +84,12 @@ fn a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it() {
 }
 
 #[test]
-fn a_restart_objects_to_a_row_of_another_history_that_the_ledger_has_jumped_over() {
-    harbormint_known_bug::fails(206, "it passes for its own", || {
-        deterministic::Runner::default().start(async |context| {
-            let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
-            [0, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
-            let frozen = Rows { is_frozen: true, ..rows(&[(5, THEIRS)]) };
-            let holds = heard(None, Some(&frozen)).holds_frozen_rows(&lineage).await;
-            assert!(!holds.unwrap(), "it passes for its own");
-        });
+fn a_frozen_row_that_the_ledger_has_jumped_over_is_told_to_the_operators() {
+    deterministic::Runner::default().start(async |context| {
+        let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
+        [0, 10].into_iter().for_each(|height| lineage.extend(id((height, OURS))));
+        let frozen = Rows { is_frozen: true, ..rows(&[(5, THEIRS), (10, OURS)]) };
+        assert_eq!(heard(None, Some(&frozen)).unchecked_rows(&lineage).await.unwrap(), [5]);
     });
 }
 
@@ -112,7 +114,7 @@ fn rows_that_have_been_heard_overrule_a_stale_run_file() {
 fn only_a_fresh_block_opens_a_copy() {
     let rows = rows(&[(9, OURS)]);
     for (origin, verdict) in [
-        (Origin::Unanchored((Era::FIRST, 9, Provenance::Blank)), Ok(Reserve)),
+        (Origin::Unanchored((Era::FIRST, 9, Provenance::Copy)), Ok(Reserve)),
         (Origin::Original((Era::FIRST, 10, Provenance::Original)), Ok(Reserve)),
         (Origin::Original((Era([1; 32]), 11, Provenance::Original)), Ok(Reserve)),
         (Origin::Original((Era::FIRST, 11, Provenance::Original)), Err(Wait::Copy)),
@@ -132,12 +134,27 @@ fn only_a_fresh_block_opens_a_copy() {
 fn the_rows_open_a_folder_without_an_anchor_only_if_it_came_with_its_guardians_row() {
     let rows = rows(&[(8, OURS), (10, OURS)]);
     for (brought, verdict) in [(0, Err(Wait::Copy)), (7, Err(Wait::Copy)), (8, Ok(Reserve))] {
-        let origin = Origin::Unanchored((Era::FIRST, brought, Provenance::Blank));
+        let origin = Origin::Unanchored((Era::FIRST, brought, Provenance::Copy));
         let with = |file| Testimony { origin, ..heard(file, Some(&rows)) };
         assert_eq!(judge(10, with(None)), verdict, "{brought}");
         assert_eq!(judge(10, with(Some((10, OURS)))), Ok(RunFile));
         assert_eq!(judge(10, Testimony { me: GuardianId(2), ..with(None) }), Ok(Reserve));
     }
+}
+
+#[test]
+fn a_folder_without_an_anchor_is_a_copy_if_its_guardians_row_came_from_one_with() {
+    let mut rows = rows(&[(8, OURS), (8, OURS)]);
+    rows.rows[0].anchored = Some(Signature([0; 64]));
+    let with = |brought, file| Testimony {
+        origin: Origin::Unanchored((Era::FIRST, brought, Provenance::Copy)),
+        ..heard(file, Some(&rows))
+    };
+    let file = Some((8, OURS));
+    assert_eq!(judge(10, with(10, None)), Err(Wait::Copy));
+    assert_eq!(judge(10, with(10, file)), Err(Wait::Copy));
+    assert_eq!(judge(10, with(0, file)), Ok(RunFile));
+    assert_eq!(judge(10, Testimony { me: GuardianId(1), ..with(10, None) }), Ok(Reserve));
 }
 
 #[test]
