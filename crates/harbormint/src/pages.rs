@@ -29,6 +29,13 @@ pub fn parse_url(text: &str) -> Result<Url> {
         .context("expected an address such as http://localhost:7402")
 }
 
+/// The address without its user name and password, so that it can be shown.
+pub fn without_login(url: &Url) -> Url {
+    let mut url = url.clone();
+    _ = (url.set_password(None), url.set_username(""));
+    url
+}
+
 /// [`ask`], for a command that has no runtime and asks one server. It soon says if that is silent.
 pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -36,6 +43,7 @@ pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -
         if let Ok(page) = timeout(SLOW, &mut page).await {
             return page;
         }
+        let url = without_login(&parse_url(url)?);
         eprintln!("{url} has not answered in {SLOW:?}. It is paused, overloaded or out of reach.");
         page.await
     })
@@ -48,7 +56,8 @@ pub async fn ask<T: DeserializeOwned>(
     password: Option<&str>,
     patience: Duration,
 ) -> Result<T> {
-    let url = String::from(parse_url(url)?);
+    let url = parse_url(url)?;
+    let url = String::from(if password.is_some() { without_login(&url) } else { url });
     let http = tls::client_for([&*url]).timeout(TIMEOUT).read_timeout(patience).build()?;
     let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
     if password.is_some() {

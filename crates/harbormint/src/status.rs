@@ -54,12 +54,16 @@ const NAME_CHARS_MAX: usize = 32;
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let (overview, password) =
-            self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
+        let (overview, password) = self
+            .fetch()
+            .with_context(|| format!("cannot ask {}", pages::without_login(&self.url)))?;
         let mut out = io::stdout().lock();
         if self.link {
             let mut link = self.url;
-            _ = (link.set_username("operator"), link.set_password(password.as_deref()));
+            // `Url` escapes all else, but takes a `%` for the start of an escape.
+            if let Some(password) = password.map(|it| it.replace('%', "%25")) {
+                _ = (link.set_username("operator"), link.set_password(Some(&password)));
+            }
             writeln!(out, "{link}")?;
             return Ok(ExitCode::SUCCESS);
         }
@@ -72,7 +76,7 @@ impl Command {
         Ok(if overview.health == Health::Failing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 
-    /// Also returns the password that it took.
+    /// Also returns the password that it took, unless that is the URL's own.
     fn fetch(&self) -> Result<(Overview, Option<String>)> {
         let ask = |password: Option<String>| match pages::get(
             self.url.as_str(),

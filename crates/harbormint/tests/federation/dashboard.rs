@@ -146,6 +146,34 @@ fn with_no_password_set_a_proxy_is_refused_and_the_operators_link_gets_in() {
 }
 
 #[test]
+fn a_link_holds_any_password_and_no_error_shows_it() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
+    let file = folder.path().join("password").display().to_string();
+    fs::write(&file, "sesame %41%ff% :@/?#+é").unwrap();
+    local.command_line(guardian(0)).extend(["--dashboard-password-file", &file].map(Into::into));
+    local.start(guardian(0)).unwrap();
+    let link = until_shown(&local, &["--link", "--password-file", &file], "operator:sesame");
+    let follow = |link: &str, options: &[&str]| {
+        let output = Command::new(PROGRAM).args(["status", link]).args(options).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let link = link.lines().find(|line| line.contains("sesame")).unwrap();
+    let shown = follow(link, &[]);
+    assert!(shown.contains("as seen by"), "{shown}");
+    assert!(follow(link, &["--link"]).starts_with(link));
+    let outdated = link.replace("sesame", "sesame2");
+    assert!(follow(&outdated, &["--link", "--password-file", &file]).starts_with(link));
+
+    let refused = follow(&outdated, &[]);
+    assert!(refused.contains("give its password") && !refused.contains("sesame"), "{refused}");
+    local.pause(guardian(0)).unwrap();
+    let silent = follow(link, &[]);
+    assert!(silent.contains("has not answered") && !silent.contains("sesame"), "{silent}");
+}
+
+#[test]
 fn status_shows_amounts_in_the_mints_unit_and_a_wind_down() {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
