@@ -21,6 +21,22 @@ const DISTRUSTED: &str = "this disk is empty or old";
 const UNRECOGNISABLE: usize = 2;
 
 #[test]
+fn votes_that_vanish_under_a_guardian_stop_it_with_a_message() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        let data = stage.data(3);
+        fs::rename(data.join("ordering-votes"), data.with_extension("votes")).unwrap();
+        stage.under_load(|stage| {
+            let last = stage.wait_until_stopped(3);
+            let tells = ["error: ", "ordering-votes", "start the guardian again"];
+            assert!(tells.iter().all(|it| last.contains(it)), "{last}");
+            stage.start(&[3]);
+        });
+        stage.rely_on(3);
+    });
+}
+
+#[test]
 fn rotten_and_missing_segments_are_found_at_the_start() {
     play(4, SHORT_EPOCHS, |stage| {
         let past = stage.segment(3, stage.past);

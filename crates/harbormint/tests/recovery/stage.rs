@@ -91,8 +91,13 @@ impl Stage {
 
     /// Starts a guardian that is to stop by itself, and returns the last line of its log.
     pub fn last_words(&mut self, guardian: u8) -> String {
-        let since = Instant::now();
         self.launch(guardian);
+        self.wait_until_stopped(guardian)
+    }
+
+    /// Returns the last line of its log.
+    pub fn wait_until_stopped(&mut self, guardian: u8) -> String {
+        let since = Instant::now();
         while self.local.take_ended() != [node(guardian)] {
             assert!(since.elapsed() < PATIENCE, "guardian {guardian} did not stop");
             thread::sleep(Duration::from_millis(20));

@@ -90,10 +90,7 @@ impl<E: Runtime> Storage for FusedDisk<E> {
             self.watermark.forget(view).await;
             self.fuse.pass(self.stock.prune(view).await).await?;
         }
-        match self.inner.remove(partition, name).await {
-            missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,
-            removed => self.fuse.pass(removed).await,
-        }
+        self.fuse.pass(self.inner.remove(partition, name).await).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {

@@ -34,6 +34,9 @@ impl Fuse {
         let (report, mut reported) = mpsc::channel(1);
         let blown = async move {
             match reported.recv().await {
+                Some(cause @ (Error::BlobMissing(..) | Error::PartitionMissing(_))) => {
+                    Err(crate::Error::damaged("the vote journal", cause))
+                }
                 Some(cause) => Err(crate::Error::disk(format_args!("the vote journal: {cause}"))),
                 // The engine has ended, and its own task says why.
                 None => std::future::pending().await,
