@@ -109,7 +109,11 @@ def run(
         if not plan.loses_history:
             with _noting(failures), processes(per_core=2) as pool:
                 probe.revisit(running.part, pool)
-                (probe.copy_pages if plan.is_beyond_f else probe.visit)(running.part)
+                if plan.is_beyond_f:
+                    mishaps.expect_closed_keyset(running)
+                    probe.copy_pages(running.part)
+                else:
+                    probe.visit(running.part)
         for logs in list(folder.glob("*/logs")):
             shutil.copytree(logs, folder / "logs")
     if not plan.is_beyond_f:

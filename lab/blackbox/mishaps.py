@@ -4,6 +4,7 @@ import json
 import math
 import os
 import signal
+import time
 import tomllib
 from pathlib import Path
 from threading import Event
@@ -43,6 +44,17 @@ def leak_keys(ended: Event, bench: Bench, at_s: int):
     # It runs beside the generator, so its times compare only with the watcher's.
     with Writer(part, "thief", ".watch") as writer:
         Member(federation, Client(writer, client.gateways(part))).overdraw(mint_key)
+
+
+def expect_closed_keyset(bench: Bench) -> None:
+    """Every server must fail `/ready`, for the closed keyset and for nothing else."""
+    guardians = bench.part.federation.urls
+    for url in *guardians, *client.gateways(bench.part):
+        is_closed = _is_closed_guardian if url in guardians else _is_closed_gateway
+        deadline = time.monotonic() + client.PATIENCE_S
+        while not is_closed(url):
+            assert time.monotonic() < deadline, f"{url} says {client.call(f'{url}/ready')}"
+            time.sleep(0.2)
 
 
 def expect_halt(ended: Event, bench: Bench, from_s: int):
@@ -85,6 +97,18 @@ def weigh_logs(ended: Event, bench: Bench):
             except FileNotFoundError:
                 continue
     print(f"largest ordering log: {largest / 1e6:.0f} MB")
+
+
+def _is_closed_guardian(url: str) -> bool:
+    status, answer = client.call(f"{url}/ready")
+    readiness = json.loads(client.demand(f"{url}/status"))["readiness"]
+    return status == 503 and b"a keyset is closed" in answer and readiness["obstacle"] is None
+
+
+def _is_closed_gateway(url: str) -> bool:
+    """It counts the ready guardians only if it reaches a quorum."""
+    status, answer = client.call(f"{url}/ready")
+    return status == 503 and b": 0 guardians are ready" in answer
 
 
 def _is_halted(url: str) -> bool:

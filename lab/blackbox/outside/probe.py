@@ -59,7 +59,15 @@ def visit(part: Part):
     """Uses the mint as a member would, and copies what the guardians and the reserve publish."""
     with Writer(part, "visit", ".probe") as writer:
         Member(part.federation, Client(writer, client.gateways(part))).live()
+    expect_ready(part)
     copy_pages(part)
+
+
+def expect_ready(part: Part):
+    with Writer(part, "ready", ".probe") as writer:
+        caller = Client(writer, client.gateways(part))
+        for url in *part.federation.urls, *caller.gateways:
+            caller.fetch(f"{url}/ready")
 
 
 def copy_pages(part: Part):
@@ -67,10 +75,8 @@ def copy_pages(part: Part):
     with Writer(part, "pages", ".probe") as writer:
         caller = Client(writer, client.gateways(part))
         for url in federation.urls:
-            for page in ("ready", "federation", "proofs", f"report/{secrets.token_hex(32)}"):
+            for page in ("federation", "proofs", f"report/{secrets.token_hex(32)}"):
                 caller.fetch(f"{url}/{page}")
-        for url in caller.gateways:
-            caller.fetch(f"{url}/ready")
         caller.fetch(f"{federation.reserve_url}/mints/{federation.id.hex()}/payouts")
         after = 0
         while True:
