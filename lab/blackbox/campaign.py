@@ -29,10 +29,11 @@ ROOT = Path(__file__).parents[2]
 
 class Plan(NamedTuple):
     mishap: Callable | None = None
-    # Beyond f, the bench's own verdict is left aside, and no new member can be served at the end.
+    # Beyond f, the bench's own verdict is left aside.
     is_beyond_f: bool = False
-    # Then the mint must halt, and the rules named below do not hold.
-    loses_history: bool = False
+    # Then no new member can be served at the end.
+    closes_keyset: bool = False
+    excused_rule: str | None = None
 
 
 PLANS = {
@@ -44,22 +45,14 @@ PLANS = {
     "replays": Plan(),
     "epochs": Plan(),
     "window": Plan(),
-    "overdraft": Plan(partial(mishaps.leak_keys, at_s=10), is_beyond_f=True),
+    "overdraft": Plan(partial(mishaps.leak_keys, at_s=10), is_beyond_f=True, closes_keyset=True),
     "lost_history": Plan(
-        partial(mishaps.expect_halt, from_s=10), is_beyond_f=True, loses_history=True
+        partial(mishaps.return_true_folders, from_s=10, until_s=60),
+        is_beyond_f=True,
+        # No peer is left who knows better. The guardians say that they wait instead.
+        excused_rule="a guardian says that it has lost its disk if that was emptied or rolled back",
     ),
 }
-
-EXCUSED_BY_LOST_HISTORY = (
-    "no guardian halts for lost history",
-    "every valid request ends in a receipt or a final refusal",
-    # Nobody is left who knows better, until a receipt from the lost time turns up.
-    "a guardian says that it has lost its disk if that was emptied or rolled back",
-    "nor does a guardian whose disk was emptied or rolled back",
-    # The last receipts may die with the guardians, and a halted mint does not give them again.
-    "the signed heads follow from the receipts, position by position",
-    "the ledger has no change but the members' requests, and one acknowledgement for each payout",
-)
 
 
 def main():
@@ -106,14 +99,13 @@ def run(
         note_harm = partial(mishaps.note_harmed_disks, workload=workload)
         with _noting(failures), _meanwhile(running, note_harm, mishaps.weigh_logs, plan.mishap):
             assert running.wait_for_end_of_run(), "the bench did not finish its run"
-        if not plan.loses_history:
-            with _noting(failures), processes(per_core=2) as pool:
-                probe.revisit(running.part, pool)
-                if plan.is_beyond_f:
-                    mishaps.expect_closed_keyset(running)
-                    probe.copy_pages(running.part)
-                else:
-                    probe.visit(running.part)
+        with _noting(failures), processes(per_core=2) as pool:
+            probe.revisit(running.part, pool)
+            if plan.closes_keyset:
+                mishaps.expect_closed_keyset(running)
+                probe.copy_pages(running.part)
+            else:
+                probe.visit(running.part)
         for logs in list(folder.glob("*/logs")):
             shutil.copytree(logs, folder / "logs")
     if not plan.is_beyond_f:
@@ -132,8 +124,7 @@ def check(plan: Plan, folder: Path, sample: int) -> list[str]:
     verdicts, figures = judge([folder / "digest"])
     (folder / "verdict.txt").write_text(report(verdicts, figures))
     print(*(f"{name}: {figure}" for name, figure in figures.items()), sep="\n")
-    excused = EXCUSED_BY_LOST_HISTORY if plan.loses_history else ()
-    return [str(it) for it in verdicts if it.breaches and it.rule not in excused]
+    return [str(it) for it in verdicts if it.breaches and it.rule != plan.excused_rule]
 
 
 @contextmanager

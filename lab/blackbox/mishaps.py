@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import shutil
 import signal
 import time
 import tomllib
@@ -18,7 +19,7 @@ from outside.member import Member
 from outside.record import Kind, Writer, now_us
 from outside.wire import U64
 
-HALT_S_MAX = 40
+NOTICE_S_MAX = 40
 DISK_FAULTS = "wipe_disk", "stale_disk", "rot", "behind"
 
 
@@ -57,22 +58,27 @@ def expect_closed_keyset(bench: Bench) -> None:
             time.sleep(0.2)
 
 
-def expect_halt(ended: Event, bench: Bench, from_s: int):
-    """All guardians must halt, say so, and answer nobody for the rest of the run."""
-    urls = bench.part.federation.urls
+def return_true_folders(ended: Event, bench: Bench, from_s: int, until_s: int) -> None:
+    """All guardians must wait, say why, and answer nobody, until their true folders are back."""
+    urls, deadline = bench.part.federation.urls, time.monotonic() + until_s
     ended.wait(from_s)
-    for waited_s in range(HALT_S_MAX):
-        if all(_is_halted(url) for url in urls):
-            print(f"all had halted {waited_s} s after second {from_s}")
+    for waited_s in range(NOTICE_S_MAX):
+        if all(_waits_for_lost_blocks(url) for url in urls):
+            print(f"all were waiting {waited_s} s after second {from_s}")
             break
         ended.wait(1)
     else:
-        raise AssertionError(f"not all guardians halted within {HALT_S_MAX} s")
-    while not ended.wait(0.2):
+        raise AssertionError(f"not all guardians were waiting within {NOTICE_S_MAX} s")
+    while not ended.wait(0.2) and time.monotonic() < deadline:
         for url in urls:
-            assert client.call(f"{url}/ready")[0] != 200, f"{url} is ready after a halt"
-            status, report = client.call(f"{url}/report/{'0' * 64}")
-            assert status != 200 or report[-65] == 1, f"{url} does not report its halt"
+            assert _waits_for_lost_blocks(url), f"{url} no longer waits"
+            status, _ = client.call(f"{url}/report/{'0' * 64}")
+            assert status != 200, f"{url} reports from an old folder"
+    with bench.stopped("guardian"):
+        for true in list(bench.folder.glob("*/discarded-*")):
+            data = true.parent / f"data/guardian-{true.name.rpartition('-')[2]}"
+            shutil.rmtree(data)
+            true.rename(data)
 
 
 def note_harmed_disks(ended: Event, bench: Bench, workload: Path):
@@ -111,9 +117,9 @@ def _is_closed_gateway(url: str) -> bool:
     return status == 503 and b": 0 guardians are ready" in answer
 
 
-def _is_halted(url: str) -> bool:
-    status, answer = client.call(f"{url}/status", timeout_s=1)
-    return status == 200 and "halted" in json.loads(answer)["phase"]
+def _waits_for_lost_blocks(url: str) -> bool:
+    status, answer = client.call(f"{url}/ready")
+    return status == 503 and b"which its ledger has not reached" in answer
 
 
 def _secret(key_file: bytes, public: str) -> Scalar:

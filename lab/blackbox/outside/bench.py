@@ -1,9 +1,11 @@
 """Runs a workload on this machine, and keeps its servers up for questions."""
 
 import os
+import select
+import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -16,6 +18,7 @@ class Bench:
 
     def __init__(self, process: subprocess.Popen, folder: Path):
         self.process, self.folder, self.record = process, folder, folder / "record"
+        self.restarted = ExitStack()
 
     @property
     def part(self) -> Part:
@@ -44,6 +47,23 @@ class Bench:
                         found.append(int(child))
         return found
 
+    @contextmanager
+    def stopped(self, command: str) -> Iterator[None]:
+        """Kills these servers, and then starts them as ours. The bench takes that for a crash."""
+        lines = {it: Path(f"/proc/{it}/cmdline").read_bytes() for it in self.servers(command)}
+        for server in lines:
+            ending = os.pidfd_open(server)
+            os.kill(server, signal.SIGKILL)
+            select.select([ending], [], [])
+            os.close(ending)
+        yield
+        [logs] = self.folder.glob("*/logs")
+        for server, line in lines.items():
+            with (logs / f"{command}-after-{server}.log").open("w") as log:
+                # It is tethered, so it ends when its input is closed.
+                words, pipe = line.split(b"\0")[:-1], subprocess.PIPE
+                self.restarted.push(subprocess.Popen(words, stdin=pipe, stdout=log, stderr=log))
+
 
 @contextmanager
 def running(
@@ -54,8 +74,10 @@ def running(
     command = [f"{program}-lab", "bench", workload, *folders, "--hold", *map(str, options)]
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=log) as process:
+        bench = Bench(process, folder)
         try:
-            yield Bench(process, folder)
+            with bench.restarted:
+                yield bench
         finally:
             printed, _ = process.communicate()
             if log:
