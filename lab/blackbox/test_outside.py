@@ -218,16 +218,21 @@ class DoctoredRecord(unittest.TestCase):
         )
         submit = "submit", submission
         collect = "collect", summary.inputs_digest + summary.terms.raw
+        refusal = None, None, None
         cases = [
             (203, [(*submit, True), (*collect, False)], 0),
             (201, [(*submit, True), (*collect, False)], 1),
             (203, [(*submit, False), (*collect, False)], 1),
             (203, [(*collect, False), (*submit, True)], 1),
+            (203, [(*submit, True), (*submit, False), refusal, (*collect, False)], 0),
+            (203, [(*submit, True), refusal, (*submit, False), (*collect, False)], 1),
         ]
         for case, (conflict, calls, breaches) in enumerate(cases):
             self.forger = Forger(original, scratch / f"{self.id()}-{case}", keys)
-            self.forger.add_outcome(b"\1" + id + bytes([conflict]))
-            for number, (path, body, is_answered) in enumerate(calls, 2**63):
+            for number, (path, body, is_answered) in enumerate([refusal, *calls], 2**63):
+                if not path:
+                    self.forger.add_outcome(b"\1" + id + bytes([conflict]))
+                    continue
                 url = f"http://gateway/{path}".encode()
                 self.forger.add(Kind.CALL, U64(number) + sized(url) + sized(body))
                 if is_answered:

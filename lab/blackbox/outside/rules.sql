@@ -224,12 +224,15 @@ FROM journal WHERE copy != -1 AND EXISTS (FROM journal WHERE copy = -1);
 -- 5: every valid request ends in a receipt or a final refusal
 -- A generator that drops an answer later asks only to collect it, which is in vain if a closed keyset refused it.
 -- So it may give up on such a request if its last submission was answered, and it has tried to collect since.
+-- A copy that went to a second gateway is dropped when the first one's refusal comes, and that is its answer.
 WITH submitted AS (
     SELECT clock, id, called_us, status FROM calls JOIN (SELECT DISTINCT body, id FROM sent) USING (body)
     LEFT JOIN responses USING (clock, number)),
 in_vain AS (
     SELECT g.* FROM gave_up g ASOF JOIN submitted s ON g.clock = s.clock AND g.id = s.id AND g.us >= s.called_us
-    WHERE status = 200 AND g.id IN (SELECT id FROM refusals WHERE conflict = 203)
+    WHERE (status = 200 OR status IS NULL AND EXISTS (
+        FROM refusals r WHERE r.clock = g.clock AND r.id = g.id AND r.us BETWEEN s.called_us AND g.us))
+    AND g.id IN (SELECT id FROM refusals WHERE conflict = 203)
     AND EXISTS (FROM collects c WHERE c.clock = g.clock AND c.id = g.id AND c.us BETWEEN s.called_us AND g.us))
 SELECT id, id IN (SELECT id FROM accepted UNION ALL SELECT id FROM refusals)
        AND id NOT IN (SELECT id FROM (FROM gave_up EXCEPT FROM in_vain)) AS kept
