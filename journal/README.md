@@ -96,7 +96,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
-- [A record against 179 promises](record-against-179-promises.md): which were kept, broken or not reached.
+- [A record against 179 promises](record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
 
@@ -235,20 +235,20 @@ All are mended unless they say otherwise.
 - [203](bug-203-images-without-rows.md): disk images open a mint that has lost receipts without rows. **Open.**
 - [204](bug-204-cold-start-needs-the-reserve.md): after a power cut of more than f, the mint waits for the reserve. **Open.**
 - [205](bug-205-true-folders-taken-for-old.md): the true folders did not reopen a mint whose backups had run. **Partly mended.**
-- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over. **Open.**
+- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over. **Partly mended.**
 - [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved. **Open.**
 - [208](bug-208-dropped-row-was-acknowledged.md): the reserve acknowledged a row that it had dropped.
 - [209](bug-209-probe-overfills-its-disk.md): the probe's `full_disks` died of ENOSPC.
-- [210](bug-210-restart-from-copies.md): a signed restart from backups needed no `--accept-loss`. **Partly mended.**
+- [210](bug-210-restart-from-copies.md): a signed restart from backups needed no `--accept-loss`.
 - [211](bug-211-mint-starts-from-nothing.md): a reserve from its founding day let a used mint start from nothing.
 - [212](bug-212-pin-shuts-true-folders-out.md): a move of the pin shut the true folders out.
 - [213](bug-213-last-lane-never-tried.md): redemptions were turned away while a slow guardian had room.
 - [220](bug-220-repeat-credits-twice.md): the advised repeat of a credit could credit twice.
 - [221](bug-221-reserve-loses-a-credit.md): a restored reserve lost a confirmed credit unnoticed. **Partly mended.**
 - [222](bug-222-withdrawn-approvals.md): withdrawn approvals came back with the reserve's backup. **Partly mended.**
-- [223](bug-223-deposits-after-wind-down.md): a restarted reserve took deposits after a wind-down. **Partly mended.**
+- [223](bug-223-deposits-after-wind-down.md): a restarted reserve took deposits after a wind-down.
 - [224](bug-224-move-in-the-file.md): `setup move` did nothing for a guardian that an amendment had moved.
-- [225](bug-225-who-follows-amendments.md): some programs followed no amendment. **Partly mended.**
+- [225](bug-225-who-follows-amendments.md): some programs followed no amendment. What is left is 443.
 - [226](bug-226-lost-amendment-lingers.md): a guardian kept a lost amendment across a signed restart.
 - [227](bug-227-fee-past-the-expiry.md): a transfer with a fee could land past its expiry.
 - [228](bug-228-audit-without-unit.md): the audit showed 50.00 EUR as 5000.
@@ -318,7 +318,7 @@ All are mended unless they say otherwise.
 - [312](bug-312-restore-screen-and-spent-offer.md): settings promised what a restore does not do, and Receive offered a spent token.
 - [330](bug-330-id-in-an-invite.md): a browser test took a piece of an invite for an amendment's id.
 - [331](bug-331-acknowledged-out-of-turn.md): a property test denied that an acknowledgement may count the second time.
-- [332](bug-332-asking-each-other.md): two guardians that were behind asked each other, and the mint stood for a minute. **Partly mended.**
+- [332](bug-332-asking-each-other.md): two guardians that were behind asked each other, and the mint stood for a minute.
 - [333](bug-333-empty-job.md): a guardian panicked at a job with no order.
 - [334](bug-334-stale-denials.md): a gateway denied a deposit that the reserve had made.
 - [335](bug-335-leftovers-of-an-index.md): a kill in an index build filled the disk for good.
@@ -330,7 +330,7 @@ All are mended unless they say otherwise.
 - [353](bug-353-history-gone-while-serving.md): `recover` called the history of a sound mint gone.
 - [354](bug-354-keepers-amounts.md): `reserve debit ADDRESS 40` took 0.40 EUR, and said "40".
 - [355](bug-355-old-release-opens-a-copy.md): the last release took a marked copy for the original.
-- [356](bug-356-new-invite-after-setup-move.md): a new invite dialled an amended address that `setup move` had replaced. **Partly mended.**
+- [356](bug-356-new-invite-after-setup-move.md): a new invite dialled an amended address that `setup move` had replaced.
 - [357](bug-357-withdrawn-payout-is-paid-again.md): after an adoption, a payout that was withdrawn could be spent again.
 - [370](bug-370-proxy-exposes-the-dashboard.md): a plain proxy exposes the dashboard.
 - [371](bug-371-open-with-short-disks.md): a mint that turns every request away says that it is open.
@@ -354,7 +354,7 @@ All are mended unless they say otherwise.
 - [401](bug-401-repair-fills-the-quarantine.md): a long repair fills the quarantine.
 - [402](bug-402-bad-sector-in-a-header.md): a bad sector in a file's header stopped a guardian.
 - [403](bug-403-lost-in-every-log.md): a block that no guardian can read closes the mint. **Partly mended.**
-- [404](bug-404-no-fetch-on-a-thin-link.md): a guardian on a link of 0.5 Mbit/s cannot fetch a checkpoint. **Open.**
+- [404](bug-404-no-fetch-on-a-thin-link.md): a guardian on a link of 0.5 Mbit/s could not fetch a checkpoint.
 - [405](bug-405-eras-outgrow-a-message.md): the list of eras outgrew a message.
 - [406](bug-406-pause-without-checkpoints.md): the mint pauses while f guardians sign no checkpoint and one more is down. **Open.**
 - [407](bug-407-crowd-takes-the-payouts-room.md): while the reserve is down, a stranger can take all room for payouts. **Open.**
@@ -389,7 +389,7 @@ All are mended unless they say otherwise.
 - [502](bug-502-backlog-told-too-soon.md): a client said that payouts wait while a guardian had room.
 - [520](bug-520-passed-on-and-withdrawn.md): a lost payout that was passed on and withdrawn could be spent again.
 - [521](bug-521-image-answers-behind-the-pin.md): an image of the reserve gave verdicts although the pin showed it to be old. **Partly mended.**
-- [522](bug-522-rot-in-a-running-reserve.md): rot in a running reserve gave wrong answers. **Partly mended.**
+- [522](bug-522-rot-in-a-running-reserve.md): rot in a running reserve gave wrong answers.
 - [523](bug-523-audit-passes-a-loss.md): the audit passed two kinds of loss.
 - [540](bug-540-paid-offline-and-again.md): an attempt to know offline payments after a restore. **It lost,** and 255 stays open.
 - [541](bug-541-claimed-tokens-doubted.md): an attempt to tell claimed tokens by the restore's sum. **It lost,** and 255 stays open.
@@ -407,10 +407,10 @@ All are mended unless they say otherwise.
 - [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
 - [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. **Open.**
-- [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Open.**
+- [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Partly mended.**
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
 - [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Open.**
-- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead. **Open.**
+- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead. **Partly mended.**
 - [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback. **Partly mended.**
 - [586](bug-586-hash-that-looks-like-a-stamp.md): a head of era 0 could look like a stamp.
 - [587](bug-587-draft-fills-the-disk.md): a failed transcript left the disk full.
@@ -420,15 +420,41 @@ All are mended unless they say otherwise.
 - [601](bug-601-amendments-saved-only-once.md): a gateway never repeated a failed save of its amendments.
 - [602](bug-602-commands-wait-for-paused-guardians.md): the operators' commands waited out each paused guardian.
 - [603](bug-603-lost-ballot-is-not-sent-again.md): `amend` never sent a lost ballot again.
-- [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device. **Partly mended.**
+- [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device.
 - [611](bug-611-offer-counted-as-a-restore.md): an offer counted as a restore, and a request was paid twice.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
-- [613](bug-613-lost-redemption-of-the-last-release.md): a restore leaves out a lost redemption of `c2d3a44`. **Open.**
+- [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`. **Partly mended.**
 - [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid. **Partly mended.**
 - [615](bug-615-own-notice-hid-a-restore.md): the reissue after a loss hid another device's restore.
-- [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices pay a request. **Open.**
+- [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices paid a request.
 - [620](bug-620-vouching-closed-the-mint.md): the fix of bug 206 closed the mint after faults within f.
 - [621](bug-621-upgrade-tried-twice.md): an upgrade that was backed out made true folders count as copies.
-- [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits. **Partly mended.**
-- [630](bug-630-paid-during-a-restore.md): a request that is paid during a restore is paid again. **Open.**
-- [631](bug-631-busy-backup-of-a-shop.md): a shop's backup says `spent` if deliveries overlap. **Open.**
+- [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits.
+- [630](bug-630-paid-during-a-restore.md): a request that was paid during a restore was paid again.
+- [631](bug-631-busy-backup-of-a-shop.md): a shop's backup said `spent` if deliveries overlapped.
+- [640](bug-640-lock-ordered-after-a-takeover.md): a device that has not read a restore's notice can pay the same request. **Open.**
+- [641](bug-641-paid-for-a-rest-that-came-twice.md): a sale read "Paid" while its first part could be taken back.
+- [642](bug-642-partly-spent-token-at-a-request.md): a partly spent token was not held against its request.
+- [643](bug-643-deposit-told-to-redeem-later.md): a deposit that had to wait was told to "redeem later".
+- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Open.**
+- [660](bug-660-closed-mint-waits-for-a-paused-guardian.md): in a closed mint, each step of `recover` waited for a paused guardian.
+- [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts. **Open.**
+- [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off. **Partly mended.**
+- [681](bug-681-shortfall-not-exact.md): the audit stated a shortfall as exact that was not.
+- [682](bug-682-look-up-keeps-a-new-mint-closed.md): one look-up of a deposit kept a new mint closed for good.
+- [683](bug-683-repair-ignores-amendments.md): a guardian with a damaged segment ignored its own amendments. What is left is 443.
+- [684](bug-684-upgrade-stops-deposits.md): upgrading the reserve from `977a911` stopped deposits.
+- [685](bug-685-reserve-ignores-moved-file.md): the reserve ignored a federation file in which guardians had moved.
+- [700](bug-700-lost-asks-held-the-window.md): lost asks held a fetch's window for a minute each.
+- [701](bug-701-bad-sectors-in-one-chunk.md): another bad sector at each guardian, in one chunk, closed the mint.
+- [702](bug-702-shared-flip-beside-own.md): a shared flipped bit stayed if each copy had damage of its own too.
+- [703](bug-703-order-of-checks.md): a request with a bad output and a forged note got the wrong error.
+- [704](bug-704-empty-list-in-the-config.md): `gateway_keys = []` stopped a guardian's start.
+- [705](bug-705-leads-on-links-and-refusals.md): three leads that showed no bug.
+- [740](bug-740-example-shop-hands-over-twice.md): the example shop handed an order over twice.
+- [741](bug-741-waiting-deposit-counted-twice.md): a deposit that waited was counted twice.
+- [742](bug-742-small-differences-of-the-wallets.md): small differences between the two wallets.
+- [743](bug-743-rush-silences-a-shop.md): a rush silenced a shop for minutes.
+- [744](bug-744-three-prices-with-a-fee.md): with a fee, a fresh deposit may not pay three prices offline. **Open.**
+- [760](bug-760-link-with-a-percent-sign.md): a link failed for a password with `%`, and the error printed the password.
+- [765](bug-765-panic-when-votes-vanish.md): a guardian panicked when its votes were deleted.

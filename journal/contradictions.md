@@ -6,12 +6,12 @@ Where the program falls short of a promise, the promise stays, and the page poin
 
 | # | they disagreed on | how it stands |
 |---|---|---|
-| X1 | whether a restore finds a payment that shows "Paid" offline | It does not until that is reissued. [Members](../docs/members.md#a-new-or-lost-phone) now says so too. |
+| X1 | whether a restore finds a payment that shows "Paid" offline | It does not until that is reissued. [Members](../docs/members.md#a-new-or-lost-phone) now says so too. **Open:** [bug 644](bug-644-what-leaves-no-trace.md). |
 | X2 | whether `receive` takes the token for a plain `request` | It does. Only a request that is waited for lives in memory alone, as [payments](../docs/payments.md#in-person) now says. |
 | X3 | whether a copy hands out spent notes online | Mended in both wallets: bugs [244](bug-244-disk-image-printed-spent-tokens.md) and [560](bug-560-old-notes-unasked.md). Notes that cannot be reissued are asked about first. **Open:** an exact copy's [balance](bug-281-what-the-ledger-cannot-tell-a-wallet.md). |
 | X4 | whether an old disk can get an honest guardian convicted | **Open** for disk images and rot: [bug 207](bug-207-unheard-rollback.md). The README and the protocol point to it. |
 | X5 | whether service returns unaided | **Open** after a power cut of more than f: [bug 204](bug-204-cold-start-needs-the-reserve.md). The README points to it. |
-| X6 | whether joint backups can spend a note twice, and damage in every log can close the mint | Mended for [backups of files](bug-201-paid-twice-in-the-window.md). **Open** for [images](bug-203-images-without-rows.md), [backups by `c2d3a44`](bug-432-backup-without-state.md) and [a block that all have lost](bug-403-lost-in-every-log.md). The changelog's two lines point to the known issues. |
+| X6 | whether joint backups can spend a note twice, and damage in every log can close the mint | Mended for [backups of files](bug-201-paid-twice-in-the-window.md). **Open** for [images](bug-203-images-without-rows.md), [snapshots with memory](bug-661-snapshots-with-memory.md), [backups by `c2d3a44`](bug-432-backup-without-state.md) whose upgrade the reserve has not heard of, and [a block that all have lost](bug-403-lost-in-every-log.md). The changelog's two lines point to the known issues. |
 | X7 | how a guardian with a lost disk learns of amendments | Mended: it [asks the mint](bug-225-who-follows-amendments.md), as both pages say. **Open:** if all have moved, it [needs `--reserve-url`](bug-443-survivor-and-reserve-moved.md). |
 | X8 | whether the federation's file changes | Its id never does. [Amendments](../docs/amendments.md) now names `setup move` as the one thing that changes the file. |
 | X9 | what the head chains | [The protocol](../docs/protocol.md#requests) now has the fourth change, a carried amendment, and says what receipts leave out. |
@@ -28,7 +28,7 @@ Where the program falls short of a promise, the promise stays, and the page poin
 | X20 | what a gateway stores | A receipt, the amendments and perhaps a key. Architecture and operating now agree. |
 | X21 | whether sessions use QUIC, and fixed keys | [The protocol](../docs/protocol.md#talking-to-guardians) now has both. For the move to QUIC it points to the code. |
 | X22 | whether security lists every message | [Its tables](../docs/security.md#what-a-message-can-cost) now have the missing queries and calls. |
-| X23 | whether each change to [the list of promises](../docs/promise-list.md) is marked | The list is unchanged. P35, P36 (180 bytes, where the guide has 240) and P55 still differ from the pages. P29, P47 and P50 are **open** for [an ended era](bug-580-ended-era-escapes-proof.md), [a transfer with no verdict](bug-230-rejected-transfer-is-made.md) and [an inexact shortfall](../docs/audit.md#payouts-that-do-not-match). |
+| X23 | whether each change to [the list of promises](../docs/promise-list.md) is marked | The list is unchanged. P35, P36 (180 bytes, where the guide has 240) and P55 still differ from the pages. P29 and P47 are **open** for [an ended era](bug-580-ended-era-escapes-proof.md) and [a transfer with no verdict](bug-230-rejected-transfer-is-made.md). For P50, the audit now [says when its sum is not exact](bug-681-shortfall-not-exact.md). |
 | X24 | whether both wallets use the same names | The library has three of its own, since renaming would break programs. [The wallet's page](../docs/wallet.md#operations) now points to them. |
 | X25 | whether a long request's QR code is cut | It is not. [The protocol](../docs/protocol.md#qr-codes) now has that exception. |
 | X26 | the gateways' processor time, and the disk's margin | [The guide](../docs/operating.md#sizing) now has the measured ratio, and the tenth of a smaller disk. |
