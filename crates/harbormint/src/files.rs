@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
+const DRAFT_PREFIX: &str = ".harbormint-draft-";
+
 /// Reads a file, and names it if that fails.
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| cannot("read", path))
@@ -58,7 +60,7 @@ pub fn sync_name(path: &Path) -> Result<()> {
 /// Fails unless something could be created at `path`.
 pub fn check_writable(path: &Path) -> Result<()> {
     let inside = if path.is_dir() { &path.join("probe") } else { path };
-    draft(inside, &[], 0o600).map(drop).with_context(|| cannot("write", path))
+    draft(inside, b"probe", 0o600).map(drop).with_context(|| cannot("write", path))
 }
 
 fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
@@ -69,11 +71,28 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 /// A finished file beside `path`, which is deleted unless it is given a name.
 fn draft(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     fs::create_dir_all(folder(path))?;
-    let mut file = NamedTempFile::new_in(folder(path))?;
+    remove_abandoned_drafts(folder(path));
+    let mut file = NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder(path))?;
+    // On a file system without locks, nobody else gets one either.
+    _ = file.as_file().lock();
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)
+}
+
+/// A process that is killed leaves its draft, which may hold keys.
+///
+/// A living one has locked its draft before the first byte. The next sync of the folder covers this.
+fn remove_abandoned_drafts(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX)
+            && entry.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+            && File::open(entry.path()).is_ok_and(|it| it.try_lock_shared().is_ok())
+        {
+            _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 fn sync_folder(path: &Path) -> io::Result<()> {
@@ -86,4 +105,19 @@ fn folder(path: &Path) -> &Path {
 
 fn cannot(verb: &str, path: &Path) -> String {
     format!("cannot {verb} {}", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_spares_the_draft_of_another_that_is_under_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let [slow, quick] = ["slow", "quick"].map(|name| folder.path().join(name));
+        let under_way = draft(&slow, b"one", 0o600).unwrap();
+        create_secret(&quick, b"two").unwrap();
+        under_way.persist(&slow).unwrap();
+        assert_eq!(read(&slow).unwrap(), b"one");
+    }
 }

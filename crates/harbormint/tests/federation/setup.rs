@@ -1,17 +1,45 @@
 //! A federation that is founded and kept by hand, as `docs/operating.md` says.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, Permissions},
     io::Read,
     os::unix::fs::PermissionsExt,
 };
 
+use harbormint_guardian::secrets;
 use harbormint_protocol::{Federation, GuardianCode, GuardianId};
 use harbormint_testkit::local::Ports;
 
-use crate::shell::{Running, Shell, wait_until};
+use crate::{
+    preload::preloadable,
+    shell::{Running, Shell, wait_until},
+};
 
 const PASSPHRASE: &str = "--passphrase-file passphrase";
+
+#[test]
+fn a_founder_that_was_killed_while_saving_leaves_no_second_copy_of_its_keys() {
+    let founders = Founders::new();
+    let shell = &founders.shell;
+    let disk = preloadable(&shell.path(""), include_str!("../wallet/syncs.c"));
+    let line = |n| format!("{} {}", founders.run(n), founders.terms("A"));
+    let names = |folder| {
+        let files = fs::read_dir(shell.path(folder)).unwrap();
+        BTreeSet::from_iter(files.map(|it| it.unwrap().file_name()))
+    };
+    let mut running = Vec::from([0, 2, 3].map(|n| shell.start(&line(n), &[])));
+    // The syncs of a probe, of the charter, and of the key file.
+    for sync in ["1", "4", "6"] {
+        let fault = [("LD_PRELOAD", disk.to_str().unwrap()), ("DIE_AT_SYNC", sync)];
+        assert!(!shell.start(&line(1), &fault).succeeds());
+    }
+    let holds_keys = |name| secrets::read_keys(&shell.path("1").join(name), None).is_ok();
+    assert!(names("1").into_iter().any(holds_keys) && !shell.path("1/keys.unfinished").exists());
+    running.push(shell.start(&line(1), &[]));
+    assert!(running.iter_mut().all(Running::succeeds));
+    assert_eq!(names("1"), names("2"));
+}
 
 #[test]
 fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
