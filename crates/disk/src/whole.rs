@@ -10,11 +10,15 @@
 use bytes::Bytes;
 use commonware_runtime::{Blob, Storage, WriteOptions};
 
-use crate::{Error, Partition, Quarantine};
+use crate::{Error, Partition, Quarantine, flipped_bit};
 
 /// No bit of one is as in the other, and neither is what a blank or erased sector holds.
 const UNFINISHED: u8 = 0x5a;
 const FINISHED: u8 = 0xa5;
+/// The state and the hash.
+const PREFIX_BYTES: usize = 1 + blake3::OUT_LEN;
+/// To search a file of this length for a flipped bit takes about half a minute.
+const SEARCHED_BYTES_MAX: u64 = 2 << 20;
 
 /// Makes a durable file. If a finished one of that name exists, it stays as it is.
 pub async fn write(
@@ -62,6 +66,50 @@ pub async fn read_all(
         }
     }
     Ok(files)
+}
+
+/// If no file is sound, undoes one flipped bit in each, the last by name first, and keeps a copy.
+///
+/// The search is slow, so this is for files of which one is enough, and that peers may have lost too.
+pub async fn mend_last_copies(
+    disk: &impl Storage,
+    quarantine: &Quarantine,
+    partition: Partition<'_>,
+) -> Result<(), Error> {
+    let mut rotten = Vec::new();
+    for name in partition.names(disk).await?.into_iter().rev() {
+        let found = async {
+            let (blob, len) = partition.open(disk, &name).await?;
+            Ok((partition.read(&name, &blob, 0, len as usize).await?, blob, len))
+        };
+        match found.await.map_err(|error| quarantine.judge(error)) {
+            Ok((bytes, ..)) if contents(&bytes).is_some() => return Ok(()),
+            Ok((bytes, _, len)) if is_unfinished(&bytes) || len > SEARCHED_BYTES_MAX => {}
+            Ok(file) => rotten.push((name, file)),
+            Err(Error::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    for (name, (bytes, blob, len)) in rotten {
+        let Some((offset, byte)) = correction(&bytes) else { continue };
+        quarantine.keep_copy(disk, partition, &name, (&blob, len)).await?;
+        tracing::warn!(file = %partition.path(&name), "undoing a flipped bit");
+        let written = blob.write_at(offset as u64, vec![byte], WriteOptions::SYNC).await;
+        written.map_err(|cause| partition.error(&name, cause))?;
+    }
+    Ok(())
+}
+
+/// The place and true value of the byte in which one bit has flipped, if that is all the damage.
+fn correction(file: &[u8]) -> Option<(usize, u8)> {
+    let mut sound = file.to_vec();
+    let (prefix, rest) = sound.split_at_mut_checked(PREFIX_BYTES)?;
+    let fits = |prefix: &[u8], hash: blake3::Hash| prefix[0] == FINISHED && hash == prefix[1..];
+    let hash = blake3::hash(rest);
+    if !flipped_bit::try_each(prefix, PREFIX_BYTES, |prefix| fits(prefix, hash)) {
+        flipped_bit::undo(rest, |hash| fits(prefix, hash));
+    }
+    sound.into_iter().enumerate().find(|&(offset, byte)| byte != file[offset])
 }
 
 /// `None` if it is unfinished.

@@ -37,6 +37,7 @@ pub(crate) async fn load(
     quarantine: &Quarantine,
     federation: &Federation,
 ) -> Result<VecDeque<Certified>, Error> {
+    whole::mend_last_copies(disk, quarantine, PARTITION).await?;
     let mut kept = VecDeque::new();
     for (name, bytes) in whole::read_all(disk, quarantine, PARTITION).await? {
         match decode::<Certified>(&bytes) {

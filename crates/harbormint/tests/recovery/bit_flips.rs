@@ -79,6 +79,20 @@ fn the_mint_serves_after_a_flip_in_the_newest_checkpoint_or_in_a_segments_chunk_
 }
 
 #[test]
+fn the_mint_serves_after_another_flip_in_both_checkpoints_of_each_guardian() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.pass_epochs(0, 6);
+        // The state, the hash, and two places in what it covers.
+        let regions = [CONTENTS[0], |_| HEADER_BYTES + 9, CONTENTS[1], CONTENTS[2]];
+        for (guardian, region) in stop_all(stage).into_iter().zip(regions) {
+            let files = with_contents(&stage.data(guardian), "checkpoints");
+            files.iter().for_each(|file| flip(file, region));
+        }
+        assert_serves(stage, &stage.everyone());
+    });
+}
+
+#[test]
 fn the_mint_serves_after_a_flip_in_every_log_or_a_lost_sector_in_another_place_of_each() {
     play(7, EpochRules::default(), |stage| {
         for region in CONTENTS {

@@ -163,6 +163,33 @@ fn the_same_rot_in_every_newest_tail_is_mended_from_the_blocks() {
     });
 }
 
+#[test]
+fn worse_rot_in_every_checkpoint_takes_one_sound_file_from_an_operator() {
+    simulate_unsealed(4, async |world| {
+        pass_epochs(world, 6).await;
+        world.sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let sound = world.machines[0].disk.image();
+        for guardian in 0..4 {
+            let disk = &world.machines[usize::from(guardian)].disk;
+            let offsets = [100, 200].map(|it| it + usize::from(guardian)).into_iter();
+            disk.restore(&offsets.fold(disk.image(), |it, at| rot_at(it, "checkpoints", at)));
+            world.start(guardian);
+        }
+        world.sleep(Duration::from_secs(30)).await;
+        harbormint_known_bug::fails(764, "stays closed", || {
+            assert!(world.status(0).is_ready(), "the mint stays closed");
+        });
+
+        world.stop(0);
+        let disk = &world.machines[0].disk;
+        disk.restore(&disk.image().with_partition_of(&sound, "checkpoints"));
+        world.start(0);
+        world.wait_until_live().await;
+        world.pay(1).await;
+    });
+}
+
 /// Chooses among the files of a guardian's two checkpoints, if they are fit for the test.
 type Pick = fn(&[Manifest; 2]) -> Option<Vec<SegmentRef>>;
 
@@ -181,8 +208,9 @@ fn both_tails(both: &[Manifest; 2]) -> Option<Vec<SegmentRef>> {
     both.iter().map(|manifest| manifest.tail).collect()
 }
 
+/// Two bits in each, since one would be undone.
 fn rot_in_checkpoints(disk: Image) -> Image {
-    rot_in_all(disk, "checkpoints")
+    rot_at(rot_in_all(disk, "checkpoints"), "checkpoints", 10)
 }
 
 fn rot_in_the_log(disk: Image) -> Image {
@@ -190,8 +218,12 @@ fn rot_in_the_log(disk: Image) -> Image {
 }
 
 fn rot_in_all(disk: Image, partition: &str) -> Image {
+    rot_at(disk, partition, 9)
+}
+
+fn rot_at(disk: Image, partition: &str, offset: usize) -> Image {
     let files = disk.files().into_keys().filter(|file| file.0 == partition);
-    files.fold(disk.clone(), |all, (_, name)| all.with_rot(partition, name, 9))
+    files.fold(disk.clone(), |all, (_, name)| all.with_rot(partition, name, offset))
 }
 
 fn half_full(disk: Image) -> Image {
