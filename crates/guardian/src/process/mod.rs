@@ -126,7 +126,7 @@ impl Config {
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
-                failure = space::guard(clock, monitor, space, guardian) => failure,
+                failure = space::guard(clock, context.child("harbormint"), monitor, space, guardian) => failure,
             }
         });
         end_front();

@@ -15,6 +15,8 @@ use crate::{
     Error, Monitor, Phase,
     lifecycle::Lifecycle,
     limits::{DISK_MARGIN_BYTES, SAMPLE_INTERVAL},
+    metrics::Metrics,
+    readiness::Gauges,
 };
 
 /// How the free space stands to the margin.
@@ -52,12 +54,16 @@ impl Space {
 /// Starts `guardian` once there is room, and ends it with [`Error::NoSpace`] when there is none.
 pub(super) async fn guard(
     clock: impl Clock,
+    registry: impl commonware_runtime::Metrics,
     monitor: Monitor,
     space: impl Fn() -> Space,
     guardian: impl Future<Output = Result<Infallible, Error>>,
 ) -> Result<Infallible, Error> {
     // One that was killed with any more would have run on, and only running deletes its leftovers.
     if space() == Space::Spent {
+        // These stand in for the guardian's own, and are withdrawn before it makes those.
+        let (_metrics, gauges) = (Metrics::new(&registry), Gauges::new(&registry));
+        gauges.show(&monitor.status().readiness);
         while space() <= Space::Scarce {
             monitor.enter(Lifecycle { progress: Phase::DiskFull, ..Lifecycle::AT_START });
             clock.sleep(SAMPLE_INTERVAL).await;
@@ -96,7 +102,10 @@ mod tests {
     fn a_guardian_that_was_killed_starts_with_as_little_room_as_it_ran_with() {
         deterministic::Runner::timed(10 * SAMPLE_INTERVAL).start(|context| async move {
             let monitor = Monitor::new(&DEALT.federation);
-            let guarded = guard(context, monitor, || Space::Scarce, async { Err(Error::Handover) });
+            let guarded =
+                guard(context.child("guard"), context, monitor, || Space::Scarce, async {
+                    Err(Error::Handover)
+                });
             assert!(matches!(guarded.await, Err(Error::Handover)));
         });
     }
@@ -111,7 +120,8 @@ mod tests {
                     (Some(free_mb.get() * 1_000_000), Some(1 << 40));
                 Space::of(Headroom { disk_free_bytes, disk_bytes, memory_used_percent: None }, None)
             };
-            let guarded = guard(context.child("guard"), monitor.clone(), space, async {
+            let (clock, registry) = (context.child("guard"), context.child("harbormint"));
+            let guarded = guard(clock, registry, monitor.clone(), space, async {
                 has_started.set(true);
                 pending().await
             });

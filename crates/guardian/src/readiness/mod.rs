@@ -87,7 +87,7 @@ impl Gauges {
         }
     }
 
-    fn show(&self, readiness: &Readiness) {
+    pub fn show(&self, readiness: &Readiness) {
         show(&self.ready, u8::from(readiness.is_ready()));
         let set = |family: &Reasons, reason, holds: bool| {
             family.get_or_create(&[("reason", reason)]).set(holds.into());

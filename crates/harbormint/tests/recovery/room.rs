@@ -82,6 +82,25 @@ fn a_nearly_full_disk_makes_a_guardian_busy_and_then_idle_but_not_dead() {
     });
 }
 
+#[test]
+fn a_guardian_that_waits_for_room_tells_prometheus_of_itself_and_not_of_its_peers() {
+    play(4, EpochRules::default(), |stage| {
+        relaunch(stage, 3, "HARBORMINT_DISK_MARGIN_MB", u64::MAX);
+        stage.wait_for("it to wait", |it| it.status(3).filter(|it| it.phase == Phase::DiskFull));
+        let metrics = |stage: &Stage| stage.local.get(node(3), "/metrics").unwrap();
+        for line in ["live 0", r#"obstacle{reason="not_live"} 1"#, r#"outage{reason="unknown"} 1"#]
+        {
+            assert!(metrics(stage).contains(&format!("\nharbormint_{line}\n")), "no {line}");
+        }
+        stage.wait_for("a sample that counts no peers", |stage| {
+            let unwanted = ["health_disk_free_bytes 0", "health_voting", "health_absent"];
+            Some(metrics(stage)).filter(|page| unwanted.iter().all(|it| !page.contains(it)))
+        });
+        relaunch(stage, 3, "HARBORMINT_DISK_MARGIN_MB", 0);
+        stage.wait_until_live(3);
+    });
+}
+
 /// Guardian 3 stays behind, since the others donate it next to nothing.
 #[test]
 fn nothing_is_held_for_a_peer_that_is_behind_once_the_disk_nears_its_margin() {

@@ -66,9 +66,7 @@ impl Reading {
 }
 
 struct Gauges {
-    voting: Gauge,
     ready: Gauge,
-    absent: Gauge,
     quorum: Gauge,
     unpaid: Gauge,
     reserve_up: Gauge,
@@ -87,9 +85,7 @@ impl Recorder {
                 "workers_busy_percent",
                 "How much of all its cores verifying and signing take",
             ),
-            voting: context.gauge("voting", "Guardians that are heard and vote, this one too"),
-            ready: context.gauge("ready", "Those of them that say that they are ready"),
-            absent: context.gauge("absent", "Guardians that do not"),
+            ready: context.gauge("ready", "Guardians that vote and say that they are ready"),
             quorum: context.gauge("quorum", "How many must vote"),
             unpaid: context.gauge("unpaid", "Payouts that the reserve has yet to acknowledge"),
             reserve_up: context.gauge("reserve_up", "1 while the reserve answers"),
@@ -154,14 +150,25 @@ impl Recorder {
 
     pub async fn follow_traffic(&self) {
         let (mut since, mut before) = (self.context.current(), [0, 0]);
+        let register = || {
+            let voting = "Guardians that are heard and vote, this one too";
+            [("voting", voting), ("absent", "Guardians that are not heard to be ready")]
+                .map(|(name, help)| self.context.gauge(name, help))
+        };
+        let mut peer_gauges = Some(register());
         loop {
             self.context.sleep(SAMPLE_INTERVAL).await;
             let status = self.monitor.status();
-            let voting = self.guardians(&status).iter().filter(|peer| peer.state.votes()).count();
-            show(&self.gauges.voting, voting);
             let ready = status.readiness.census.ready;
             show(&self.gauges.ready, ready);
-            show(&self.gauges.absent, self.federation.n() - ready);
+            if status.phase == Phase::DiskFull {
+                // It listens to no peer, so a count of them would only raise false alarms.
+                peer_gauges = None;
+            } else {
+                let [voting, absent] = peer_gauges.get_or_insert_with(register);
+                show(voting, self.guardians(&status).iter().filter(|it| it.state.votes()).count());
+                show(absent, self.federation.n() - ready);
+            }
             show(&self.gauges.unpaid, status.unpaid);
             let headroom = *self.headroom.lock();
             show(&self.gauges.disk_free_bytes, headroom.disk_free_bytes.unwrap_or_default());
