@@ -457,4 +457,8 @@ All are mended unless they say otherwise.
 - [743](bug-743-rush-silences-a-shop.md): a rush silenced a shop for minutes.
 - [744](bug-744-three-prices-with-a-fee.md): with a fee, a fresh deposit may not pay three prices offline. **Open.**
 - [760](bug-760-link-with-a-percent-sign.md): a link failed for a password with `%`, and the error printed the password.
+- [761](bug-761-false-alarms-of-a-full-disk.md): a guardian in `disk_full` raised the wrong alerts.
+- [762](bug-762-draft-of-a-key-file.md): a killed founder left a hidden copy of its keys.
+- [763](bug-763-flipped-bits-in-all-checkpoints.md): one flipped bit in each checkpoint of each guardian closed the mint.
+- [764](bug-764-worse-rot-in-all-checkpoints.md): worse rot in every checkpoint closes the mint. **Open.**
 - [765](bug-765-panic-when-votes-vanish.md): a guardian panicked when its votes were deleted.
