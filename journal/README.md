@@ -96,6 +96,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
+- [long-runs](long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
