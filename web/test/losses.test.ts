@@ -165,3 +165,19 @@ for (const amount of [900n, 37n])
       new Auditor(world.mint).auditAtRest(await ada.purse());
       assert.equal((await world.run((await world.member()).wallet.receive(token!))).lost, 0n);
     });
+
+test("that restore leaves the notes of a later lost redemption, which is made again", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(1000n);
+  const loseBoth = world.mint.backUpLedger();
+  ada.network = without(/payouts/);
+  const earlier = await world.run(ada.wallet.redeem(200n));
+  await ada.disk.write((purse) => (delete purse!.operations[earlier.number]!.unpaid, purse!));
+  const later = await world.run(ada.wallet.redeem(412n));
+  loseBoth();
+  ada.network = SOUND;
+  await world.run(ada.wallet.restore());
+  const { status } = await world.run(ada.wallet.finish(later));
+  assert.deepEqual([status, await ada.spendable()], ["done", 588n]);
+  new Auditor(world.mint).auditAtRest(await ada.purse());
+});

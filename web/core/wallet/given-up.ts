@@ -7,6 +7,7 @@ import { Code, ignoreSilence } from "../errors.ts";
 import { LEAP_POSITIONS } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
+import { notesIn } from "../protocol/request.ts";
 import { upTo } from "./change.ts";
 import type { Context } from "./context.ts";
 import { fail } from "./endings.ts";
@@ -60,7 +61,12 @@ async function withoutVoidReceipts(context: Context, filed: Set<Hex>): Promise<O
 async function revivedNotes(context: Context, filed: Filed[]): Promise<Held[]> {
   const all = filed.flatMap(({ serials }) => serials);
   const dropped = await context.store.look((purse) => {
-    const aside = operationsBetween(purse, 0).flatMap((it) => [...it.notes, ...(it.padding ?? [])]);
+    const aside = operationsBetween(purse, 0).flatMap(({ notes, padding = [], unpaid = {} }) => [
+      ...notes,
+      ...padding,
+      // Those requests will be made again.
+      ...Object.values(unpaid).flatMap(({ inputs }) => notesIn(inputs)),
+    ]);
     const held = new Set([...gather(purse).notes, ...aside].map(({ serial }) => serial));
     const strange = unseen(purse, all);
     return new Set(all.filter((serial) => !held.has(serial) && !strange.has(serial)));
@@ -73,4 +79,4 @@ async function revivedNotes(context: Context, filed: Filed[]): Promise<Held[]> {
 }
 
 const TAKEN_BACK =
-  "The mint lost its record of this redemption. A restore took back what was not spent.";
+  "The mint lost its record of this redemption. A restore took back what it could find.";
