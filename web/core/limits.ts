@@ -62,6 +62,8 @@ export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;
 /** Of those that wait for the same party. */
 export const OPERATIONS_AT_ONCE_MAX = 8;
+/** This long before its request expires, a delivery stops waiting for a turn. A rush has held timers up for 20 s. */
+export const EXPIRY_MARGIN_MS = 30_000;
 export const CREW_WORKERS_MAX = 16;
 /** How long a job waits for its worker's script, whose download may stall. */
 export const CREW_START_MS = 3000;

@@ -188,6 +188,31 @@ test("a shop takes a rush in turns, and what needs no turn is answered meanwhile
   assert.equal(await shop.spendable(), BigInt(sales.length));
 });
 
+test("a token that came in time is not late for having waited, and nor is its repeat", async (t) => {
+  const { world, ada, shop } = await shopping(t);
+  const [sales, expires] = [[] as object[], new Date(Date.now() + 40_000)];
+  for (let i = 0; i < 2 * OPERATIONS_AT_ONCE_MAX; i++) {
+    const { token } = await world.run(ada.wallet.send(1n));
+    sales.push({ request: shop.wallet.request({ amount: 1n, expires, deliverTo: SHOP }), token });
+  }
+  let answer = () => {};
+  const answering = new Promise<void>((resolve) => (answer = resolve));
+  shop.network = (call) =>
+    call.url.endsWith("/submit") ? answering.then(() => SOUND(call)) : SOUND(call);
+  const deliverToNewProcess = async () => {
+    const till = (await Wallet.open(shop.disk, { ...shop.options(), patienceMs: 120_000 }))!;
+    return Promise.all(sales.map(async (it) => (await till.takeDelivery(it)).answer.status));
+  };
+  const firsts = deliverToNewProcess();
+  await world.pass(41_000);
+  const repeats = deliverToNewProcess();
+  await world.pass(1000);
+  answer();
+  const answers = await world.run(Promise.all([firsts, repeats]));
+  assert.deepEqual(new Set(answers.flat()), new Set(["paid"]));
+  assert.equal(await shop.spendable(), BigInt(sales.length));
+});
+
 test("a shop touches no token that it refuses, and the order stays open", async (t) => {
   const { world, ada, shop, order } = await shopping(t);
   const request = order();

@@ -2,7 +2,7 @@
 
 import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { DELIVERED_NOTES_MAX, ID_BYTES_MAX, MEMO_BYTES_MAX, TIME_S_MAX } from "../limits.ts";
-import { OPERATIONS_AT_ONCE_MAX, WAITING_REQUESTS_MAX } from "../limits.ts";
+import { EXPIRY_MARGIN_MS, OPERATIONS_AT_ONCE_MAX, WAITING_REQUESTS_MAX } from "../limits.ts";
 import { checkUrl } from "../net/routes.ts";
 import { isObject, type Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
@@ -158,7 +158,8 @@ export class Till {
 
     await this.#reading;
     const decide = (hasTurn: boolean) => this.#decide(terms, notes, isOpen, hasTurn);
-    return this.#turns.areTaken ? decide(false) : this.#turns.take(() => decide(true));
+    const mustWait = this.#turns.areTaken && msToWait(terms) > 0;
+    return mustWait ? decide(false) : this.#turns.take(() => decide(true), 0);
   }
 
   /** Only a token that is to be written down waits for a turn. */
@@ -169,7 +170,8 @@ export class Till {
     hasTurn: boolean,
   ): Promise<Delivery> {
     const taken = await this.#take(terms, notes, isOpen(terms), hasTurn);
-    if (!taken) return this.#turns.take(() => this.#decide(terms, notes, isOpen, true));
+    if (!taken)
+      return this.#turns.take(() => this.#decide(terms, notes, isOpen, true), msToWait(terms));
     if (taken === "paid") return { answer: this.#paid(terms, notes), terms };
     if (taken === "late" || taken === "spent") return this.#refuse(terms, notes, taken);
     if (typeof taken === "string") return { answer: { status: taken }, terms };
@@ -270,4 +272,9 @@ function checked({ amount, id = "", memo = "", expires, deliverTo }: Wish): Omit
   }
   const ends = expires ? BigInt(expiresS) : null;
   return { amount, id, memo, expiresS: ends, deliverTo: deliverTo ?? null };
+}
+
+/** How long a delivery may wait for a turn. It must be written down before its request expires. */
+function msToWait({ expiresS }: Terms): number {
+  return expiresS === null ? Infinity : Number(expiresS) * 1000 - EXPIRY_MARGIN_MS - Date.now();
 }
