@@ -16,6 +16,7 @@ It keeps how far it has come as `takeover`. The flag for having met another devi
 | Let the locked notes' serials follow from the request | The ledger sees them blinded, so it takes both locks, and the second one's money is lost. |
 
 **Cost.** After its reissue a restore asks for the other series' tags a third time, and recalls all their memos. Until that has an answer from a gateway, a request's lock is error 721. A payment offline does not wait for it.
+So a wallet that was restored before its upgrade cannot pay its first request past gateways that are down, as it could before, unless it is given `--direct`. A separate test showed that. The fix stays, since paying twice is worse, and the search would show the guardians the member's address and past.
 The database's version is 9.
 
 **Tests.** [`takeovers.rs`](../crates/wallet/tests/wallet/takeovers.rs) and `web/test/takeovers.test.ts`.

@@ -8,6 +8,7 @@ import { sign } from "../core/protocol/signing.ts";
 import { repeated } from "./example.ts";
 import { GUARDIAN_SECRETS } from "./memory-mint.ts";
 import { Device, SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
+import { stillFails } from "./still-fails.ts";
 
 test("it turns to new addresses, in every tab and in its backup", async (t) => {
   const world = new Simulation(t);
@@ -93,6 +94,24 @@ test("it reaches a fifth gateway when four are dead", async (t) => {
   await world.run(phone.wallet.checkOvertaken());
   phone.network = without(/^(first|second|third|fourth)/);
   assert.equal((await world.run(phone.wallet.redeem(10n))).status, "done");
+});
+
+test("known bug: a gateway that withholds an amendment hides it, though another has it", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  const none = world.mint.answer("first/amendments/1", undefined);
+  const changes = [{ kind: "windDown", value: { notice: "Goodbye", successor: null } } as const];
+  world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+  const noticeThrough = async (network: Network) => {
+    phone.network = network;
+    await world.run(phone.wallet.checkOvertaken());
+    return (await phone.wallet.overview()).windDown?.notice;
+  };
+  const shown = await noticeThrough(async (call) =>
+    call.url === "first/amendments/1" ? none : SOUND(call),
+  );
+  assert.equal(await noticeThrough(SOUND), "Goodbye");
+  stillFails(() => assert.equal(shown, "Goodbye"));
 });
 
 function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): Uint8Array {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { json } from "./memory-mint.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
+import { stillFails } from "./still-fails.ts";
 
 test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
   const world = new Simulation(t);
@@ -118,10 +119,6 @@ test("known bug: a restored shop disowns a payment that a closed keyset paid out
   stillFails(() => assert.equal(again, "paid"));
 });
 
-function stillFails(check: () => void): void {
-  assert.throws(check, assert.AssertionError, "it is mended: make this an ordinary test");
-}
-
 test("known bug: a shop's backup calls a sale spent, behind a tag that its original left free", async (t) => {
   const world = new Simulation(t);
   const [ada, shop] = [await world.member(1000n), await world.member()];
@@ -152,4 +149,44 @@ test("known bug: a restore leaves out a lost redemption of an earlier release wh
   const spendable = await ada.spendable();
   assert(spendable <= 37n, "it has made money");
   stillFails(() => assert.equal(spendable, 37n));
+});
+
+test("known bug: a lost redemption's notes are written off if they came in the lost time", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member(50n)];
+  const { token } = await world.run(bo.wallet.send(50n));
+  const loseBoth = world.mint.backUpLedger();
+  await world.run(ada.wallet.receive(token!));
+  ada.network = without(/payouts/);
+  const redemption = await world.run(ada.wallet.redeem(150n));
+  await ada.disk.write((purse) => (delete purse!.operations[redemption.number]!.unpaid, purse!));
+  loseBoth();
+  ada.network = SOUND;
+  await world.run(ada.wallet.restore());
+  const [{ lost }, back] = [await world.run(ada.wallet.finish(redemption)), await ada.spendable()];
+  assert.equal(back + lost, 150n);
+  stillFails(() => assert.equal(back, 150n));
+});
+
+test("known bug: two devices that were restored empty pay one request at once after a takeover", async (t) => {
+  const world = new Simulation(t);
+  const [words, stall] = [await (await world.member()).wallet.words(), await world.member()];
+  const devices = [await world.device(words), await world.device(words)];
+  for (const { wallet } of devices) await world.run(wallet.restore());
+  for (const { wallet } of devices)
+    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
+  const request = stall.wallet.request({ amount: 16n });
+  const both = await world.run(Promise.allSettled(devices.map((it) => it.wallet.pay(request))));
+  stillFails(() => assert(!both.every((it) => it.status === "fulfilled" && it.value.token)));
+});
+
+test("known bug: of two deposits at once from several accounts, one is refused", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(40n);
+  for (let i = 0; i < 4; i++) await world.run(ada.wallet.redeem(10n));
+  const deposit = () => ada.wallet.deposit(20n).catch((error) => assert.equal(error.code, 602));
+  await world.run(Promise.all([deposit(), deposit()]));
+  const spendable = await ada.spendable();
+  assert.equal(spendable + (await world.run(ada.wallet.reserveBalance())), 40n);
+  stillFails(() => assert.equal(spendable, 40n));
 });
