@@ -22,8 +22,8 @@ use common::{Cast, PAYEE, redemption};
 use futures::future::join_all;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
-    Approval, Dealt, Digest, Era, Eras, GuardianId, JournalHead, LedgerHead, Motion, Nonce, Pin,
-    PinReport, Position, Restart, decode, encode,
+    Amendment, Approval, Change, Dealt, Digest, Endorsement, Era, Eras, GuardianId, JournalHead,
+    LedgerHead, Link, Motion, Nonce, Pin, PinReport, Position, Restart, decode, encode,
 };
 use harbormint_reserve::{
     Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows,
@@ -460,6 +460,26 @@ fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it
 }
 
 #[test]
+fn an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    let payment =
+        |it| cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, it).transfer });
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        let lacking = ask_about(&reserve, JournalHead::EMPTY).await.then(&0);
+        let early = reserve.transfer(payment(0)).await;
+        for number in 0..7 {
+            let guardian = as_guardian(&cast, &reserve, number);
+            guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
+            ask_about(&guardian, lacking).await;
+        }
+        assert_eq!(reserve.transfer(payment(1)).await, Err(Rejection::MintUnheard.into()));
+        harbormint_known_bug::fails(784, "has paid", || assert!(early.is_err(), "it has paid"));
+    });
+}
+
+#[test]
 fn a_reserve_calls_the_guardians_where_the_newest_file_has_them() {
     let (folder, calls) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
     let (founded, _guardians) = opened_mint(folder.path(), |_, _| {
@@ -537,6 +557,36 @@ fn the_first_rows_of_an_earlier_release_let_no_deposit_in() {
             ask_about(&guardian, JournalHead::EMPTY).await;
         }
         assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::MintUnheard.into()));
+    });
+}
+
+/// As after a return to a backup: the guardians have brought the link once, and do not bring it first.
+#[test]
+fn rows_let_no_deposit_in_while_the_reserve_lacks_a_link_of_theirs() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    let mint = cast.dealt.federation.id();
+    let amendment = Amendment {
+        previous: cast.dealt.federation.amendments().head(mint),
+        changes: vec![Change::AddGateway("http://127.0.0.1:1".parse().unwrap())],
+    };
+    let endorsements = (0..5).zip(&cast.dealt.guardians).map(|(number, keys)| {
+        Endorsement::sign(&keys.identity, mint, GuardianId(number), amendment.id())
+    });
+    let link = Link { endorsements: endorsements.collect(), amendment };
+    run(&cast, folder.path(), async |reserve, _| {
+        let deposit_after_rows = async || {
+            for number in 0..7 {
+                let guardian = as_guardian(&cast, &reserve, number);
+                guardian.put_row(Row { links: 1, ..row(&cast, number, 5, 0) }).await.unwrap();
+                ask_about(&guardian, JournalHead::EMPTY).await;
+            }
+            reserve.transfer(cast.deposit(1, 0)).await
+        };
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        assert_eq!(deposit_after_rows().await, Err(Rejection::MintUnheard.into()));
+        assert_eq!(reserve.amend(link).await, Ok(1));
+        deposit_after_rows().await.unwrap();
     });
 }
 

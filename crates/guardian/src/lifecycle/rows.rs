@@ -101,7 +101,10 @@ async fn write<E: Runtime>(
                 show_links(guardian, reserve, &amendments.chain).await?;
                 links_shown = amendments.chain.0.len();
             }
-            guardian.ask_reserve(reserve.put_row(row)).await.ok()
+            guardian
+                .ask_reserve(reserve.put_row(Row { links: amendments.chain.0.len(), ..row }))
+                .await
+                .ok()
         });
         let (answer, is_prompt) = select! {
             answer = &mut call => (answer, true),

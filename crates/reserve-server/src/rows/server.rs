@@ -20,6 +20,7 @@ use serde::Deserialize;
 
 use super::book::ValidRow;
 use crate::{
+    book::Book,
     price,
     server::{Caller, Desk, Reply, malformed},
 };
@@ -32,6 +33,8 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
 #[derive(Deserialize)]
 struct Beside {
     anchored: Option<Signature>,
+    #[serde(default)]
+    links: usize,
 }
 
 async fn put_row(
@@ -43,14 +46,21 @@ async fn put_row(
     body: Result<Json<Hex<Row>>, JsonRejection>,
 ) -> Reply<Option<Signed<StoredRow>>> {
     let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    let row = Row { anchored: beside.map_err(malformed)?.anchored, ..row };
+    let Query(Beside { anchored, links }) = beside.map_err(malformed)?;
+    let row = Row { anchored, ..row };
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
     let (guardian, signature) = (row.guardian, row.signature);
     let row = ValidRow::verify(federation, row)?;
-    desk.call(payment, move |book| book.put_row(mint, row)).await??;
+    let store = move |book: &mut Book| {
+        // A guardian does not know that the reserve has gone back to before a link that it brought.
+        let has_links =
+            book.federations().any(|it| it.id() == mint && it.amendments().0.len() >= links);
+        Ok(book.put_row(mint, row)?.map(|()| has_links))
+    };
+    let has_links = desk.call(payment, store).await??;
     // Anybody can send an old row again.
-    if desk.known.is_at((mint, guardian), caller.source) {
+    if has_links && desk.known.is_at((mint, guardian), caller.source) {
         desk.note_row(federation, guardian, query.is_ok());
     }
     // A guardian of an earlier release sends no nonce, and takes only `null`.

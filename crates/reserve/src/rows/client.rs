@@ -9,7 +9,7 @@ impl RowKeeper for HttpReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
         let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
         let anchored = row.anchored.map(|it| format!("&anchored={it}")).unwrap_or_default();
-        let path = format!("/mints/{mint}/rows?nonce={nonce}{anchored}");
+        let path = format!("/mints/{mint}/rows?nonce={nonce}{anchored}&links={}", row.links);
         if let Some(signed) = self.post(&path, &Hex(row.clone())).await? {
             let stored = StoredRow { mint, nonce, signature: row.signature };
             return self.open(signed, |said: &StoredRow| *said == stored).map(drop);

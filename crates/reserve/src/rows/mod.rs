@@ -42,6 +42,9 @@ pub struct Row {
     /// this travels beside the row.
     #[borsh(skip)]
     pub anchored: Option<Signature>,
+    /// How many amendments the guardian has. It too travels beside the row, and is not stored.
+    #[borsh(skip)]
+    pub links: usize,
 }
 
 /// All that the reserve knows of a mint's history.
@@ -133,7 +136,8 @@ impl Row {
         guardian: GuardianId,
         block: FinalBlock,
     ) -> Self {
-        Self { guardian, signature: identity.sign(&message(mint, &block)), block, anchored: None }
+        let signature = identity.sign(&message(mint, &block));
+        Self { guardian, signature, block, anchored: None, links: 0 }
     }
 
     /// Adds its guardian's word that it comes from a data folder with an anchor.
