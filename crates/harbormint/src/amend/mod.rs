@@ -49,7 +49,9 @@ impl Command {
             let Seen { ledger: seen, carried } = guardians.read().await?;
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
-                    return wording::list(federation, &seen, carried).iter().try_for_each(|it| say(it));
+                    return wording::list(federation, &seen, carried)
+                        .iter()
+                        .try_for_each(|it| say(it));
                 }
                 Step::Withdraw => None,
                 Step::Propose(proposal) => {
@@ -63,6 +65,7 @@ impl Command {
                 }
                 Step::Approve { id } => {
                     if seen.chain.0.iter().any(|link| link.amendment.id() == id) {
+                        end_deposits(federation, &seen.chain).await?;
                         return say("It is in force already.");
                     }
                     let mut pending = seen.pending(federation).into_iter();
@@ -76,18 +79,24 @@ impl Command {
             let earlier = seen.ballots.get(&operator.guardian).and_then(|it| it.amendment.clone());
             let earlier = earlier.filter(|it| it.previous == seen.chain.head(federation.id()));
             let seen = guardians.cast(choice.clone()).await?.ledger;
-            let mut lines = wording::outcome(federation, &seen, choice.as_ref(), earlier.as_ref());
-            if seen.chain.wind_down().is_some() && !tell_reserve(federation, &seen.chain).await {
-                tokio::time::sleep(harbormint_reserve::limits::DEPOSIT_LEASE).await;
-                let warning = "The reserve has not answered. It takes no deposit while it is cut off, unless it runs an earlier release.";
-                lines.insert(0, warning.into());
-            }
+            let lines = wording::outcome(federation, &seen, choice.as_ref(), earlier.as_ref());
+            end_deposits(federation, &seen.chain).await?;
             lines.iter().try_for_each(|it| say(it))
         })
     }
 }
 
 /// It is the reserve that refuses deposits, so it must know of a wind-down before the operator does.
+async fn end_deposits(federation: &Federation, chain: &Chain) -> anyhow::Result<()> {
+    if chain.wind_down().is_none() || tell_reserve(federation, chain).await {
+        return Ok(());
+    }
+    tokio::time::sleep(harbormint_reserve::limits::DEPOSIT_LEASE).await;
+    say(
+        "The reserve has not answered. It takes no deposit while it is cut off, unless it runs an earlier release.",
+    )
+}
+
 async fn tell_reserve(federation: &Federation, chain: &Chain) -> bool {
     let reserve = HttpReserve::new(federation, None);
     for (number, link) in (1..).zip(&chain.0) {

@@ -169,6 +169,21 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
     });
 }
 
+#[test]
+fn an_operator_who_approves_a_wind_down_late_waits_for_a_silent_reserve_too() {
+    with_federation(4, async |local, _| {
+        carry(local, "--wind-down Farewell");
+        local.settled_status().unwrap();
+        let page = local.url(guardian(3)) + "/amendments/1";
+        wait_until(|| get(&page).is_some());
+        let id = decode::<Link>(&get(&page).unwrap()).unwrap().amendment.id();
+        local.kill(Node::Reserve).unwrap();
+        let keys = local.layout().keys(guardian(3));
+        let said = Shell::new().succeed(&format!("amend approve {id} --keys {}", keys.display()));
+        assert!(said.contains("in force") && said.contains("reserve has not answered"), "{said}");
+    });
+}
+
 /// A reserve that cannot call out takes a row to mean that it has missed no link.
 #[test]
 fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
@@ -185,7 +200,8 @@ fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
                 has_link.store(true, SeqCst);
                 return Ok("1");
             } else if method == Method::POST && uri.path().ends_with("/rows") {
-                _ = rows.send(has_link.load(SeqCst));
+                let names_link = uri.query().is_some_and(|it| it.ends_with("&links=1"));
+                _ = rows.send(has_link.load(SeqCst) && names_link);
             }
             Err(StatusCode::BAD_GATEWAY)
         });
