@@ -62,6 +62,28 @@ fn a_flip_that_all_copies_share_is_undone_although_each_has_its_own_too() {
     });
 }
 
+/// Bug 783. Any two copies share a bad byte, so no three mend each other.
+#[test]
+fn a_chunk_whose_every_byte_is_sound_at_most_guardians_is_put_together() {
+    play(7, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        for guardian in stage.everyone() {
+            let file = stage.segment(guardian, stage.past);
+            let mut bytes = fs::read(&file).unwrap();
+            for other in (0..7).filter(|it| *it != guardian) {
+                let pair = 7 * guardian.max(other) + guardian.min(other);
+                bytes[HEADER_BYTES as usize + usize::from(pair)] ^= 0xff;
+            }
+            fs::write(file, bytes).unwrap();
+            drop(fs::remove_dir_all(stage.data(guardian).join("outlines")));
+        }
+        stage.start(&stage.everyone());
+        stage.members.spend();
+        stage.members.check_all();
+    });
+}
+
 /// The power failed at all of them just after they had moved the file aside.
 #[test]
 fn a_segment_that_is_left_only_in_the_quarantines_is_put_together_at_the_start() {

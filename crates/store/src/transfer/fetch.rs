@@ -171,8 +171,8 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         }
     }
 
-    /// Ends only if it finds one flipped bit that all share: in our copy, or in what the others
-    /// make of that.
+    /// Ends only if what the others make of our copy is right, or if one of those two is right but
+    /// for a flipped bit that all share.
     async fn search(&self, own: Option<&RottenCopy>, hash: Hash) -> Result<Bytes, Error> {
         let Some(own) = own else { return future::pending().await };
         let (mut others, mut tried) = (own.others.subscribe(), HashSet::new());
@@ -181,7 +181,11 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
             if !copies.is_empty() {
                 let _turn = self.searches.acquire().await;
                 let vote = |_| async move { Ok(chunk::outvoted(&bytes, &copies)) };
-                for bytes in [self.files.offload(vote).await?, own.bytes.clone()] {
+                let voted = self.files.offload(vote).await?;
+                if segment::chunk_hash(&voted) == hash {
+                    return Ok(voted);
+                }
+                for bytes in [voted, own.bytes.clone()] {
                     if tried.insert(blake3::hash(&bytes))
                         && let Some(sound) = chunk::undo_flip(&self.files, &bytes, hash).await?
                     {
