@@ -30,7 +30,7 @@ use crate::{
     credits::Credits,
     guardians::Answer,
     journal::Journal,
-    limits::{ROUND_INTERVAL, ROUNDS_MAX, SIZING_ROUNDS_MAX},
+    limits::{ROUND_INTERVAL, ROUNDS_MAX, SIZING_PATIENCE},
     precision::Moment,
 };
 pub use divergence::{Divergence, Objection};
@@ -176,17 +176,17 @@ async fn decide(
     federation: &Federation,
     timeout: Duration,
 ) -> Result<Findings, Error> {
-    let mut inexact = Vec::new();
+    let mut inexact = None;
     let outcome = examine(sources, federation, timeout, &mut inexact).await;
     // A shortfall stays a verdict, whatever fails in the rounds that were to size it.
-    outcome.or_else(|error| inexact.pop().ok_or(error))
+    outcome.or_else(|error| inexact.ok_or(error))
 }
 
 async fn examine(
     sources: &mut impl Sources,
     federation: &Federation,
     timeout: Duration,
-    inexact: &mut Vec<Findings>,
+    inexact: &mut Option<Findings>,
 ) -> Result<Findings, Error> {
     // The order matters. What was paid before we asked must be in the guardians' ledger, and what
     // they had credited or settled when they answered must be in the journal afterwards.
@@ -194,7 +194,7 @@ async fn examine(
     sources.read_on(&mut journal).await?;
     let mut answers = ask_until_level(sources, federation, &mut journal).await?;
     let (paid_to, mut deadline) = (journal.paid_to(), None);
-    let mut moment = Moment::new(&journal);
+    let (mut moment, mut short_since) = (Moment::new(&journal), None);
     loop {
         sources.read_on(&mut journal).await?;
         let listed = credits.read_on(sources, &answers, federation.f(), &journal).await;
@@ -223,8 +223,11 @@ async fn examine(
             }
             Precision::Estimate => !findings.is_lower_bound,
         };
-        if findings.shortfall() > 0 && may_improve && inexact.len() < SIZING_ROUNDS_MAX {
-            inexact.push(findings);
+        if findings.shortfall() > 0
+            && may_improve
+            && short_since.get_or_insert_with(Instant::now).elapsed() < SIZING_PATIENCE
+        {
+            *inexact = Some(findings);
         } else if is_grave
             // Only clearing the mint takes the whole list.
             || is_settled && (!findings.is_backed() || listed.map(|()| credits.is_whole(federation.t()))?)

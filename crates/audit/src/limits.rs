@@ -23,10 +23,10 @@ pub const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
 /// How often the guardians are asked while too few have reached the reserve's last payout, or agree
 /// on a page of the ledger.
 pub const ROUNDS_MAX: usize = 10;
-/// How many more rounds may go by to make a shortfall exact.
-pub const SIZING_ROUNDS_MAX: usize = 4;
 /// The pause between those rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// For how long more rounds begin to make a shortfall exact. Each waits out a guardian that hangs.
+pub const SIZING_PATIENCE: Duration = Duration::from_secs(4);
 
 /// A guardian's inventory, which may hold a receipt and its request.
 pub const INVENTORY_BYTES_MAX: usize = 128 << 10;

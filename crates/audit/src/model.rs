@@ -141,6 +141,27 @@ async fn a_shortfall_is_called_exact_or_a_lower_bound_only_if_it_is() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_guardian_that_hangs_is_waited_out_only_once_more_to_size_a_shortfall() {
+    let (federation, timeout) = (federation(7), Duration::from_secs(30));
+    let (delay, mut sized) = (limits::STRAGGLERS_TIMEOUT, 0);
+    for seed in 0..SEEDS / 10 {
+        let [mut twin, mut world] = [(); 2]
+            .map(|()| World { delay, ..World::new(&federation, seed, Trouble::LostHistory) });
+        // Rounds that go by before any shortfall shows are for the verdict, so leave those worlds out.
+        let mut inexact = None;
+        let first_round = examine(&mut twin, &federation, timeout, &mut inexact);
+        _ = tokio::time::timeout(delay + ROUND_INTERVAL / 2, first_round).await;
+        if inexact.is_some() {
+            decide(&mut world, &federation, timeout).await.unwrap();
+            // The journal is read at the start, and in each round.
+            assert!(world.losses.len() <= 3, "seed {seed}: {:?}", world.losses);
+            sized += 1;
+        }
+    }
+    assert!(sized > 20, "{sized}");
+}
+
 fn federation(n: usize) -> Federation {
     Dealt::new(n, &mut StdRng::seed_from_u64(0), |_| ()).unwrap().federation
 }
@@ -166,6 +187,8 @@ struct World {
     trouble: Trouble,
     /// Honest guardians that answer nothing.
     missing: Range<usize>,
+    /// How long a round of reports takes.
+    delay: Duration,
     /// The books at each position.
     history: Vec<Totals>,
     queue: VecDeque<Acceptance>,
@@ -192,6 +215,7 @@ impl World {
             f: federation.f(),
             trouble,
             missing: 0..0,
+            delay: Duration::ZERO,
             history: vec![Totals::from(&harbormint_ledger::Books::new(federation.id()))],
             queue: VecDeque::new(),
             redemptions: BTreeMap::new(),
@@ -437,6 +461,7 @@ impl Sources for World {
     }
 
     async fn ask(&mut self) -> Result<Vec<Answer>, Error> {
+        tokio::time::advance(self.delay).await;
         let (mut answers, began_at) = (Vec::new(), self.history.len() - 1);
         for number in 0..self.reached.len() {
             let reached = &mut self.reached[number];
