@@ -463,3 +463,9 @@ All are mended unless they say otherwise.
 - [763](bug-763-flipped-bits-in-all-checkpoints.md): one flipped bit in each checkpoint of each guardian closed the mint.
 - [764](bug-764-worse-rot-in-all-checkpoints.md): worse rot in every checkpoint closes the mint. **Open.**
 - [765](bug-765-panic-when-votes-vanish.md): a guardian panicked when its votes were deleted.
+- [780](bug-780-rows-vouch-for-a-lost-link.md): a reserve that had gone back took deposits after a wind-down.
+- [781](bug-781-late-approval-does-not-wait.md): a late approval of a wind-down did not wait for the reserve.
+- [782](bug-782-audit-waits-five-times.md): an audit waited five times for a guardian that hung.
+- [783](bug-783-right-vote-thrown-away.md): a chunk was not rebuilt although most guardians had each byte.
+- [784](bug-784-verdict-before-the-first-rows.md): an image that cannot call out gives verdicts just after its start. **Open.**
+- [785](bug-785-rot-shared-by-half.md): a chunk is not rebuilt if half the guardians share a bad part, and the rest another. **Open.**

@@ -190,6 +190,33 @@ fn worse_rot_in_every_checkpoint_takes_one_sound_file_from_an_operator() {
     });
 }
 
+#[test]
+fn segments_are_rebuilt_if_half_the_guardians_share_one_rot_and_half_another() {
+    simulate(4, async |world| {
+        pass_epochs(world, 6).await;
+        world.sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let sound = world.machines[0].disk.image();
+        for guardian in 0..4 {
+            let disk = &world.machines[usize::from(guardian)].disk;
+            let offsets = [9, 11].map(|it| it + usize::from(guardian / 2)).into_iter();
+            disk.restore(&offsets.fold(disk.image(), |it, at| rot_at(it, "segments", at)));
+            world.start(guardian);
+        }
+        world.sleep(Duration::from_secs(30)).await;
+        harbormint_known_bug::fails(785, "stays closed", || {
+            assert!(world.status(0).is_ready(), "the mint stays closed");
+        });
+
+        world.stop(0);
+        let disk = &world.machines[0].disk;
+        disk.restore(&disk.image().with_partition_of(&sound, "segments"));
+        world.start(0);
+        world.wait_until_live().await;
+        world.pay(1).await;
+    });
+}
+
 /// Chooses among the files of a guardian's two checkpoints, if they are fit for the test.
 type Pick = fn(&[Manifest; 2]) -> Option<Vec<SegmentRef>>;
 
