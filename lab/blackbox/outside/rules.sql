@@ -301,10 +301,10 @@ WHERE guardian IN (SELECT guardian FROM lost_disks) GROUP BY guardian;
 -- restarts: an honest guardian says that it has lost its disk only if that was harmed since it last served
 -- It goes on saying so until it restarts, so only each new alarm counts. That was raised after the status before it.
 -- Where a record has no times for a guardian's faults, any lost disk excuses it.
--- Faults are noted as if the load began with the record. It begins with the first request, about a second later.
+-- Faults are noted as if the load began with the record. It begins with the first call, about a second later.
 WITH harms AS (
     SELECT guardian, from_us + late_us AS from_us, until_us + late_us AS until_us
-    FROM harmed_disks, (SELECT min(us) AS late_us FROM sent WHERE clock = 0)),
+    FROM harmed_disks, (SELECT min(called_us) AS late_us FROM calls WHERE clock = 0)),
 looks AS (
     SELECT guardian, us, lag(us, 1, 0) OVER own AS before_us,
            lost_disk AND (NOT lag(lost_disk, 1, false) OVER own OR height < lag(height) OVER own) AS is_alarm
