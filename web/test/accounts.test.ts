@@ -135,3 +135,15 @@ test("a page under HTTPS says why it cannot call a reserve that has none", async
   await assert.rejects(call("http://reserve.example"), /reserve has no https:/);
   await assert.rejects(call("http://127.0.0.1"), /reserve is not answering/);
 });
+
+test("two deposits at once both gather from several accounts", async (t) => {
+  const world = new Simulation(t);
+  for (const amount of [18n, 20n, 25n, 30n]) {
+    const ada = await world.member(60n);
+    for (let i = 0; i < 6; i++) await world.run(ada.wallet.redeem(10n));
+    const tabs = [ada.wallet, await ada.newTab()];
+    await world.run(Promise.all(tabs.map((tab) => tab.deposit(amount))));
+    assert.equal(await ada.spendable(), 2n * amount);
+    assert.equal(await world.run(ada.wallet.reserveBalance()), 60n - 2n * amount);
+  }
+});

@@ -138,4 +138,7 @@ test("a backup's invite says that the file overrides a move by amendment", async
   const wallet = await world.run(Wallet.join(phone.disk, invite, phone.options()));
   const printed = InviteText.parse((await wallet.backup()).invite).guardians;
   assert.deepEqual(printed, guardians);
+
+  const earlier = (await world.member()).wallet;
+  assert.deepEqual([await wallet.uses(invite), await earlier.uses(invite)], [true, false]);
 });

@@ -167,26 +167,3 @@ test("known bug: a lost redemption's notes are written off if they came in the l
   assert.equal(back + lost, 150n);
   stillFails(() => assert.equal(back, 150n));
 });
-
-test("known bug: two devices that were restored empty pay one request at once after a takeover", async (t) => {
-  const world = new Simulation(t);
-  const [words, stall] = [await (await world.member()).wallet.words(), await world.member()];
-  const devices = [await world.device(words), await world.device(words)];
-  for (const { wallet } of devices) await world.run(wallet.restore());
-  for (const { wallet } of devices)
-    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
-  const request = stall.wallet.request({ amount: 16n });
-  const both = await world.run(Promise.allSettled(devices.map((it) => it.wallet.pay(request))));
-  stillFails(() => assert(!both.every((it) => it.status === "fulfilled" && it.value.token)));
-});
-
-test("known bug: of two deposits at once from several accounts, one is refused", async (t) => {
-  const world = new Simulation(t);
-  const ada = await world.member(40n);
-  for (let i = 0; i < 4; i++) await world.run(ada.wallet.redeem(10n));
-  const deposit = () => ada.wallet.deposit(20n).catch((error) => assert.equal(error.code, 602));
-  await world.run(Promise.all([deposit(), deposit()]));
-  const spendable = await ada.spendable();
-  assert.equal(spendable + (await world.run(ada.wallet.reserveBalance())), 40n);
-  stillFails(() => assert.equal(spendable, 40n));
-});

@@ -78,3 +78,16 @@ test("a restore looks for locks by itself, so that its first payment need not", 
   const payment = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 8n })));
   assert.equal(payment.progress, "done");
 });
+
+test("two devices that were restored empty do not both pay a request at once", async (t) => {
+  const world = new Simulation(t);
+  const [words, stall] = [await (await world.member()).wallet.words(), await world.member()];
+  const devices = [await world.device(words), await world.device(words)];
+  for (const { wallet } of devices) await world.run(wallet.restore());
+  for (const { wallet } of devices)
+    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
+  const request = stall.wallet.request({ amount: 16n });
+  const both = await world.run(Promise.allSettled(devices.map((it) => it.wallet.pay(request))));
+  const codes = both.flatMap((it) => (it.status === "rejected" ? it.reason.code : []));
+  assert.deepEqual(new Set(codes), new Set([727]));
+});

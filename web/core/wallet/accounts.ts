@@ -115,23 +115,35 @@ function drawnFrom(account: Hex, operations: Operation[], fee: bigint): bigint {
 
 /**
  * Brings the money into one account, and returns the write that begins its deposit. That begins nothing if
- * another deposit may have taken the money meanwhile.
+ * another deposit may have taken the money meanwhile. If one takes it before a move, it plans again, unless
+ * that very move was `refused` before.
  */
 export async function prepareDeposit(
   context: Context,
   amount: bigint,
   signal: AbortSignal | undefined,
+  refused: Holding[] = [],
 ): Promise<(purse: Purse) => Operation | undefined> {
   const { store, secrets, mint } = context;
   const before = await store.read();
   const funding = await fundingFor(context, before, amount);
   const from = funding?.from ?? publicKey(secrets.account());
   // The moves are no operation, since the money stays the member's whatever becomes of them.
-  for (const { account, amount } of funding?.moves ?? []) {
+  for (const part of funding?.moves ?? []) {
     signal?.throwIfAborted();
-    const move = { from: account, to: from, amount, claim: null, nonce: random32() };
+    const move = {
+      from: part.account,
+      to: from,
+      amount: part.amount,
+      claim: null,
+      nonce: random32(),
+    };
     const refusal = await makeTransfer(context, move);
-    if (refusal) throw new Problem(refusal.code, refusal.message);
+    if (!refusal) continue;
+    const isRepeat = refused.some((it) => it.account === part.account && it.amount === part.amount);
+    if (refusal.code !== Code.insufficientFunds || isRepeat)
+      throw new Problem(refusal.code, refusal.message);
+    return prepareDeposit(context, amount, signal, [...refused, part]);
   }
   const nonce = random32();
   const transfer = { from, to: mint.id, amount, claim: publicKey(secrets.claim(nonce)), nonce };

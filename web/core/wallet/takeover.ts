@@ -7,6 +7,7 @@ import { worth } from "../protocol/notes.ts";
 import type { Context } from "./context.ts";
 import { seriesOf } from "./counters.ts";
 import { payeeIn } from "./memos.ts";
+import { readNotices } from "./overtaken.ts";
 import { NAME, operationsNamed } from "./past.ts";
 import { coins } from "./plan.ts";
 import type { Purse } from "./purse.ts";
@@ -29,6 +30,8 @@ function isDue({ takeover, hasMetOther }: Purse): boolean {
 
 async function listOthersLocks(context: Context): Promise<void> {
   const { store, secrets } = context;
+  // Another restored device may have filed its notice just before this one's, and not have locked yet.
+  await readNotices(context);
   const before = await store.read();
   if (!isDue(before)) return;
   const filed = await recordsOutside(context, seriesOf(before.nextCounter));
