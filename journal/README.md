@@ -472,5 +472,5 @@ All are mended unless they say otherwise.
 - [800](bug-800-restore-spent-another-redemption.md): a restore spent the notes of another lost redemption.
 - [801](bug-801-late-for-having-waited.md): a token that came in time was `late`.
 - [802](bug-802-notes-of-the-lost-time.md): the web wallet writes off a lost redemption's notes that came in the lost time. **Open.**
-- [803](bug-803-two-deposits-plan-one-move.md): of two deposits at once from several accounts, one gets a false 602. **Open.**
+- [803](bug-803-two-deposits-plan-one-move.md): of two deposits at once from several accounts, one got a false 602.
 - [804](bug-804-withheld-amendment.md): a gateway can hide an amendment from a wallet. **Open.**

@@ -15,6 +15,6 @@
 
 **What it costs.** A longer invite. Whoever serves the file can also void a later move back to such a URL.
 
-**The web wallet** calls no guardian, but its backup printed an invite without those URLs. It now keeps them when it joins. One that joined before must be given the new invite again.
+**The web wallet** calls no guardian, but its backup printed an invite without those URLs. It now keeps them when it joins. One that joined before must be given the new invite again. The page ignored that invite until `Wallet.uses` compared those URLs too.
 
 **The tests.** protocol: `a_new_invite_knows_that_a_move_in_the_file_is_the_latest`, and `web/test/amendments.test.ts`.

@@ -1,9 +1,13 @@
-# Bug 803: Of two deposits at once from several accounts, one gets a false 602
+# Bug 803: Of two deposits at once from several accounts, one got a false 602
 
-**Open. Found by** a separate test of the wallets, in four runs of six. It is older than the fix of [bug 741](bug-741-waiting-deposit-counted-twice.md). No fix has been built.
+**Found by** a separate test of the wallets, in four runs of six. It is older than the fix of [bug 741](bug-741-waiting-deposit-counted-twice.md).
 
-**How it shows.** The web wallet begins two deposits at once, and each must gather from several accounts. One is refused, though the accounts cover both. No money is lost, and in turn both pass.
+**How it showed.** The web wallet began two deposits at once, and each had to gather from several accounts. One was refused, though the accounts covered both. No money was lost.
 
-**Cause.** Both plan the same move. `prepareDeposit` throws the second one's refusal, and does not plan again. A new plan would have to leave alone what the other has gathered, which is written down nowhere.
+**Cause.** Both planned the same move, and `prepareDeposit` threw the second one's refusal.
 
-**Test.** `web/test/known-bugs.test.ts`, which is expected to fail.
+**Fix.** It reads the balances and plans again. It throws only if the same move is refused twice, so a reserve with stale balances cannot keep it going. The command line runs one command at a time.
+
+**Cost.** A refused move and a new reading for each collision. If the reserve charges for transfers, the new plan may need more of them than was quoted.
+
+**Test.** "two deposits at once both gather from several accounts" in `web/test/accounts.test.ts`.

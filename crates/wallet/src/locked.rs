@@ -74,6 +74,7 @@ impl Wallet {
             self.finish_takeover(network).await?;
             self.look_up_next_tag(network).await?;
             self.check_payable(request, &Proxy::default())?;
+            self.refuse_unread_notice(network).await?;
         }
         let wanted = Wanted::notes(amount.denominations().collect());
         let written = self.begin(Kind::Lock(payee), amount, |operation| {

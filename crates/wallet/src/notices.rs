@@ -39,9 +39,7 @@ impl Wallet {
         let network = &network.for_questions();
         self.read_notices_again(network).await?;
         let (read, suspicion) = self.store.notices_read()?;
-        let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
-            .map(|sent| sent.request.terms.tag.notice_id())
-            .collect();
+        let in_flight = self.notices_in_flight()?;
         // A restore that is over cannot take notes that a new wallet is yet to get. Later it skips
         // none, since even an empty wallet must learn that another device pays its requests.
         let may_skip = read == 0 && in_flight.is_empty() && self.notes_at_risk()?.is_empty();
@@ -93,6 +91,38 @@ impl Wallet {
             self.store.set_notices_read(now.0, now.1)?;
             Ok(changed)
         })
+    }
+
+    /// Fails if another device has filed a notice since the last reading. It names no note and drops
+    /// none, so it may take any route that the lock after it takes.
+    pub(crate) async fn refuse_unread_notice(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let (read, suspicion) = self.store.notices_read()?;
+        let is_ours = |id, mac| self.keys.notice(id) == mac;
+        let (ours, end, _) = network.notices(read, false, is_ours).await?;
+        let (in_flight, mut settled) = (self.notices_in_flight()?, end);
+        for (place, id) in ours {
+            if self.store.is_own_notice(id)? {
+                continue;
+            }
+            if !in_flight.contains(&id) {
+                return Err(Error::MayBePaidElsewhere);
+            }
+            settled = settled.min(place);
+        }
+        // Payments that all began to read at one old page could be told from other members'.
+        if settled > read {
+            self.store.set_notices_read(settled, suspicion)?;
+        }
+        Ok(())
+    }
+
+    fn notices_in_flight(&self) -> Result<BTreeSet<NoticeId>, Error> {
+        Ok((self.pending()?.iter().flat_map(|op| &op.in_flight))
+            .map(|sent| sent.request.terms.tag.notice_id())
+            .collect())
     }
 
     /// Settles [`Suspicion::ReadNotice`]. The notes that those restores took are written off already.

@@ -99,17 +99,3 @@ async fn a_device_that_has_missed_a_restores_notice_does_not_pay_the_same_reques
         fails(640, "paid again", || assert_eq!(phone.holds().spendable, Amount(8), "paid again"));
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn nor_does_one_that_could_not_read_the_notices() {
-    let world = World::new(1);
-    let (network, mut phone) = (world.honest(), Member::new(&world));
-    let (mut heir, request) = (restored(&world, phone.seed(), None).await, request_for(&world, 8));
-    for device in [&mut phone, &mut heir] {
-        device.receive(&network, &token(&world, &[3])).await.unwrap();
-    }
-    assert_eq!(pay(&world, &mut heir, &request).await, None);
-    // The command line goes on to this call when no gateway has given it the notices.
-    let again = phone.pay_in_person(&network, &request).await;
-    fails(640, "paid again", || assert!(!matches!(again, Ok(Progress::Done(_))), "paid again"));
-}

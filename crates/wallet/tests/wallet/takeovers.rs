@@ -8,7 +8,11 @@ use harbormint_wallet::Order;
 
 use crate::{
     Member,
-    fake::{Call, Conduct::Honest, World},
+    fake::{
+        Call,
+        Conduct::{Honest, Stalls},
+        World,
+    },
     migration::upgraded,
     notices::others_restore,
     restores::{dies, restored},
@@ -129,4 +133,32 @@ async fn a_wallet_that_an_earlier_release_restored_learns_of_the_claimed_locks()
     assert_eq!(pay(&world, &mut heir, &request).await, Some(731));
     assert_eq!(pay(&world, &mut heir, &request_for(&world, 92)).await, None);
     assert_eq!(world.state().notices.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn past_a_silent_gateway_only_the_new_device_pays_a_request() {
+    let world = World::new(1);
+    let network = world.network(&[Stalls, Honest], Honest).with_fallbacks_after(1);
+    let mut phone = Member::new(&world);
+    let (mut heir, request) = (restored(&world, phone.seed(), None).await, request_for(&world, 8));
+    for device in [&mut phone, &mut heir] {
+        device.receive(&world.honest(), &token(&world, &[4])).await.unwrap();
+    }
+    let before = phone.pay_in_person(&network, &request_for(&world, 8)).await.unwrap();
+    assert_eq!([before.code(), pay(&world, &mut heir, &request).await], [None, None]);
+    assert_eq!(phone.read_notices(&network).await.unwrap_err().code(), 721);
+    assert_eq!(phone.pay_in_person(&network, &request).await.unwrap_err().code(), 727);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_devices_that_were_restored_empty_do_not_both_pay_a_request_at_once() {
+    let world = World::new(1);
+    let (network, request, phone) = (world.honest(), request_for(&world, 8), Member::new(&world));
+    let mut one = restored(&world, phone.seed(), None).await;
+    let mut other = restored(&world, phone.seed(), None).await;
+    for device in [&mut one, &mut other] {
+        device.receive(&network, &token(&world, &[3])).await.unwrap();
+    }
+    let codes = tokio::join!(pay(&world, &mut one, &request), pay(&world, &mut other, &request));
+    assert!(matches!(codes, (Some(727 | 731), _) | (_, Some(727 | 731))), "{codes:?}");
 }
