@@ -139,9 +139,9 @@ impl Desk {
     }
 
     /// Notes that `guardian` itself has stored its row, which it does only once it has caught up.
-    pub fn note_row(&self, mint: &Federation, guardian: GuardianId, follows_links: bool) {
+    pub fn note_row(&self, mint: &Federation, guardian: GuardianId, has_links: Option<bool>) {
         if let Some((_, asked)) = self.mint_at(mint.account()) {
-            asked.hearing.send_modify(|it| it.note_row(guardian, follows_links, Instant::now()));
+            asked.hearing.send_modify(|it| it.note_row(guardian, has_links, Instant::now()));
         }
     }
 

@@ -61,12 +61,13 @@ impl Hearing {
         self.heard_at.entry(guardian).and_modify(|it| *it = at.max(*it)).or_insert(at);
     }
 
-    /// A guardian of an earlier release does not bring its links before its row, but in its own time.
-    pub fn note_row(&mut self, guardian: GuardianId, follows_links: bool, now: Instant) {
+    /// `has_links` says whether the reserve has all the guardian's links. It is unknown for a guardian
+    /// of an earlier release, which does not bring them before its row, but in its own time.
+    pub fn note_row(&mut self, guardian: GuardianId, has_links: Option<bool>, now: Instant) {
         let earlier = self.rows_at.get(&guardian).filter(|(_, last)| now < *last + DEPOSIT_LEASE);
         let first = earlier.map_or(now, |(first, _)| *first);
         self.rows_at.insert(guardian, (first, now));
-        if follows_links || now >= first + EARLIER_RELEASE_LINK_DELAY {
+        if has_links.unwrap_or(now >= first + EARLIER_RELEASE_LINK_DELAY) {
             self.note_heard(guardian, now);
         }
     }
@@ -90,10 +91,10 @@ mod tests {
     fn a_row_counts_for_a_lease_and_one_of_an_earlier_release_only_once_its_links_are_due() {
         let (mut hearing, start) = (Hearing::default(), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
-        hearing.note_row(GuardianId(0), true, start);
+        hearing.note_row(GuardianId(0), Some(true), start);
         assert_eq!([9, 10].map(|it| hearing.count(at(it))), [1, 0]);
         let counts = [10, 18, 26, 34, 42, 60].map(|it| {
-            hearing.note_row(GuardianId(1), false, at(it));
+            hearing.note_row(GuardianId(1), None, at(it));
             hearing.count(at(it))
         });
         assert_eq!(counts, [0, 0, 0, 1, 1, 0]);

@@ -480,6 +480,23 @@ fn an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_row
 }
 
 #[test]
+fn an_image_that_lacks_a_link_still_notices_the_pins_that_it_lacks() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
+    let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
+        let lacking = ask_about(&reserve, JournalHead::EMPTY).await.then(&0);
+        for number in 0..7 {
+            let guardian = as_guardian(&cast, &reserve, number);
+            guardian.put_row(Row { links: 1, ..row(&cast, number, 5, 0) }).await.unwrap();
+            ask_about(&guardian, lacking).await;
+        }
+        assert_eq!(reserve.transfer(payment).await, Err(Rejection::MintUnheard.into()));
+    });
+}
+
+#[test]
 fn a_reserve_calls_the_guardians_where_the_newest_file_has_them() {
     let (folder, calls) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
     let (founded, _guardians) = opened_mint(folder.path(), |_, _| {

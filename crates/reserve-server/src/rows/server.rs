@@ -60,8 +60,8 @@ async fn put_row(
     };
     let has_links = desk.call(payment, store).await??;
     // Anybody can send an old row again.
-    if has_links && desk.known.is_at((mint, guardian), caller.source) {
-        desk.note_row(federation, guardian, query.is_ok());
+    if desk.known.is_at((mint, guardian), caller.source) {
+        desk.note_row(federation, guardian, query.is_ok().then_some(has_links));
     }
     // A guardian of an earlier release sends no nonce, and takes only `null`.
     Ok(Json(query.ok().map(|it| desk.sign(StoredRow { mint, nonce: it.nonce, signature }))))
