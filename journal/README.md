@@ -96,6 +96,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
+- [runs-after-bug-640](runs-after-bug-640.md): the probe, the fault workloads and what the fixes cost.
 - [long-runs](long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
@@ -469,6 +470,7 @@ All are mended unless they say otherwise.
 - [783](bug-783-right-vote-thrown-away.md): a chunk was not rebuilt although most guardians had each byte.
 - [784](bug-784-verdict-before-the-first-rows.md): an image that cannot call out gives verdicts just after its start. **Open.**
 - [785](bug-785-rot-shared-by-half.md): a chunk is not rebuilt if half the guardians share a bad part, and the rest another. **Open.**
+- [786](bug-786-lacking-a-link-hid-the-pins.md): an image that lacked an amendment ignored the guardians' pins.
 - [800](bug-800-restore-spent-another-redemption.md): a restore spent the notes of another lost redemption.
 - [801](bug-801-late-for-having-waited.md): a token that came in time was `late`.
 - [802](bug-802-notes-of-the-lost-time.md): the web wallet writes off a lost redemption's notes that came in the lost time. **Open.**

@@ -53,7 +53,7 @@ The five have not been run on a quiet machine.
 | `lost_history` on `c2d3a44` | 380 to 550 | failed: nobody halted |
 | `lost_history`, mended | 430 to 530 | kept |
 
-`everything` and `epochs` were stopped as they began, since the machine was too busy. They, `no_room`, `reserve_away`, `rot` and `replays` **have not run.**
+`everything` and `epochs` were stopped as they began, since the machine was too busy. They, `no_room`, `reserve_away`, `rot` and `replays` [ran later](runs-after-bug-640.md).
 
 **`rollbacks` went beyond f.** It wipes two disks at second 40, and puts two others back at 62. One wiped guardian had not caught up by then, so three were lost at once, and the mint waited for a signed restart.
 Both checkers then reported broken rules, and the bench 98,028 "wrong answers". Of those, 97,068 are requests that never ended. The rest fit a record that lacks the receipts which nobody could fetch any more:
