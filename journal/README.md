@@ -476,3 +476,4 @@ All are mended unless they say otherwise.
 - [802](bug-802-notes-of-the-lost-time.md): the web wallet writes off a lost redemption's notes that came in the lost time. **Open.**
 - [803](bug-803-two-deposits-plan-one-move.md): of two deposits at once from several accounts, one got a false 602.
 - [804](bug-804-withheld-amendment.md): a gateway can hide an amendment from a wallet. **Open.**
+- [805](bug-805-deposits-at-once-waste-fees.md): deposits at once waste transfer fees. **Open.**

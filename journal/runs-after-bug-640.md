@@ -10,12 +10,13 @@ They ran at `def0561d`, with the seed of [the runs before](long-runs.md), 84201.
 
 | workload | result |
 |---|---|
-| `everything`, `reserve_away`, `rot`, `replays` | kept |
+| `everything`, `reserve_away`, `rot`, `replays`, `epochs` | kept |
 | `no_room` | failed on a false alarm. The same digest keeps every rule once that is mended. |
 | `rollbacks` | **failed again:** the mint closed |
 
 **`rollbacks`** went beyond f as before. The two wiped guardians fetched their checkpoint in 1.2 s. They then took 12 to 14 s over 24,000 requests, and did not vote yet when two more disks went back.
 The generator was 0.8 s late, and from the first second the mint served less than it was offered. So this run too says little, and its record cannot be judged in full.
+A third run, at `738bdc39` with the same seed, had priority over the other work, and kept every rule. So a lack of processor time is the likely cause. `c2d3a44` was not run beside it.
 
 **`no_room`.** A wiped guardian was killed while it recovered, and rightly said again that its disk was lost. The checker dates faults from the first request, but a cheat's requests are recorded at time 0.
 So it put the wipe 1.3 s early, before that guardian's last answer. It now dates them from the first call.
