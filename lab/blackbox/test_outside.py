@@ -299,7 +299,8 @@ class DoctoredRecord(unittest.TestCase):
         rule = "only if that was harmed"
         raise_alarm()
         self.assertEqual(self.breaches(rule), 1)
-        late_us = min(it.time_us for it in self.forger.events if it.kind == Kind.SENT)
+        calls = (it for it in self.forger.events if it.kind == Kind.CALL)
+        late_us = min(it.time_us for it in calls if it.fields[1].endswith("/submit"))
         self.forger.add(Kind.HARMED_DISK, bytes([HONEST]) + U64(now_us() - late_us) * 2, ".watch")
         raise_alarm()
         self.assertEqual(self.breaches(rule), 1)
