@@ -6,7 +6,7 @@
 
 **Cause.** Both planned the same move, and `prepareDeposit` threw the second one's refusal.
 
-**Fix.** It reads the balances and plans again. It throws only if the same move is refused twice, so a reserve with stale balances cannot keep it going. The command line runs one command at a time.
+**Fix.** It reads the balances and plans again. It throws only if the same move is refused twice, so a reserve with stale balances cannot keep it going. The command line runs one command at a time. The fix of [bug 805](bug-805-deposits-at-once-waste-fees.md) has since replaced this one.
 
 **Cost.** A refused move and a new reading for each collision. If the reserve charges for transfers, the new plan may need more of them than was quoted.
 

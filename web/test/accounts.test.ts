@@ -147,3 +147,64 @@ test("two deposits at once both gather from several accounts", async (t) => {
     assert.equal(await world.run(ada.wallet.reserveBalance()), 60n - 2n * amount);
   }
 });
+
+test("deposits at once cost what they would in turn, from one tab or several", async (t) => {
+  const world = new Simulation(t);
+  for (const tabCount of [1, 2, 5, 1, 2, 5]) {
+    world.mint.transferFee = 0n;
+    const ada = await withPayouts(world, ...Array<bigint>(6).fill(1000n));
+    const tabs = await Promise.all(Array.from({ length: tabCount }, () => ada.newTab()));
+    world.mint.transferFee = 10n;
+    const lag = () => new Promise((resolve) => setTimeout(resolve, world.below(300)));
+    ada.network = (call) => lag().then(call.deliver).finally(lag);
+    await world.run(Promise.all([0, 1, 2, 3, 4].map((i) => tabs[i % tabCount]!.deposit(1170n))));
+    const left = await world.run(ada.wallet.reserveBalance());
+    assert.deepEqual([await ada.spendable(), left], [5850n, 50n]);
+  }
+});
+
+test("a tab that dies while it gathers holds up no deposit, and each move is made once", async (t) => {
+  const world = new Simulation(t);
+  for (const made of [0, 1, 2, 3]) {
+    world.mint.transferFee = 0n;
+    const ada = await withPayouts(world, 100n, 100n, 100n, 100n);
+    world.mint.transferFee = 1n;
+    let sent = 0;
+    ada.network = (call) => {
+      if (call.url !== "reserve/transfers" || ++sent < made) return SOUND(call);
+      if (sent === made) call.deliver();
+      ada.lose();
+      return SILENCE;
+    };
+    void ada.wallet.deposit(250n);
+    await world.pass(1000);
+    ada.network = SOUND;
+    await ada.start();
+    assert.equal((await world.run(ada.wallet.deposit(145n))).progress, "done");
+    await world.run(ada.wallet.resume());
+    const left = await world.run(ada.wallet.reserveBalance());
+    assert.deepEqual([await ada.spendable(), left], [395n, 0n]);
+  }
+});
+
+for (const hasVerdict of [true, false])
+  test(`a deposit plans again if another device has taken a move's money, ${hasVerdict ? "with" : "without"} a verdict`, async (t) => {
+    const world = new Simulation(t);
+    const ada = await withPayouts(world, 40n, 30n, 20n);
+    const [other, usual] = [await world.copyOf(ada), ada.options()];
+    let move: unknown;
+    const racing: typeof fetch = async (url, options) => {
+      if (!move && (url as string).endsWith("reserve/transfers")) {
+        move = options!.body;
+        await other.wallet.deposit(30n);
+      }
+      return move && options!.body === move && !hasVerdict
+        ? new Response('{"code": 625}', { status: 409 })
+        : usual.fetch!(url, options);
+    };
+    const wallet = (await Wallet.open(ada.disk, { ...usual, fetch: racing }))!;
+    assert.equal((await world.run(wallet.deposit(55n))).progress, "done");
+    await world.run(wallet.resume());
+    const { spendable, pending } = (await wallet.overview()).balance;
+    assert.deepEqual([spendable, pending, await world.run(wallet.reserveBalance())], [55n, 0n, 5n]);
+  });

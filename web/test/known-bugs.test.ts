@@ -167,17 +167,3 @@ test("known bug: a lost redemption's notes are written off if they came in the l
   assert.equal(back + lost, 150n);
   stillFails(() => assert.equal(back, 150n));
 });
-
-test("known bug: deposits at once waste transfer fees, so that one is refused", async (t) => {
-  const world = new Simulation(t);
-  const [ada, bo] = [await world.member(6000n), await world.member(6000n)];
-  for (const { wallet } of [ada, bo])
-    for (let i = 0; i < 6; i++) await world.run(wallet.redeem(1000n));
-  world.mint.transferFee = 10n;
-  for (let i = 0; i < 5; i++) await world.run(bo.wallet.deposit(1170n));
-  assert.equal(await bo.spendable(), 5850n);
-  const deposit = () => ada.wallet.deposit(1170n).catch((error) => assert.equal(error.code, 602));
-  await world.run(Promise.all(Array.from({ length: 5 }, deposit)));
-  const spendable = await ada.spendable();
-  stillFails(() => assert.equal(spendable, 5850n));
-});

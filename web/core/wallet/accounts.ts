@@ -26,7 +26,7 @@ export interface Funding {
   /** What is left there afterwards. */
   spare: bigint;
   /** What is first moved there from the others. */
-  moves: Holding[];
+  moves: Transfer[];
   /** What the reserve takes for one transfer. */
   fee: bigint;
   /** What it takes for all of them. */
@@ -72,7 +72,9 @@ export async function fundingFor(
   if (amendedFor(mint, purse).windDown) throw new Problem(Code.windingDown, REFUSALS.winding_down);
   const accounts = accountsOf(secrets, purse);
   const { transferFee } = await reserve.terms();
-  const waiting = purse.operations.filter(({ step }) => step === "transferring");
+  const waiting = purse.operations
+    .filter(({ step }) => step === "gathering" || step === "transferring")
+    .flatMap(transfersOf);
   const holdings = (some: Hex[]) => leftAfter(reserve, waiting, some, transferFee);
   const [standing] = await holdings(accounts.slice(0, 1));
   // Asking about the others shows the reserve that they belong together.
@@ -80,20 +82,20 @@ export async function fundingFor(
   return planFunding(standing!, others, amount, transferFee);
 }
 
-/** What the accounts will hold once the transfers of these operations are made, as some may be already. */
+/** What the accounts have left beyond these transfers, some of which may be made already. */
 async function leftAfter(
   reserve: Reserve,
-  operations: Operation[],
+  transfers: Transfer[],
   accounts: Hex[],
   fee: bigint,
 ): Promise<Holding[]> {
-  const unmadeOf = async (some: Operation[]) => {
-    const payers = accounts.filter((it) => some.some(({ transfer }) => transfer!.from === it));
+  const unmadeOf = async (some: Transfer[]) => {
+    const payers = accounts.filter((it) => some.some(({ from }) => from === it));
     if (payers.length === 0) return some;
     const made = new Set((await reserve.transfersFrom(payers)).map(({ nonce }) => nonce));
-    return some.filter(({ transfer }) => !made.has(transfer!.nonce));
+    return some.filter(({ nonce }) => !made.has(nonce));
   };
-  for (let before = await unmadeOf(operations); ;) {
+  for (let before = await unmadeOf(transfers); ;) {
     const amounts = await reserve.balances(accounts);
     const after = await unmadeOf(before);
     // A transfer that was made meanwhile may or may not be in the balances.
@@ -106,45 +108,28 @@ async function leftAfter(
   }
 }
 
-/** What the deposits among these operations take from the account. */
-function drawnFrom(account: Hex, operations: Operation[], fee: bigint): bigint {
-  return operations
-    .filter(({ transfer, status }) => transfer?.from === account && status !== "failed")
+function transfersOf({ moves = [], transfer }: Operation): Transfer[] {
+  return transfer ? [...moves, transfer] : [];
+}
+
+function drawnFrom(account: Hex, transfers: Transfer[], fee: bigint): bigint {
+  return transfers
+    .filter(({ from }) => from === account)
     .reduce((sum, { amount }) => sum + amount + fee, 0n);
 }
 
 /**
- * Brings the money into one account, and returns the write that begins its deposit. That begins nothing if
- * another deposit may have taken the money meanwhile. If one takes it before a move, it plans again, unless
- * that very move was `refused` before.
+ * Plans a deposit, and returns the write that begins it. That begins nothing if another deposit may have taken
+ * the money meanwhile. So the store puts the plans of all tabs in one order.
  */
 export async function prepareDeposit(
   context: Context,
   amount: bigint,
-  signal: AbortSignal | undefined,
-  refused: Holding[] = [],
 ): Promise<(purse: Purse) => Operation | undefined> {
   const { store, secrets, mint } = context;
   const before = await store.read();
   const funding = await fundingFor(context, before, amount);
   const from = funding?.from ?? publicKey(secrets.account());
-  // The moves are no operation, since the money stays the member's whatever becomes of them.
-  for (const part of funding?.moves ?? []) {
-    signal?.throwIfAborted();
-    const move = {
-      from: part.account,
-      to: from,
-      amount: part.amount,
-      claim: null,
-      nonce: random32(),
-    };
-    const refusal = await makeTransfer(context, move);
-    if (!refusal) continue;
-    const isRepeat = refused.some((it) => it.account === part.account && it.amount === part.amount);
-    if (refusal.code !== Code.insufficientFunds || isRepeat)
-      throw new Problem(refusal.code, refusal.message);
-    return prepareDeposit(context, amount, signal, [...refused, part]);
-  }
   const nonce = random32();
   const transfer = { from, to: mint.id, amount, claim: publicKey(secrets.claim(nonce)), nonce };
   const deposit = { kind: "deposit", amount, transfer } as const;
@@ -153,12 +138,30 @@ export async function prepareDeposit(
       const { code, message } = tooLittleAtReserve();
       return begin(purse, { ...deposit, status: "failed", problem: { code, message } });
     }
-    // An empty account gets no verdict, so a transfer from it would wait until money arrives.
-    const meanwhile = drawnFrom(from, operationsBetween(purse, nextNumber(before)), funding.fee);
-    if (meanwhile > funding.spare) return undefined;
+    const { moves, fee, spare } = funding;
+    const meanwhile = operationsBetween(purse, nextNumber(before))
+      .filter(({ status }) => status !== "failed")
+      .flatMap(transfersOf);
+    const isGathered = moves.length > 0;
+    if (isGathered ? meanwhile.length > 0 : drawnFrom(from, meanwhile, fee) > spare)
+      return undefined;
     const feeQuoted = quoteDeposit(amount, purse, mint.noteFee).fee;
-    return begin(purse, { ...deposit, ...at("transferring"), feeQuoted });
+    const first = isGathered ? { ...at("gathering"), moves } : at("transferring");
+    return begin(purse, { ...deposit, ...first, feeQuoted });
   };
+}
+
+/** Brings a deposit's money into one account. Returns why a move is refused, if one is. */
+export async function makeMoves(context: Context, moves: Transfer[]): Promise<Refusal | null> {
+  for (const move of moves) {
+    const refusal = await makeTransfer(context, move).catch((error: unknown) => {
+      // An empty account may never get a verdict. If the move is made later, the money is still the member's.
+      if (error instanceof Problem && error.code === Code.noFunds) return tooLittleAtReserve();
+      throw error;
+    });
+    if (refusal) return { code: refusal.code, message: refusal.message };
+  }
+  return null;
 }
 
 export function tooLittleAtReserve(): Problem {
@@ -180,12 +183,18 @@ function planFunding(
     return { from: enough.account, spare: enough.amount - amount - fee, moves: [], fee, fees: fee };
 
   const [fullest, ...rest] = [...ascending.reverse(), standing];
-  const moves: Holding[] = [];
+  const moves: Transfer[] = [];
   let missing = amount + fee - fullest.amount;
   for (const { account, amount: held } of rest) {
     const moved = held - fee < missing ? held - fee : missing;
     if (moved <= 0n) continue;
-    moves.push({ account, amount: moved });
+    moves.push({
+      from: account,
+      to: fullest.account,
+      amount: moved,
+      claim: null,
+      nonce: random32(),
+    });
     missing -= moved;
   }
   const fees = fee * BigInt(moves.length + 1);

@@ -22,9 +22,11 @@ interface Kinds {
     state: Step<"transferring"> | Ended<"done"> | Stopped<"failed">;
   };
   deposit: {
-    subject: { transfer: Transfer };
+    /** The `moves` bring the money into the transfer's account, from the member's others. */
+    subject: { transfer: Transfer; moves?: Transfer[] };
     /** It is `elsewhere` if another device with these words has claimed it. */
     state:
+      | Step<"gathering">
       | Step<"transferring">
       | (Step<"claiming"> & { draft: Draft })
       | Ended<"done">

@@ -263,10 +263,10 @@ export class Wallet {
   /** Turns money at the reserve into notes. */
   async deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("deposit", amount, this.mint);
-    await this.#upkeep.catchUp();
-    const start = await prepareDeposit(this.#context, amount, signal);
-    const begun = await this.#runner.update((purse) => (signal?.throwIfAborted(), start(purse)));
-    return begun ? this.finish(begun) : this.deposit(amount, signal);
+    const first = await this.#deposit(amount, signal);
+    // Another device has taken what a move needed, and the other accounts may still cover it.
+    const isMoveRefused = first.moves && first.status === "failed" && !first.refused;
+    return isMoveRefused ? this.#deposit(amount, signal) : first;
   }
 
   /**
@@ -458,6 +458,13 @@ export class Wallet {
     if (ended.isShared && ended.status !== "pending")
       await this.#runner.finishAll(isSequel).catch(() => {});
     return started(ended);
+  }
+
+  async #deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
+    await this.#upkeep.catchUp();
+    const start = await prepareDeposit(this.#context, amount);
+    const begun = await this.#runner.update((purse) => (signal?.throwIfAborted(), start(purse)));
+    return begun ? this.finish(begun) : this.#deposit(amount, signal);
   }
 
   async #quotePayment(purpose: Purpose, amount: bigint): Promise<Quote> {
