@@ -51,6 +51,9 @@ export const IMPATIENCE = 6;
 export const NOTICES_WAIT_MS = 5000;
 /** How often `resume` reads them. */
 export const NOTICES_INTERVAL_MS = 15_000;
+/** How often `resume` asks every gateway for amendments, and how long it waits for one that is down. */
+export const SURVEY_INTERVAL_MS = 3_600_000;
+export const SURVEY_PATIENCE_MS = 3000;
 /** How long a token's quote waits to hear that it is spent. */
 export const TOKEN_CHECK_WAIT_MS = 2000;
 /** How long `resume` asks about an operation that has ended: for a refused deposit's transfer, or a shop's proof. */

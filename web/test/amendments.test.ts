@@ -8,7 +8,6 @@ import { sign } from "../core/protocol/signing.ts";
 import { repeated } from "./example.ts";
 import { GUARDIAN_SECRETS } from "./memory-mint.ts";
 import { Device, SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
-import { stillFails } from "./still-fails.ts";
 
 test("it turns to new addresses, in every tab and in its backup", async (t) => {
   const world = new Simulation(t);
@@ -96,22 +95,32 @@ test("it reaches a fifth gateway when four are dead", async (t) => {
   assert.equal((await world.run(phone.wallet.redeem(10n))).status, "done");
 });
 
-test("known bug: a gateway that withholds an amendment hides it, though another has it", async (t) => {
+for (const look of ["checkOvertaken", "resume"] as const)
+  test(`${look} finds an amendment that the first gateway withholds`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await world.member();
+    const changes = [{ kind: "windDown", value: { notice: "Goodbye", successor: null } } as const];
+    world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+    phone.network = without(/./);
+    await world.run(phone.wallet.resume());
+    phone.network = async (call) =>
+      call.url === "first/amendments/1" ? new Uint8Array() : SOUND(call);
+    await world.run(phone.wallet[look]());
+    assert.equal((await phone.wallet.overview()).windDown?.notice, "Goodbye");
+  });
+
+test("the other gateways are asked once an hour, and by no payment", async (t) => {
   const world = new Simulation(t);
-  const phone = await world.member();
-  const none = world.mint.answer("first/amendments/1", undefined);
-  const changes = [{ kind: "windDown", value: { notice: "Goodbye", successor: null } } as const];
-  world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
-  const noticeThrough = async (network: Network) => {
-    phone.network = network;
-    await world.run(phone.wallet.checkOvertaken());
-    return (await phone.wallet.overview()).windDown?.notice;
-  };
-  const shown = await noticeThrough(async (call) =>
-    call.url === "first/amendments/1" ? none : SOUND(call),
-  );
-  assert.equal(await noticeThrough(SOUND), "Goodbye");
-  stillFails(() => assert.equal(shown, "Goodbye"));
+  const phone = await world.member(100n);
+  let calls = 0;
+  phone.network = (call) => ((calls += +call.url.startsWith("second")), SOUND(call));
+  await world.run(phone.wallet.redeem(10n));
+  assert.equal(calls, 0);
+  for (const expected of [1, 1, 2]) {
+    await world.run(phone.wallet.resume());
+    assert.equal(calls, expected);
+    t.mock.timers.tick(40 * 60_000);
+  }
 });
 
 function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): Uint8Array {

@@ -56,7 +56,7 @@ for (const [name, old] of Object.entries(RELEASED)) {
     await world.run((await phone.start()).wallet.resume());
     assert.deepEqual(
       asked,
-      ["first/notices", "first/amendments/1"],
+      ["first/amendments/1", "second/amendments/1", "first/notices", "first/amendments/1"],
       "it names a note at each opening",
     );
   });

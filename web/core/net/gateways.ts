@@ -8,6 +8,7 @@ import {
   PAGE_NOTICES,
   READ_ITEMS_MAX,
   READS_AT_ONCE_MAX,
+  SURVEY_PATIENCE_MS,
 } from "../limits.ts";
 import { Link, verifyLink, type Amendment } from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
@@ -107,7 +108,20 @@ export class Gateways {
   amendmentAfter(chain: Amendment[]): Promise<Amendment | undefined> {
     const patienceMs = this.connection.patienceMs / IMPATIENCE;
     // Even a gateway that is cut off from the mint can say "none", so that earns it no place at the front.
-    return ask({ ...this.connection, patienceMs }, [...this.urls], {
+    return this.#amendmentAt([...this.urls], chain, patienceMs);
+  }
+
+  /** The same, from any gateway that has it. Each of them sees the member's address. */
+  async anyAmendmentAfter(chain: Amendment[]): Promise<Amendment | undefined> {
+    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_PATIENCE_MS);
+    const answers = this.urls.map((url) => this.#amendmentAt([url], chain, patienceMs));
+    for (const answer of await Promise.allSettled(answers))
+      if (answer.status === "fulfilled" && answer.value) return answer.value;
+    return Promise.any(answers).catch(() => answers[0]);
+  }
+
+  #amendmentAt(urls: string[], chain: Amendment[], patienceMs: number) {
+    return ask({ ...this.connection, patienceMs }, urls, {
       path: `/amendments/${chain.length + 1}`,
       mayBeAbsent: true,
       verify: (bytes) => {

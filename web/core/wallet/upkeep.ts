@@ -1,7 +1,7 @@
 // What a wallet does by itself: it carries on with what is pending, and keeps up with the mint.
 
 import { ignoreSilence } from "../errors.ts";
-import { NOTICES_INTERVAL_MS, HOPE_MS } from "../limits.ts";
+import { NOTICES_INTERVAL_MS, HOPE_MS, SURVEY_INTERVAL_MS } from "../limits.ts";
 import { reroute, type Context } from "./context.ts";
 import { isSearch, moveTo, type Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
@@ -16,6 +16,7 @@ export class Upkeep {
   /** `resume` got no answer when it last read the restore notices. */
   isMintSilent = false;
   #caughtUpMs = -Infinity;
+  #surveyedMs = -Infinity;
 
   constructor(
     private readonly context: Context,
@@ -31,14 +32,27 @@ export class Upkeep {
     this.isMintSilent = false;
   }
 
-  /** Before the reserve is called, which may have moved. */
+  /** Before the reserve is called, which may have moved. A gateway that gives no answer holds up nothing else. */
   follow(): Promise<void> {
-    return this.runner.once("amendments", () => this.#follow());
+    return this.runner.once("amendments", () =>
+      this.#follow("amendmentAfter").catch(ignoreSilence),
+    );
+  }
+
+  /** The same of every gateway, since nobody signs that there is no further amendment. No payment waits for it. */
+  survey(): Promise<void> {
+    const survey = async () => {
+      await this.#follow("anyAmendmentAfter");
+      this.#surveyedMs = Date.now();
+    };
+    return this.runner.once("survey", survey).catch(ignoreSilence);
   }
 
   async resume(): Promise<void> {
     const reviving = this.runner.once("refused", () => this.#revive());
-    await allOf([this.#finishAll(), this.#restock(), this.#deliver(), reviving]);
+    const jobs = [this.#finishAll(), this.#restock(), this.#deliver(), reviving];
+    if (hasPassed(SURVEY_INTERVAL_MS, this.#surveyedMs)) jobs.push(this.survey());
+    await allOf(jobs);
     if (!this.isMintSilent) await this.#restock();
   }
 
@@ -52,8 +66,7 @@ export class Upkeep {
 
   async #restock(): Promise<void> {
     const { context, runner } = this;
-    // The clock may have been set back.
-    const isDue = Math.abs(Date.now() - this.#caughtUpMs) >= NOTICES_INTERVAL_MS;
+    const isDue = hasPassed(NOTICES_INTERVAL_MS, this.#caughtUpMs);
     if (isDue || this.isMintSilent || (await runner.read()).doubt)
       await runner.once("notices", () => this.#listen());
     if (this.isMintSilent) return;
@@ -99,18 +112,23 @@ export class Upkeep {
     }
   }
 
-  /** Fetches and keeps the amendments that are new. A gateway that gives no answer holds up nothing else. */
-  async #follow(): Promise<void> {
+  /** Fetches and keeps the amendments that are new. */
+  async #follow(question: "amendmentAfter" | "anyAmendmentAfter"): Promise<void> {
     for (;;) {
       const purse = await this.runner.read();
       // Another tab may have followed them.
       reroute(this.context, purse);
       const { amendments: chain = [] } = purse;
-      const next = await this.context.gateways.amendmentAfter(chain).catch(ignoreSilence);
+      const next = await this.context.gateways[question](chain);
       if (!next) return;
       await this.runner.update((it) => {
         if ((it.amendments ?? []).length === chain.length) it.amendments = [...chain, next];
       });
     }
   }
+}
+
+/** The clock may have been set back. */
+function hasPassed(ms: number, sinceMs: number): boolean {
+  return Math.abs(Date.now() - sinceMs) >= ms;
 }

@@ -401,6 +401,7 @@ export class Wallet {
     await catchUpWithCopy(this.#context, await counterOfCopy(this.#context));
     const exposed = (await this.#look(gather)).notes.filter(({ isExposed }) => isExposed);
     if (exposed.length > 0) await dropSpent(this.#context, exposed);
+    await this.#upkeep.survey();
   }
 
   /**
