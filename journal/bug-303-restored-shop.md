@@ -13,8 +13,9 @@ The other half of the reissue's salt stays random. Or else two exact copies woul
 
 **Cost.** A restore cancels the shop's open requests, and their payers get their money back. Only a request for the fewest notes has a memo, so a delivery buys no small ones. A restore recalls every memo, 256 to a call.
 
-**What is left.** A payment that `c2d3a44` took, or that a closed keyset paid out, has no such memo. Its record would be the same if the token had paid another request of that amount. So a shop that has lost its store answers `late`, and the payer's wallet says that the shop may have it.
+**A closed keyset** pays a delivery out, and a payout had no memo, so that token was `late` too. It now has one. The guardians see nothing new, since the mark was already in its salt.
 
-**Test.** `web/test/asking.test.ts`.
+**What is left.** A payment that `c2d3a44` took has no mark, and no shop that has lost its store can sign for it again. Take two requests of one amount, and a token that pays the first in one history and the second in another. The words and the ledger are the same in both.
+The shop used to answer `late`, which is false in one of them. It now answers `pending` if the request is unmarked and all of the token is spent, or if the mint is silent. That costs one question, and the answer never changes, so the payer's wallet keeps asking.
 
-**Expected to fail.** `web/test/known-bugs.test.ts`: "a restored shop disowns a payment that a closed keyset paid out".
+**Tests.** `web/test/asking.test.ts`, where the last case is expected to fail, and `web/browser-test/closed.test.ts`.

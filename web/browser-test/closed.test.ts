@@ -31,6 +31,8 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   await mint.restart("backup");
   const [bo, cy] = [await member(70n), await member(8n)];
   const locked = await cy.lock(8n, (await bo.overview()).address);
+  const request = cy.request({ amount: 3n, deliverTo: "https://shop.example/pay" });
+  const sale = { request, token: (await (await member(3n)).send(3n)).token };
 
   // Each deposit brings at least 20 notes, and a request takes 128.
   const [each, till] = [(1n << 20n) - 1n, await member((1n << 20n) - 1n)];
@@ -46,6 +48,7 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   await ada.resume();
   assert.equal(await spendable(ada), 100n);
 
+  assert.equal(cashedOut((await cy.takeDelivery(sale)).operation!), 3n);
   assert.equal(cashedOut(await bo.receive(locked.token!)), 8n);
   assert.equal(cashedOut(await bo.deposit(5n)), 5n);
   assert.equal(cashedOut(await bo.receive((await ada.send(10n)).token!)), 10n);
@@ -53,6 +56,11 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   await until(async () => (await bo.reserveBalance()) === 83n);
   assert.equal((await bo.redeem(10n)).problem?.code, 204);
   assert.equal(await spendable(bo), 10n);
+
+  const options = { patienceMs: PATIENCE_MS, words: await cy.words() };
+  const heir = await Wallet.join(new MemoryStore(), mint.invite, options);
+  await heir.resume();
+  assert.equal((await heir.takeDelivery(sale)).answer.status, "paid");
 });
 
 /** A copy whose anchors are the very same files, so that no server can tell it from the original. */

@@ -9,6 +9,7 @@ import { TokenText } from "../core/protocol/text.ts";
 import { newSalt } from "../core/wallet/purse.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
+import { stillFails } from "./still-fails.ts";
 
 const deliverTo = "https://shop/pay";
 
@@ -75,6 +76,35 @@ test("a restored shop refuses a request of an earlier release, and the token pay
   const paid = await token();
   assert.equal(await say(shop, await unmarked(world, shop, 100n), paid), "late");
   assert.equal(await say(shop, order(shop), paid), "paid");
+});
+
+test("a restored shop signs again for a payment that a closed keyset paid out", async (t) => {
+  const { world, shop, order, token, say } = await shopping(t);
+  const [request, paid, other] = [order(shop), await token(), await token()];
+  world.mint.isClosed = true;
+  assert.equal(await say(shop, request, paid), "paid");
+  const heir = await world.device(await shop.wallet.words());
+  await world.run(heir.wallet.resume());
+  assert.deepEqual(
+    [await say(heir, request, paid), await say(heir, request, other)],
+    ["paid", "late"],
+  );
+  assert.equal(await world.run(heir.wallet.reserveBalance()), 100n);
+});
+
+test("known bug: a restored shop cannot sign for a token that an earlier release took, and does not refuse it", async (t) => {
+  const { world, shop, order, token, say } = await shopping(t);
+  const [request, paid] = [await unmarked(world, shop, 100n), await token()];
+  // That release's reissue had no mark, as this has none.
+  await world.run(shop.wallet.receive(paid));
+  const heir = await world.device(await shop.wallet.words());
+  await world.run(heir.wallet.resume());
+  assert.equal(await say(heir, order(shop), paid), "late");
+  const again = await say(heir, request, paid);
+  assert.match(again, /^(pending|paid)$/);
+  heir.network = without(/./);
+  assert.equal(await say(heir, request, paid), again);
+  stillFails(() => assert.equal(again, "paid"));
 });
 
 test("a shop refuses no token that its copy may have signed for", async (t) => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { json } from "./memory-mint.ts";
-import { Simulation, SOUND, without, type Device } from "./simulation.ts";
+import { Simulation, SOUND, without } from "./simulation.ts";
 import { stillFails } from "./still-fails.ts";
 
 test("known bug: a request that was paid offline is paid again after a restore", async (t) => {
@@ -101,22 +101,6 @@ test("known bug: data that is put back shows what its original has paid offline"
   await world.run(backup.wallet.checkOvertaken());
   const shown = await backup.spendable();
   stillFails(() => assert.equal(shown, 984n));
-});
-
-test("known bug: a restored shop disowns a payment that a closed keyset paid out", async (t) => {
-  const world = new Simulation(t);
-  const [ada, shop] = [await world.member(1000n), await world.member()];
-  const request = shop.wallet.request({ amount: 100n, deliverTo: "https://shop/pay" });
-  const { token } = await world.run(ada.wallet.send(100n));
-  const say = async ({ wallet }: Device) =>
-    (await world.run(wallet.takeDelivery({ request, token }))).answer.status;
-  world.mint.isClosed = true;
-  assert.equal(await say(shop), "paid");
-  const heir = await world.device(await shop.wallet.words());
-  await world.run(heir.wallet.resume());
-  const again = await say(heir);
-  assert.match(again, /^(late|paid)$/);
-  stillFails(() => assert.equal(again, "paid"));
 });
 
 test("known bug: a shop's backup calls a sale spent, behind a tag that its original left free", async (t) => {

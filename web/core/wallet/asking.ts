@@ -12,7 +12,7 @@ import type { Answer, PaymentRequest, Terms } from "../protocol/payments.ts";
 import { sign } from "../protocol/signing.ts";
 import type { Context } from "./context.ts";
 import { learnSalesOfCopy } from "./copies.ts";
-import { knowsAllOf, markedSalt } from "./marks.ts";
+import { isUnmarked, knowsAllOf, markedSalt } from "./marks.ts";
 import type { Operation } from "./operation.ts";
 import { isMarked, NAME, operationsNamed } from "./past.ts";
 import { newSalt, type Held, type Purse } from "./purse.ts";
@@ -202,7 +202,16 @@ export class Till {
     const mark = context.secrets.deliveryMark(digestOf(terms), tokenId(notes));
     if (await context.store.look((purse) => isMarked(purse, mark)))
       return { answer: this.#paid(terms, notes), terms };
-    return { answer: { status: this.#hasLookedForCopy ? status : "pending" }, terms };
+    const isSure = this.#hasLookedForCopy && !(await this.#mayHavePaidUnmarked(terms, notes));
+    return { answer: { status: isSure ? status : "pending" }, terms };
+  }
+
+  /** Whether an earlier release may have signed for this token, in a store that is lost. It took all or none. */
+  async #mayHavePaidUnmarked(terms: Terms, notes: Held[]): Promise<boolean> {
+    const [{ secrets, gateways }, purse] = [this.context, await this.purse.read()];
+    if (!isUnmarked(secrets, purse, terms) || knowsAllOf(secrets, purse, terms)) return false;
+    const spent = await gateways.spent(notes.map(({ serial }) => serial)).catch(ignoreSilence);
+    return !spent || spent.size === notes.length;
   }
 
   #paid(terms: Terms, notes: Held[]): Answer {

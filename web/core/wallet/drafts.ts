@@ -170,8 +170,8 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
     const mac = secrets.noticeMac(secrets.noticeId(counter));
     return { kind: "restoring", value: { notes, salt, mac } };
   }
-  // A lock must not stand out by its memo.
-  if (recipe.paid === 0n && couldBeLocked(recipe.denominations))
+  // A lock must not stand out by its memo, and a delivery needs its mark even if it is paid out.
+  if ((recipe.paid === 0n || isAllOrNothing(operation)) && couldBeLocked(recipe.denominations))
     return {
       kind: "withMemo",
       value: { notes, salt, memo: memoOf(secrets, salt, operation.payee) },

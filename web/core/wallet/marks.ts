@@ -24,11 +24,17 @@ export function markedSalt(
   return nonce + mark("") + mark(salt);
 }
 
-/** Whether any payment of this request would be in the purse. */
-export function knowsAllOf(secrets: Secrets, purse: Purse, { payee: { salt } }: Terms): boolean {
+/** Whether an earlier release made this request. If that took a payment, the ledger has no mark of it. */
+export function isUnmarked(secrets: Secrets, purse: Purse, { payee: { salt } }: Terms): boolean {
   const own = markedSalt(secrets, purse, salt.slice(0, NONCE_DIGITS));
-  if (salt.startsWith(own.slice(0, -MARK_DIGITS)))
-    return salt === own || !!purse.lateSalts?.includes(salt);
+  return !salt.startsWith(own.slice(0, -MARK_DIGITS));
+}
+
+/** Whether any payment of this request would be in the purse. */
+export function knowsAllOf(secrets: Secrets, purse: Purse, terms: Terms): boolean {
+  const { salt } = terms.payee;
+  const own = markedSalt(secrets, purse, salt.slice(0, NONCE_DIGITS));
+  if (!isUnmarked(secrets, purse, terms)) return salt === own || !!purse.lateSalts?.includes(salt);
   // It is an earlier release's, which the first device with these words may have handed out.
   return seriesOf(purse.nextCounter) === 0 && !purse.operations.some(({ search }) => search);
 }
