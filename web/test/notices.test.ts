@@ -120,11 +120,13 @@ test("a wallet whose own notes are refused finds out what else is gone", async (
   await assert.rejects(world.run((await phone.start()).wallet.send(1n)), { code: 712 });
   assert.equal(await phone.spendable(), 0n);
 
-  // Having caught up, it asks no more.
+  // Having caught up, it asks no more than any wallet that has just been opened.
   await world.run(phone.wallet.faucet(100n));
   await world.run(phone.wallet.deposit(100n));
-  phone.network = (call) => (world.fail(new Error(`it calls ${call.url}`)), SOUND(call));
-  await world.run(phone.wallet.resume());
+  const asked: string[] = [];
+  phone.network = (call) => (asked.push(call.url), SOUND(call));
+  for (let times = 0; times < 2; times++) await world.run(phone.wallet.resume());
+  assert.deepEqual(asked, ["first/amendments/1", "second/amendments/1"]);
 });
 
 test("so does one that finds its next tag used by a copy", async (t) => {
