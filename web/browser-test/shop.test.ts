@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readdirSync } from "node:fs";
+import { cpSync, readdirSync, renameSync, rmSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
@@ -34,6 +34,7 @@ test("an order is handed over unasked, and only once", { timeout: PATIENCE_MS },
   // The shop's last run ended with a token written down, while the mint was out of reach.
   const store = new NodeStore(folder);
   await Wallet.join(store, mint.invite, { patienceMs: PATIENCE_MS });
+  cpSync(folder, `${folder}.backup`, { recursive: true });
   const cutOff = { fetch: () => Promise.reject(new Error("no network")), patienceMs: 1 };
   const last = (await Wallet.open(store, cutOff))!;
   const request = last.request({ amount: 1999n, id: "A-1", deliverTo: "http://127.0.0.1/pay" });
@@ -75,4 +76,13 @@ test("an order is handed over unasked, and only once", { timeout: PATIENCE_MS },
   frozen.shop.kill("SIGKILL");
   shop.kill();
   await once(shop, "exit");
+
+  rmSync(folder, { recursive: true });
+  renameSync(`${folder}.backup`, folder);
+  const backup = await start();
+  assert.equal((await (await fetch(`${backup.url}/pay`, again)).json()).status, "paid");
+  const files = ["orders", "to-check"].map((name) => readdirSync(join(folder, name)));
+  assert.deepEqual(files, [[], ["A-1"]]);
+  backup.shop.kill();
+  await once(backup.shop, "exit");
 });

@@ -1,10 +1,11 @@
 // A shop that sells one thing: `node shop.js FOLDER INVITE PORT`.
 // `GET /` gives a payment request. The payer's wallet posts its token to `/pay`.
 // Each paid order becomes one file in `FOLDER/orders`, for whoever packs the goods. The files must stay there.
+// A backup that is put back cannot know which later orders were packed. Those go to `FOLDER/to-check`, for a person.
 
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -17,8 +18,8 @@ const PAGE = 100;
 const [folder, invite, port] = process.argv.slice(2);
 const store = new NodeStore(folder);
 const wallet = (await Wallet.open(store)) ?? (await Wallet.join(store, invite));
-const orders = join(folder, "orders");
-mkdirSync(orders, { recursive: true });
+const [orders, toCheck] = [join(folder, "orders"), join(folder, "to-check")];
+for (const it of [orders, toCheck]) mkdirSync(it, { recursive: true });
 /** The operations before this one have ended, and their goods are handed over. */
 let settled = 0;
 setInterval(() => {
@@ -45,8 +46,12 @@ async function answer(request: IncomingMessage): Promise<string> {
     const [id, expires] = [randomUUID(), new Date(Date.now() + 15 * 60_000)];
     return wallet.request({ amount: 1999n, id, memo: "Beans", expires, deliverTo: `${url}/pay` });
   }
-  const { answer, operation } = await wallet.takeDelivery(await bodyOf(request));
+  const { answer, operation, terms } = await wallet.takeDelivery(await bodyOf(request));
   if (operation) handOver(operation);
+  else if (terms && answer.status === "paid" && !existsSync(join(orders, terms.id))) {
+    writeFileSync(join(toCheck, terms.id), "");
+    console.log(`order ${terms.id} was paid to a store that is lost: check whether it was packed`);
+  }
   return JSON.stringify(answer);
 }
 
