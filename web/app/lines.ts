@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Operation } from "../core/index.ts";
 import type { Props } from "./app.tsx";
 import { go, mayBeDone, useLoaded, type Task } from "./hooks.ts";
-import { saleOf } from "./sales.ts";
+import { askedOf, saleOf } from "./sales.ts";
 
 export interface Found {
   operation: Operation;
@@ -16,14 +16,14 @@ export interface Found {
 export function useLine({ wallet, operations }: Props, number: number): Found | undefined {
   const end = nextNumber(operations);
   const recent = operations.filter((it, i) => it.number === end - operations.length + i);
-  const isWhole = (line: Found) =>
-    !line.operation.asked || !saleOf(line.operation, line.history).isCut;
+  const isWhole = ({ operation, history }: Found) =>
+    askedOf(operation, history) ? !saleOf(operation, history).isCut : !operation.lockedTo;
   const operation = recent.find((it) => it.number === number);
   const near = operation && { operation, history: recent };
   const far = useLoaded(async () => {
     if (near && isWhole(near)) return undefined;
     const [operation] = await wallet.history({ before: number + 1, count: 1 });
-    if (!operation?.asked) return operation && { operation, history: [] };
+    if (!operation?.asked && !operation?.lockedTo) return operation && { operation, history: [] };
     return { operation, history: await wallet.history({ count: Infinity }) };
   }, [operations]);
   return near && isWhole(near) ? near : far;

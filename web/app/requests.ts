@@ -2,7 +2,7 @@
 
 import type { Operation, Refusal } from "../core/index.ts";
 import type { Story } from "./outcomes.ts";
-import { isFinal, isFinalOffline, saleOf, type Sale } from "./sales.ts";
+import { askedOf, isFinal, isFinalOffline, saleOf, type Sale } from "./sales.ts";
 import { figure } from "./wording.ts";
 
 /** What differs from the `usual` story of such an operation. */
@@ -11,7 +11,7 @@ export function requestStory(
   usual: Story,
   history: Operation[],
 ): Partial<Story> {
-  if (operation.asked) return payeesStory(operation, usual, saleOf(operation, history));
+  if (askedOf(operation, history)) return payeesStory(operation, usual, saleOf(operation, history));
   return operation.request ? payersStory(operation, usual) : {};
 }
 
@@ -36,7 +36,7 @@ function payeesStory(operation: Operation, usual: Story, sale: Sale): Partial<St
     const short = figure(asked - got);
     const explanation = say(
       `You asked for ${figure(asked)}, and ${short} is missing.`,
-      got === own && operation.asked!.amount === asked ? story.explanation : part,
+      got === own && operation.asked?.amount === asked ? story.explanation : part,
     );
     return { ...story, badge: `${short} missing`, tone: "bad", explanation };
   }

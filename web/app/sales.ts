@@ -14,9 +14,18 @@ export interface Sale {
   isCut: boolean;
 }
 
+/** The request that it is held against. A recovered token has that of its sale's first payment. */
+export function askedOf(operation: Operation, history: Operation[]): Terms | undefined {
+  if (!operation.lockedTo) return operation.asked;
+  const id = restIdOf(operation);
+  return history.find((it) => it.asked && it.number < operation.number && restIdOf(it) === id)
+    ?.asked;
+}
+
 /** The operation must be held against a request. */
 export function saleOf(operation: Operation, history: Operation[]): Sale {
-  const id = restId(operation.asked!);
+  const terms = askedOf(operation, history)!;
+  const id = restId(terms);
   const parts = history
     .filter((it) => it.number !== operation.number && restIdOf(it) === id)
     .concat(operation)
@@ -24,7 +33,7 @@ export function saleOf(operation: Operation, history: Operation[]): Sale {
   const isCut = parts[0]!.asked?.id === id;
   let sale: Sale | undefined;
   for (const part of parts) {
-    const asked = (part.asked ?? operation.asked!).amount;
+    const asked = (part.asked ?? terms).amount;
     // A payment of the rest is no sale by itself, while the other parts can still be lost.
     const atRisk = sale && asked < sale.asked ? sale.unsettled : 0n;
     if (!sale || sale.got - atRisk >= sale.asked) {
@@ -40,7 +49,7 @@ export function saleOf(operation: Operation, history: Operation[]): Sale {
 
 /** What is still to be asked for. */
 export function missingOf(operation: Operation, history: Operation[]): bigint {
-  if (!operation.asked) return 0n;
+  if (!askedOf(operation, history)) return 0n;
   const { asked, got } = saleOf(operation, history);
   return asked - got;
 }

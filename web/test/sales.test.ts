@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingAmong } from "../app/outcomes.ts";
-import { restId } from "../app/sales.ts";
+import { missingOf, restId } from "../app/sales.ts";
 import { Simulation } from "./simulation.ts";
 
 for (const isFirstLocked of [false, true])
@@ -20,4 +20,23 @@ for (const isFirstLocked of [false, true])
     const last = await till.accept((await world.run(ada.wallet.pay(rest))).token!, rest);
     const { badge } = wordingAmong(await till.history(), last);
     assert.equal(badge, isFirstLocked ? "Paid" : "Not final");
+  });
+
+for (const isTakenBack of [false, true])
+  test(`a recovered rest shows its sale, whose first part ${isTakenBack ? "was taken back" : "is final"}`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, stall] = [await world.member(2000n), await world.member()];
+    const first = await world.run(ada.wallet.send(900n));
+    const { asked } = await stall.wallet.accept(
+      first.token!,
+      stall.wallet.request({ amount: 1000n }),
+    );
+    const rest = stall.wallet.request({ amount: 100n, id: restId(asked!), restOf: asked! });
+    const { token } = await world.run(ada.wallet.pay(rest));
+    if (isTakenBack) await world.run(ada.wallet.takeBack(first));
+    const { wallet } = await stall.start();
+    await world.run(wallet.resume());
+    const [last, history] = [await world.run(wallet.recover(token!)), await wallet.history()];
+    const shown = [wordingAmong(history, last).badge, missingOf(last, history)];
+    assert.deepEqual(shown, isTakenBack ? ["900 missing", 900n] : ["Paid", 0n]);
   });

@@ -9,7 +9,7 @@ import { useLine } from "../lines.ts";
 import { AmountField } from "../parts/fields.tsx";
 import { Copy, Form, Headline, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
-import { missingOf, restId } from "../sales.ts";
+import { askedOf, missingOf, restId } from "../sales.ts";
 import { waiting } from "../waiting.ts";
 import { amountOf, figure } from "../wording.ts";
 import { TakeToken } from "./receive.tsx";
@@ -45,7 +45,8 @@ export function AskForRest({ number, ...props }: Props & { number: number }): nu
   const line = useLine(props, number);
   useEffect(() => {
     if (!line) return;
-    const [{ asked }, amount] = [line.operation, missingOf(line.operation, line.history)];
+    const { operation, history } = line;
+    const [asked, amount] = [askedOf(operation, history), missingOf(operation, history)];
     if (!asked || amount <= wallet.mint.noteFee) return go(`history/${number}`, "replace");
     ask(wallet, { amount, id: restId(asked), memo: asked.memo, restOf: asked });
   }, [!line]);
