@@ -9,6 +9,12 @@
 That fix stays, since without it the whole amount is pending for ever. Its message no longer says that the rest was spent.
 
 **[An attempt](bug-802-recover-the-token.patch) made money.** Neither the wallet nor the ledger has those notes, so only the token can bring them back. The attempt let `recover` take it a second time after such a write-off.
-That returned all 150 of a redemption of 150. After one of 120 the wallet had 152, since it had kept change that the token had paid for. A fix must also drop notes worth just that excess, and helps only a member who still has the token.
+That returned all 150 of a redemption of 150. After one of 120 the wallet had 152, since it had kept change that the token had paid for.
+
+**[A second attempt](bug-802-recover-what-is-lost.patch) made money too.** It took of the token no more than was written off, and returned just 150 after either redemption.
+But notes are also written off if a restore on another device has taken them. After a redemption of 64 and such a restore, the two devices had 202 of 150, since that restore finds [all that a loss revives](bug-252-wallet-after-a-loss.md). The attempt raised that to 252.
+The wallet no longer knows which notes the redemption handed in, so the amount written off is no safe bound. Both attempts ran in the simulation, and would help only a member who still has the token.
+
+**A restore alone cannot find these notes.** Their signatures were in the wallet and the request in the ledger, and both are gone. The token's secrets are its payer's.
 
 **Test.** `web/test/known-bugs.test.ts`, which is expected to fail.
