@@ -66,9 +66,9 @@ describe("a stall", () => {
     await closed.page.close();
     await stall.receive(token, "Recover it");
     await stall.press("Recover it");
-    await stall.sees("Done");
+    await stall.sees("Paid");
     await stall.holds("740");
-    assert.deepEqual(await stall.page.locator(".history .badge").allInnerTexts(), ["Paid"]);
+    assert.deepEqual(await stall.page.locator(".history .badge").allInnerTexts(), ["Paid", "Paid"]);
   });
 
   test("is paid by each of two who pay one request", async () => {

@@ -265,7 +265,8 @@ export class Wallet {
     checkAmount("deposit", amount, this.mint);
     const first = await this.#deposit(amount, signal);
     // Another device has taken what a move needed, and the other accounts may still cover it.
-    const isMoveRefused = first.moves && first.status === "failed" && !first.refused;
+    const isMoveRefused =
+      first.moves && first.problem?.code === Code.insufficientFunds && !first.refused;
     return isMoveRefused ? this.#deposit(amount, signal) : first;
   }
 
