@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use harbormint_client::{
     Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings,
     amendments::{follow, follow_guardians},
@@ -21,7 +22,10 @@ use harbormint_runtime as runtime;
 use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::{Network, limits::FAREWELL_MS};
+use crate::{
+    Network,
+    limits::{FAREWELL_MS, ROUTE_PATIENCE_MS},
+};
 
 /// One way to the mint.
 pub struct Route(Way);
@@ -74,17 +78,33 @@ impl Network<Route, HttpReserve> {
     /// they have seen the member's address already. Without an answer the wallet goes on as it was.
     pub async fn follow_amendments(&self, patience: Duration) {
         let (federation, routes) = (self.federation(), self.routes());
-        if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
+        if self.calls_guardians() {
             return follow_guardians(federation, &Proxy::default(), patience).await;
         }
-        for Route(way) in routes {
-            let each = patience / routes.len().saturating_sub(1).max(1) as u32;
-            if let Way::Gateway(_, url, proxy) = way
-                && let Ok(Ok(())) = timeout(each, follow(federation, url, proxy)).await
-            {
+        let each = patience / routes.len().saturating_sub(1).max(1) as u32;
+        for route in routes {
+            if route.follow_gateway(federation, each).await {
                 return;
             }
         }
+    }
+
+    /// [`Self::follow_amendments`] at all gateways at once, since nobody signs that there is no further link.
+    ///
+    /// Each sees the member's address and the time, so this is no step of a payment.
+    pub async fn follow_all_gateways(&self, patience: Duration) {
+        if self.calls_guardians() {
+            return self.follow_amendments(patience).await;
+        }
+        let calls = self.routes().iter().map(|it| it.follow_gateway(self.federation(), patience));
+        let mut answers = FuturesUnordered::from_iter(calls);
+        if answers.by_ref().any(ready).await {
+            let _ = timeout(Duration::from_millis(ROUTE_PATIENCE_MS), answers.count()).await;
+        }
+    }
+
+    fn calls_guardians(&self) -> bool {
+        self.went_direct() || matches!(self.routes(), [Route(Way::Direct(..))])
     }
 
     /// Whether it has gone past its gateways, so that the guardians have seen the member's address.
@@ -103,6 +123,14 @@ impl Network<Route, HttpReserve> {
                 let _ = timeout(farewell, sessions.quorum.finish()).await;
             }
         }
+    }
+}
+
+impl Route {
+    /// Whether this is a gateway, and it has answered about amendments in time.
+    async fn follow_gateway(&self, federation: &Federation, patience: Duration) -> bool {
+        let Way::Gateway(_, url, proxy) = &self.0 else { return false };
+        matches!(timeout(patience, follow(federation, url, proxy)).await, Ok(Ok(())))
     }
 }
 

@@ -56,7 +56,7 @@ pub fn request_json(request: &PaymentRequest) -> Value {
 
 /// Adds whether a token that is worth `got` pays `request`. If not, the command has failed.
 ///
-/// One that was partly spent keeps its own error.
+/// One that was partly spent, or is not yet reissued, keeps its own error.
 pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) -> Report {
     let asked = request.terms().amount;
     let (missing, extra) =
@@ -68,7 +68,7 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
     };
     let standing = standing + &describe(request.terms());
     (report.json["request"], report.json["missing"]) = (request_json(request), json!(missing));
-    if report.ending == Ending::Failure {
+    if report.ending != Ending::Success {
         return Report { deed: Some(standing.clone()), ..report.adding(&standing) };
     }
     report.text = format!("{}\n{standing}", report.text);

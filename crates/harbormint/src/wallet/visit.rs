@@ -45,13 +45,18 @@ impl Visit<'_> {
         let (before, was_pending) = (self.wallet.last_number()?, self.wallet.pending()?);
         let was_overtaken = self.wallet.overtaken_tokens()?;
         self.news.is_check = matches!(action, Action::Check { payment: None, .. });
-        let mut begun_after = None;
+        let (offer, mut begun_after) = (self.offer(), None);
         let outcome = tokio::select! {
             biased;
             Ok(()) = ctrl_c() => None,
             outcome = self.catch_up_and_act(action, &mut begun_after) => Some(outcome),
         };
-        let outcome = outcome.unwrap_or_else(|| self.stopped(action, begun_after));
+        let outcome = outcome.unwrap_or_else(|| {
+            self.stopped(action, begun_after).map(|report| match offer {
+                Some((request, got)) => requests::with_standing(report, &request, got),
+                None => report,
+            })
+        });
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending, &was_overtaken);
         self.news.note_fee = self.wallet.fee();
@@ -66,6 +71,12 @@ impl Visit<'_> {
             action.asks_for_backup() && matches!(self.wallet.is_backed_up(), Ok(false));
         self.network.close().await;
         outcome
+    }
+
+    /// The request that the command has waited for, and what its token claims to be worth.
+    fn offer(&self) -> Option<(PaymentRequest, Amount)> {
+        let (waiting, token) = self.awaited.as_ref()?;
+        Some((waiting.request()?.clone(), token.parse::<AnyToken>().ok()?.amount().ok()?))
     }
 
     /// Sets `begun_after` to the last number in the history before the command's own work.
@@ -91,7 +102,13 @@ impl Visit<'_> {
         let (network, wallet) = (&self.network, &mut self.wallet);
         // Nothing may keep an awaited token from being written down.
         let may_wait = action.is_online() && self.awaited.is_none();
-        let amendments = may_wait.then(|| network.follow_amendments(patience));
+        let amendments = may_wait.then_some(async {
+            if is_check || matches!(action, Action::Balance { .. }) {
+                network.follow_all_gateways(patience).await;
+            } else {
+                network.follow_amendments(patience).await;
+            }
+        });
         let finished = &mut self.news.finished;
         let notices = action.reads_notices().then_some(async {
             finished.extend(wallet.read_notices(network).await?);
@@ -287,21 +304,23 @@ impl Visit<'_> {
         let (wallet, network) = (&mut self.wallet, &self.network);
         // With no network, to write it down is all that was asked.
         let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
-        let progress = match (token.parse()?, offline) {
-            (AnyToken::Open(token), true) => kept(wallet.receive_offline(&token)?),
-            (AnyToken::Open(token), false) => wallet.receive(network, &token).await?,
-            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
-            (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
+        let token: AnyToken = token.parse()?;
+        let progress = match (&token, offline) {
+            (AnyToken::Open(token), true) => kept(wallet.receive_offline(token)?),
+            (AnyToken::Open(token), false) => wallet.receive(network, token).await?,
+            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(token)?),
+            (AnyToken::Locked(token), false) => wallet.accept(network, token).await?,
         };
         let report = report::progress(wallet, &progress);
-        let (got, taken) = match progress {
-            Progress::Done(taken) => (taken.amount, taken),
+        let (got, number) = match progress {
+            Progress::Done(taken) => (taken.amount, taken.number),
+            Progress::Pending { number, .. } => (token.amount().unwrap_or_default(), number),
             Progress::Failed(taken, Failure::Spent { kept, .. }) if kept > Amount::ZERO => {
-                (kept, taken)
+                (kept, taken.number)
             }
             _ => return Ok(report),
         };
-        Ok(match shown.or_else(|| wallet.request_of(taken.number).ok()?) {
+        Ok(match shown.or_else(|| wallet.request_of(number).ok()?) {
             Some(request) => requests::with_standing(report, &request, got),
             _ => report,
         })

@@ -49,6 +49,17 @@ fn restart_with(local: &mut Local, node: Node, options: &[(&str, String)]) {
     local.start(node).unwrap();
 }
 
+/// It never hears of an amendment, and so neither does a wallet that asks only there.
+fn deafen_first_gateway(local: &mut Local, folder: &Path) {
+    let mut file = serde_json::to_value(local.federation()).unwrap();
+    let guardians = file["charter"]["guardians"].as_array_mut().unwrap().iter_mut();
+    guardians.for_each(|it| it["url"] = local.url(Node::Gateway(9)).into());
+    file["charter"]["reserve"]["url"] = local.url(Node::Gateway(9)).into();
+    let path = folder.join("deaf.json");
+    fs::write(&path, file.to_string()).unwrap();
+    restart_with(local, Node::Gateway(0), &[("--federation", path.display().to_string())]);
+}
+
 #[test]
 fn a_guardian_the_reserve_and_the_gateway_move_and_an_old_backup_restores() {
     let folder = tempfile::tempdir().unwrap();
@@ -98,14 +109,7 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     let mut local = federation(folder.path());
     let alice = Member::funded(&local, folder.path());
     alice.succeeds("faucet 1000");
-    // This gateway never hears of it, and so neither does a wallet that asks only there.
-    let mut file = serde_json::to_value(local.federation()).unwrap();
-    let guardians = file["charter"]["guardians"].as_array_mut().unwrap().iter_mut();
-    guardians.for_each(|it| it["url"] = local.url(Node::Gateway(9)).into());
-    file["charter"]["reserve"]["url"] = local.url(Node::Gateway(9)).into();
-    let path = folder.path().join("deaf.json");
-    fs::write(&path, file.to_string()).unwrap();
-    restart_with(&mut local, Node::Gateway(0), &[("--federation", path.display().to_string())]);
+    deafen_first_gateway(&mut local, folder.path());
 
     assert!(amend(&local, 3, &["propose", "--wind-down", "Oops"]).contains("Oops"));
     amend(&local, 3, &["withdraw"]);
@@ -140,4 +144,28 @@ fn a_wallet_whose_only_gateway_is_removed_puts_no_question_to_the_guardians() {
     assert!((0..20).any(|_| alice.succeeds("balance")["winding_down"].is_object()));
     local.kill(Node::Gateway(0)).unwrap();
     assert_eq!(alice.exits(1, "check --all --timeout 3")["error"]["code"], 721);
+}
+
+#[test]
+fn a_first_gateway_hides_no_amendment_from_balance_or_check() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    deafen_first_gateway(&mut local, folder.path());
+    local.start(Node::Gateway(2)).unwrap();
+    // The second is down.
+    let gateways = [0, 1, 2].map(|number| local.url(Node::Gateway(number)));
+    let invite = Invite::new(local.federation(), gateways.to_vec());
+    let members = ["balance", "check"].map(|command| {
+        let member = Member(folder.path().join(command));
+        member.succeeds(&format!("join {invite}"));
+        (member, command)
+    });
+    carry(&local, &["--wind-down", "Bye"]);
+    wait_for_link(&gateways[2], 1);
+
+    for (member, command) in members {
+        let is_told = |_| member.succeeds(command)["winding_down"]["notice"] == "Bye";
+        assert!((0..20).any(is_told), "hidden from {command}");
+        assert!(member.says("balance --offline").contains("Bye"));
+    }
 }

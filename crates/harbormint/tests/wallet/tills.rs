@@ -6,6 +6,7 @@ use std::{
 };
 
 use harbormint_wallet::Wallet;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{backups::alice_and_bob, *};
 
@@ -45,6 +46,37 @@ fn a_token_that_is_worth_too_little_is_taken_and_is_no_success() {
     let said = till.ends(1);
     assert!(said["error"]["code"] == 735 && said["missing"] == 739, "{said}");
     assert_eq!(bob.spendable(), 1);
+}
+
+#[test]
+fn what_is_missing_is_told_while_the_mint_is_silent() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut local, alice, bob) = alice_and_bob(folder.path());
+    let tokens = [1, 8].map(|amount| alice.token(&format!("send {amount}")));
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    for (token, missing) in tokens.iter().zip([7, 0]) {
+        let mut till = Till::open(&bob, "8 --timeout 1");
+        till.give(token);
+        let said = till.ends(3);
+        assert!(said["error"]["code"] == 722 && said["missing"] == missing, "{said}");
+    }
+    local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
+    assert_eq!(bob.succeeds("check")["balance"]["spendable"], 9);
+}
+
+#[test]
+fn what_is_missing_is_told_to_a_payee_who_stops_waiting_for_the_mint() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let gateway = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = gateway.local_addr().unwrap();
+    // Each delays the way to the guardians by 2 s.
+    let silent: String = (0..30).map(|it| format!(" --gateway http://{address}/{it}")).collect();
+    let mut till = Till::open(&bob, &format!("8 --timeout 600{silent}"));
+    till.give(&alice.token("send 1"));
+    let _call = gateway.accept().unwrap();
+    kill_process(Pid::from_child(&till.command), Signal::INT).unwrap();
+    assert_eq!(till.ends(3)["missing"], 7);
 }
 
 #[test]
