@@ -26,7 +26,16 @@ After an accepted loss a wallet draws a series with no search. One time in 1,023
 ## Still open
 
 If the original's first request after the image was refused, that tag stays free. An image that nobody has restored can pay again under it, as its own first request.
-To look at later tags too would link every wallet's next requests.
+
+**An attempt that lost** is in [a patch](bug-547-notice-after-a-refusal.patch). After a refused token the wallet's next change files a restore notice, and a lock waits for that. The image reads the notice, and pays no request.
+Built and run, it ended the known bug's test, and the tests of copies and takeovers passed.
+But guardians see which requests carry a notice, and few do. So anyone who hands over a spent token marks the member's next payment, which [must not be](../docs/security.md#what-can-still-be-learned). `a_spent_token_puts_no_mark_on_the_next_payment` in [`privacy.rs`](../crates/wallet/tests/wallet/privacy.rs) failed with it.
+
+| Other options, weighed on paper | Why not |
+|---|---|
+| Look at later tags too | It links every wallet's next requests. |
+| Use the refused tag again | The token's payer would recognize that request. |
+| Count requests' locks in a series of their own, where no payer can cause a refusal | It should end the bug, and show nothing. But it changes what both wallets' restores must search, and a released wallet would miss those locks. |
 
 ## The tests
 

@@ -8,7 +8,9 @@ use harbormint_wallet::{Balance, Status};
 use crate::{
     Member,
     fake::{Conduct::*, World},
-    spendable, token,
+    spendable,
+    takeovers::{pay, request_for},
+    token,
 };
 
 fn last_request(world: &World) -> Arc<Request> {
@@ -129,4 +131,13 @@ async fn a_payer_who_wins_every_race_never_sees_a_tag_that_names_the_account() {
     let mut heir = Member::with_seed(&world, bob.seed());
     heir.restore(&network, None).await.unwrap();
     heir.prove(&world, 101).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spent_token_puts_no_mark_on_the_next_payment() {
+    let world = World::new(1);
+    let mut bob = Member::funded(&world, 100).await;
+    bob.receive(&world.honest(), &spent_token(&world, &[3])).await.unwrap_err();
+    assert_eq!(pay(&world, &mut bob, &request_for(&world, 8)).await, None);
+    assert!(world.state().seen.iter().all(|request| request.restore_notice().is_none()));
 }
