@@ -162,3 +162,23 @@ async fn two_devices_that_were_restored_empty_do_not_both_pay_a_request_at_once(
     let codes = tokio::join!(pay(&world, &mut one, &request), pay(&world, &mut other, &request));
     assert!(matches!(codes, (Some(727 | 731), _) | (_, Some(727 | 731))), "{codes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_one_searches_while_the_others_lock_is_under_way() {
+    let world = World::new(1);
+    let (network, request, phone) = (world.honest(), request_for(&world, 8), Member::new(&world));
+    let mut one = restored(&world, phone.seed(), None).await;
+    let mut other = restored(&world, phone.seed(), None).await;
+    for device in [&mut one, &mut other] {
+        device.receive(&network, &token(&world, &[3])).await.unwrap();
+        device.read_notices(&network).await.unwrap();
+    }
+    // This change files the notice, so the lock is the only request of the payment.
+    let (_, own) = one.wallet.send_fresh(&network, Amount(8)).await.unwrap().saved().unwrap();
+    one.receive(&network, &own).await.unwrap();
+    world.state().stuck.push(Call::Submit);
+    assert_eq!(pay(&world, &mut one, &request).await, Some(722));
+    world.state().stuck.clear();
+    let again = other.pay_in_person(&network, &request).await;
+    assert_eq!(again.err().map(|it| it.code()), Some(727));
+}
