@@ -78,17 +78,13 @@ impl Pasted {
     /// Words that follow a code may look like more of it, so only its checksum shows where it ends.
     fn code_at(&self, start: usize, kind: TextKind) -> Option<Sighting> {
         let text = &self.0[start..];
-        let mut letters = text.char_indices().filter(|(_, c)| !is_wrapping(*c));
-        let mut data_at = 0;
-        for expected in kind.prefix().chars().chain(['1']) {
-            data_at = letters.next().filter(|(_, c)| *c == expected)?.0 + 1;
-        }
+        let data_at = prefix_end(text, kind)?;
+        let letters = letters(text).skip_while(|(at, _)| *at < data_at);
         let (mut checksum, mut whole_end) = (Engine::<Bech32m>::new(), None);
         checksum.input_hrp(Hrp::parse_unchecked(kind.prefix()));
         for (at, digit) in letters.map_while(|(at, c)| Some((at, Fe32::from_char(c).ok()?))) {
             checksum.input_fe(digit);
-            let ends_word = !text[at + 1..].starts_with(|c: char| c.is_ascii_alphanumeric());
-            if ends_word && *checksum.residue() == Bech32m::TARGET_RESIDUE {
+            if *checksum.residue() == Bech32m::TARGET_RESIDUE && may_follow_code(&text[at + 1..]) {
                 whole_end = Some(at + 1);
             }
         }
@@ -96,6 +92,25 @@ impl Pasted {
         let length = whole_end.unwrap_or_else(|| data_at + first_word());
         Some(Sighting { kind, range: start..start + length, is_whole: whole_end.is_some() })
     }
+}
+
+/// Where the data begins, if `text` begins as a code of this kind does.
+fn prefix_end(text: &str, kind: TextKind) -> Option<usize> {
+    let (mut letters, mut end) = (letters(text), 0);
+    for expected in kind.prefix().chars().chain(['1']) {
+        end = letters.next().filter(|(_, c)| *c == expected)?.0 + 1;
+    }
+    Some(end)
+}
+
+/// A further letter of the alphabet is a typing error, unless it begins the next code.
+fn may_follow_code(rest: &str) -> bool {
+    !rest.starts_with(|c| Fe32::from_char(c).is_ok())
+        || TextKind::ALL.into_iter().any(|kind| prefix_end(rest, kind).is_some())
+}
+
+fn letters(text: &str) -> impl Iterator<Item = (usize, char)> {
+    text.char_indices().filter(|(_, c)| !is_wrapping(*c))
 }
 
 /// Mail and chat programs break long lines, and quote them in replies.
