@@ -8,6 +8,6 @@
 
 **Fix.** An unfinished one is too, also after Ctrl-C. The status stays 3 and the error 722, since the token may yet prove spent.
 
-**Cost.** None. The request is kept nowhere, so a till must read `missing` from this answer, and not from `check`.
+**Cost.** None. `check` does not repeat what is missing, but [`history` has the request](bug-831-one-token-two-orders.md).
 
 **Tests.** [`tills.rs`](../crates/harbormint/tests/wallet/tills.rs).

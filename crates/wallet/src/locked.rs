@@ -116,10 +116,15 @@ impl Wallet {
     /// The payment is final once [`Self::resume`] has reissued the notes. Until then, an exact copy of
     /// these files may have taken the same token.
     pub fn accept_offline(&mut self, token: &LockedToken) -> Result<Written, Error> {
-        self.begin_accept(token, false)
+        self.begin_accept(token, false, None)
     }
 
-    fn begin_accept(&self, token: &LockedToken, is_online: bool) -> Result<Written, Error> {
+    pub(crate) fn begin_accept(
+        &self,
+        token: &LockedToken,
+        is_online: bool,
+        shown: Option<&PaymentRequest>,
+    ) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
         // The device that had the address may have given goods for this token already.
@@ -131,7 +136,7 @@ impl Wallet {
         if !is_ours {
             return Err(Error::OtherAddress);
         }
-        self.take_locked(token, Kind::Accept, request.as_ref())
+        self.take_locked(token, Kind::Accept, shown.or(request.as_ref()))
     }
 
     /// [`Self::accept_offline`], and reissues the notes at once.
@@ -140,7 +145,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
     ) -> Result<Progress, Error> {
-        let written = self.begin_accept(token, true)?;
+        let written = self.begin_accept(token, true, None)?;
         Ok(self.run(network, written).await)
     }
 

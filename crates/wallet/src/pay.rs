@@ -139,7 +139,7 @@ impl Wallet {
         }
         // A token of which any part was spent has paid, even if the rest came back.
         let stands = |op: &Operation| match (op.kind, op.status) {
-            (Kind::Accept, _) | (_, Status::Failed(_)) => false,
+            (Kind::Accept | Kind::Receive, _) | (_, Status::Failed(_)) => false,
             (_, Status::Returned(_)) => op.lost > Amount::ZERO,
             _ => true,
         };

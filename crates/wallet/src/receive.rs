@@ -1,7 +1,7 @@
 //! Taking in a token that is not locked, also one of the wallet's own.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Note, Token};
+use harbormint_protocol::{Note, PaymentRequest, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -25,12 +25,41 @@ impl Wallet {
     /// Until then the payer can still spend its notes, and may have done so already. A token that the
     /// wallet has taken before gives [`Error::Repeated`], which has the first operation.
     pub fn receive_offline(&mut self, token: &Token) -> Result<Written, Error> {
+        self.begin_receive(token, None)
+    }
+
+    /// Takes a token of either kind. The history holds it against the request that is `shown`, even if
+    /// it is locked to another.
+    ///
+    /// With no network, to write it down is all that is asked, and counts as done.
+    pub async fn take_token(
+        &mut self,
+        network: Option<&Network<impl Mint, impl Accounts + Reserve>>,
+        token: &AnyToken,
+        shown: Option<&PaymentRequest>,
+    ) -> Result<Progress, Error> {
+        let written = match token {
+            AnyToken::Open(token) => self.begin_receive(token, shown)?,
+            AnyToken::Locked(token) => self.begin_accept(token, network.is_some(), shown)?,
+        };
+        Ok(match network {
+            Some(network) => self.run(network, written).await,
+            None => written.saved().map_or_else(|doubt| *doubt, Progress::Done),
+        })
+    }
+
+    fn begin_receive(
+        &self,
+        token: &Token,
+        shown: Option<&PaymentRequest>,
+    ) -> Result<Written, Error> {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
         self.refuse_repeat(&token.plain_notes())?;
         let fee = self.quote_receive(&AnyToken::Open(token.clone()))?;
         self.begin(Kind::Receive, amount, |operation| {
             self.store.add_quote(operation.number, fee)?;
+            self.store.answer(operation.number, shown)?;
             for owned in &token.notes {
                 // A payee has the key of a note that we sent, and can have its serial signed again.
                 if self.store.is_known_unless(&owned.note, State::Sent)? {

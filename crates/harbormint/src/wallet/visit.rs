@@ -8,7 +8,7 @@ use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
     AnyToken, Backup, Destination, Doubt, Error, Failure, Kind, Network, Operation, Progress,
-    Route, Status, Waiting, Wallet, Written,
+    Route, Status, Waiting, Wallet,
 };
 use tokio::signal::ctrl_c;
 
@@ -302,15 +302,9 @@ impl Visit<'_> {
         shown: Option<PaymentRequest>,
     ) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
-        // With no network, to write it down is all that was asked.
-        let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
         let token: AnyToken = token.parse()?;
-        let progress = match (&token, offline) {
-            (AnyToken::Open(token), true) => kept(wallet.receive_offline(token)?),
-            (AnyToken::Open(token), false) => wallet.receive(network, token).await?,
-            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(token)?),
-            (AnyToken::Locked(token), false) => wallet.accept(network, token).await?,
-        };
+        let progress =
+            wallet.take_token((!offline).then_some(network), &token, shown.as_ref()).await?;
         let report = report::progress(wallet, &progress);
         let (got, number) = match progress {
             Progress::Done(taken) => (taken.amount, taken.number),

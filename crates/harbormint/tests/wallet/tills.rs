@@ -188,3 +188,17 @@ fn a_restored_history_ends_with_the_lock_that_is_still_to_be_handed_over() {
     let (heir, _) = alice.restore(&local, "--direct");
     assert_eq!(heir.succeeds("history --last 1")["operations"][0]["amount"], 99);
 }
+
+#[test]
+fn the_history_names_the_order_that_the_till_has_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = alice_and_bob(folder.path());
+    let earlier = bob.succeeds("request 8 --id earlier");
+    let pay = format!("pay {}", earlier["request"]["text"].as_str().unwrap());
+    for (id, payment) in [("locked", pay.as_str()), ("open", "send 8")] {
+        let mut till = Till::open(&bob, &format!("8 --id {id} --timeout 600"));
+        till.give(&alice.token(payment));
+        assert_eq!(till.ends(0)["request"]["id"], id);
+        assert_eq!(bob.succeeds("history --last 1")["operations"][0]["request"]["id"], id);
+    }
+}
