@@ -56,7 +56,8 @@ pub(crate) async fn post(
             let bytes = read_body(&mut response, SHOP_ANSWER_BYTES_MAX).await?;
             let bytes = bytes.ok_or_else(|| Miss::new("its answer is too large"))?;
             let senseless = |_| Miss::new("its answer makes no sense");
-            let Answer { status, signature } = serde_json::from_slice(&bytes).map_err(senseless)?;
+            let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+            let Answer { status, signature } = serde_json::from_slice(json).map_err(senseless)?;
             match status.as_str() {
                 Some("pending") => Err(Miss::new("it is still taking the token")),
                 Some("paid") => serde_json::from_value(signature)

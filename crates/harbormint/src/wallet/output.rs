@@ -1,6 +1,7 @@
 //! Printing a command's outcome, and its exit status. A full disk or a closed pipe changes no payment.
 
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
     process::ExitCode,
 };
@@ -22,6 +23,8 @@ const UNFINISHED: u8 = 3;
 pub struct News {
     /// Earlier operations that have ended.
     pub finished: Vec<Operation>,
+    /// What shops have answered to some of those, by their numbers.
+    pub deliveries: BTreeMap<u64, Report>,
     pub note_fee: NoteFee,
     /// It may have delivered tokens to shops.
     pub is_check: bool,
@@ -31,6 +34,27 @@ pub struct News {
     pub was_copy: bool,
     pub needs_backup: bool,
     pub wind_down: Option<WindDown>,
+}
+
+impl News {
+    fn words(&self, operation: &Operation) -> String {
+        match self.deliveries.get(&operation.number) {
+            Some(Report { text, aside, .. }) => {
+                format!("Operation {}: {}", operation.number, format!("{text} {aside}").trim())
+            }
+            None => wording::news(operation, self.note_fee),
+        }
+    }
+
+    fn json(&self, operation: &Operation) -> Value {
+        let mut json = wording::operation_json(operation);
+        if let Some(delivery) = self.deliveries.get(&operation.number) {
+            for key in ["proof", "error"] {
+                json[key] = delivery.json[key].clone();
+            }
+        }
+        json
+    }
 }
 
 /// Prints a command's outcome, with its `news`.
@@ -84,11 +108,9 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         ));
     }
     let Report { text, aside, mut json, ending, deed, .. } = report;
-    let tell_news = || {
-        news.finished.iter().for_each(|operation| tell(&wording::news(operation, news.note_fee)))
-    };
+    let tell_news = || news.finished.iter().for_each(|operation| tell(&news.words(operation)));
     let printed = if as_json {
-        json["finished"] = news.finished.iter().map(wording::operation_json).collect();
+        json["finished"] = news.finished.iter().map(|operation| news.json(operation)).collect();
         quote_large_numbers(&mut json);
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {

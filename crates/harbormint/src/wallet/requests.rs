@@ -150,6 +150,7 @@ impl Visit<'_> {
                 unfinished = unfinished.or(Some(report));
             } else {
                 self.news.finished.extend(self.wallet.operation(number)?);
+                self.news.deliveries.insert(number, report);
             }
         }
         Ok(unfinished)

@@ -96,7 +96,8 @@ fn a_payer_loses_nothing_whatever_a_shop_answers() {
         let signature = request.acknowledge(signed, &shop_key);
         // A refusal counts whatever stands in that field.
         let signature = if status == "late" { json!("") } else { json!(signature) };
-        Json(json!({ "status": status.replace("forged", "paid"), "signature": signature }))
+        let answer = json!({ "status": status.replace("forged", "paid"), "signature": signature });
+        if status == "too_much" { format!("\u{feff}{answer}") } else { answer.to_string() }
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -129,9 +130,21 @@ fn a_payer_loses_nothing_whatever_a_shop_answers() {
     assert_eq!(alice.exits(1, &pay("a"))["error"]["code"], 731);
     assert_eq!(alice.exits(1, &format!("proof {number}"))["error"]["code"], 734);
     *status.lock().unwrap() = "paid";
-    assert_eq!(alice.succeeds("check")["balance"]["unclaimed"], 0);
-    alice.succeeds(&format!("proof {number}"));
+    let checked = alice.succeeds("check");
+    assert_eq!(checked["balance"]["unclaimed"], 0);
+    assert_eq!(
+        checked["finished"][0]["proof"],
+        alice.succeeds(&format!("proof {number}"))["proof"]
+    );
     assert!(alice.succeeds(&pay("b"))["proof"].is_string());
+
+    // `check` tells a refusal too. This one begins with a byte-order mark.
+    *status.lock().unwrap() = "too_much";
+    alice.succeeds("check");
+    alice.succeeds(&(pay("d") + " --offline"));
+    assert_eq!(alice.succeeds("check")["finished"][0]["error"]["code"], 732);
+    alice.succeeds(&(pay("d") + " --offline"));
+    assert!(alice.says("check --timeout 600").contains("worth too much"));
 
     // This shop takes the token, and denies it.
     *status.lock().unwrap() = "invalid";
