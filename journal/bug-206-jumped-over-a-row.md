@@ -36,4 +36,4 @@ federation: `a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have
 
 **The tests** of the filling. federation: `the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another`, which now waits for it. guardian: `a_gap_is_filled_only_by_more_than_f_peers_of_the_same_history`.
 
-**Expected to fail.** federation: `the_rows_of_one_history_hold_back_guardians_that_have_not_yet_filled_their_gaps`. guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it`.
+**Expected to fail.** federation: `the_rows_of_one_history_hold_back_guardians_that_have_not_yet_filled_their_gaps`. guardian: `a_row_of_another_history_holds_back_a_ledger_that_has_jumped_over_it`, `one_cheat_cannot_hide_a_row_that_was_jumped_over`.

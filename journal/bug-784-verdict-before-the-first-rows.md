@@ -1,4 +1,4 @@
-# Bug 784: an image that cannot call out gives verdicts just after its start (open)
+# Bug 784: an image that cannot call out gave verdicts just after its start
 
 **Found by** a separate test of the reserve. It is what the fix of [521](bug-521-image-answers-behind-the-pin.md) has left.
 
@@ -6,8 +6,12 @@
 
 **The cause.** A round of calls that are refused ends in 0.1 s, and the reserve then takes the mint for closed. Rows and questions bring the pins only within 3 s.
 
-**What is left to try.** Hold such verdicts back for the first seconds after a start. That would delay every start at a closed mint, and has not been built.
+**The fix.** For 5 s after the start, whatever waits for the guardians goes on waiting after a failed round. That covers transfers, debits, deposits and payouts.
+The wait ends once t are heard, and a mint that had no row at the start has none. Pins are also compared at the end of each round, since one that hangs would miss those that came meanwhile.
+The limit is new: that of a call is 3 s, just what a row and a question can take.
 
-**The way round.** Let the reserve call the guardians' pages.
+**The cost.** If the reserve starts while its mint is closed, its first such answers come up to 5 s later.
 
-**The test.** reserve-server: `an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_rows` is expected to fail. Its rows follow the verdict, so that it needs no clock. With a fix that waits, it must send them meanwhile.
+**What remains.** Guardians whose calls take longer than that to arrive count as down, which is [521](bug-521-image-answers-behind-the-pin.md).
+
+**The test.** reserve-server: `an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_rows`.

@@ -13,7 +13,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{
     Pass,
-    limits::{GUARDIAN_PATIENCE, PIN_REPORT_BYTES_MAX, ROUND_GAP},
+    limits::{FIRST_ROWS_PATIENCE, GUARDIAN_PATIENCE, PIN_REPORT_BYTES_MAX, ROUND_GAP},
 };
 use harbormint_transport::{proxy::Proxy, read_body};
 use reqwest::{Client, Response};
@@ -34,6 +34,8 @@ use crate::{
 pub(crate) struct Asked {
     /// Whether transfers and payouts ask them first, as they may know more than the folder does.
     may_be_ahead: bool,
+    /// Until then, calls that fail do not show the mint to be closed: its guardians may yet call in.
+    rows_due_at: Instant,
     hearing: watch::Sender<Hearing>,
     wants_round: Notify,
 }
@@ -41,16 +43,22 @@ pub(crate) struct Asked {
 impl Asked {
     pub fn new(book: &Book, mint: FederationId) -> Result<Self> {
         let may_be_ahead = book.expects_to_hear(mint)?;
-        Ok(Self { may_be_ahead, hearing: Default::default(), wants_round: Notify::new() })
+        let rows_due_at = Instant::now() + FIRST_ROWS_PATIENCE;
+        let (hearing, wants_round) = Default::default();
+        Ok(Self { may_be_ahead, rows_due_at, hearing, wants_round })
     }
 
     /// Whether `holds` is so now, or comes true before a round of calls that begins after now has ended.
+    /// Just after the start, rounds go on until the guardians' rows are due.
     async fn hears(&self, holds: impl Fn(&Hearing) -> bool) -> bool {
         let mut hearing = self.hearing.subscribe();
-        if !holds(&hearing.borrow()) {
+        while !holds(&hearing.borrow()) {
             let begun = hearing.borrow().rounds_begun;
             self.wants_round.notify_one();
             _ = hearing.wait_for(|it| holds(it) || it.rounds_ended > begun).await;
+            if !self.may_be_ahead || Instant::now() >= self.rows_due_at {
+                break;
+            }
         }
         holds(&hearing.borrow())
     }
@@ -69,6 +77,7 @@ impl Desk {
                     follow_guardians(mint, &proxy, GUARDIAN_PATIENCE),
                     self.call_once(mint, asked)
                 );
+                self.meet_asked_pins(mint, asked).await;
                 let mut is_done = false;
                 asked.hearing.send_modify(|it| {
                     it.rounds_ended += 1;
@@ -89,11 +98,7 @@ impl Desk {
     /// Hears guardians until t agree with this folder, or else all that answer.
     async fn call_once(&self, mint: &Federation, asked: &Asked) -> Option<()> {
         let (id, began) = (mint.id(), Instant::now());
-        // These are not signed, so they make no copy of the folder.
-        let asked_pins = asked.hearing.borrow().asked_pins.clone();
-        for (guardian, pin) in asked_pins {
-            self.meet_pin(mint, asked, guardian, pin).await?;
-        }
+        self.meet_asked_pins(mint, asked).await?;
         let call = async |guardian, url: String| {
             Some((guardian, hear(mint, guardian, url.trim_end_matches('/')).await?))
         };
@@ -114,6 +119,15 @@ impl Desk {
             } else if era.is_some_and(|it| !eras.has_ended(it)) {
                 asked.hearing.send_modify(|it| _ = it.in_unknown_era.insert(guardian));
             }
+        }
+        Some(())
+    }
+
+    /// These are not signed, so they make no copy of the folder.
+    async fn meet_asked_pins(&self, mint: &Federation, asked: &Asked) -> Option<()> {
+        let asked_pins = asked.hearing.borrow().asked_pins.clone();
+        for (guardian, pin) in asked_pins {
+            self.meet_pin(mint, asked, guardian, pin).await?;
         }
         Some(())
     }

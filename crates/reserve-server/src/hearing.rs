@@ -93,10 +93,10 @@ mod tests {
         let at = |seconds| start + Duration::from_secs(seconds);
         hearing.note_row(GuardianId(0), Some(true), start);
         assert_eq!([9, 10].map(|it| hearing.count(at(it))), [1, 0]);
-        let counts = [10, 18, 26, 34, 42, 60].map(|it| {
+        let counts = [10, 19, 28, 37, 46, 55, 64, 70, 73, 82, 100].map(|it| {
             hearing.note_row(GuardianId(1), None, at(it));
             hearing.count(at(it))
         });
-        assert_eq!(counts, [0, 0, 0, 1, 1, 0]);
+        assert_eq!(counts, [0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0]);
     }
 }

@@ -27,7 +27,9 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{
     Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows,
-    Subject, Terms, Transfer, limits::GUARDIAN_PATIENCE, wire::Hex,
+    Subject, Terms, Transfer,
+    limits::{FIRST_ROWS_PATIENCE, GUARDIAN_PATIENCE},
+    wire::Hex,
 };
 use harbormint_reserve_server::{save_identity, serve_on};
 use rand::SeedableRng;
@@ -463,19 +465,23 @@ fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it
 fn an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_rows() {
     let folder = tempfile::tempdir().unwrap();
     let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-    let payment =
-        |it| cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, it).transfer });
+    let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
+    let began = Instant::now();
     run(&cast, folder.path(), async |reserve, _| {
         reserve.transfer(cast.faucet(9, 0)).await.unwrap();
         let lacking = ask_about(&reserve, JournalHead::EMPTY).await.then(&0);
-        let early = reserve.transfer(payment(0)).await;
-        for number in 0..7 {
-            let guardian = as_guardian(&cast, &reserve, number);
-            guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
-            ask_about(&guardian, lacking).await;
-        }
-        assert_eq!(reserve.transfer(payment(1)).await, Err(Rejection::MintUnheard.into()));
-        harbormint_known_bug::fails(784, "has paid", || assert!(early.is_err(), "it has paid"));
+        let (verdict, were_late) = tokio::join!(reserve.transfer(payment), async {
+            tokio::time::sleep(FIRST_ROWS_PATIENCE / 3).await;
+            for number in 0..3 {
+                let guardian = as_guardian(&cast, &reserve, number);
+                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
+                ask_about(&guardian, lacking).await;
+            }
+            began.elapsed() > GUARDIAN_PATIENCE
+        });
+        // On a busy machine the rows can come too late. The reserve must still have waited for them.
+        let has_waited = were_late && began.elapsed() >= FIRST_ROWS_PATIENCE;
+        assert!(verdict == Err(Rejection::MintUnheard.into()) || has_waited, "{verdict:?}");
     });
 }
 

@@ -68,6 +68,10 @@ pub const PIN_REPORT_BYTES_MAX: usize = 256;
 /// How long the reserve waits for a guardian's amendments or pin, and before it asks for pins again.
 pub const GUARDIAN_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long after its start the reserve waits for guardians that it cannot call. Each stores its row
+/// every 2 s, and asks about its pin every second.
+pub const FIRST_ROWS_PATIENCE: Duration = Duration::from_secs(5);
+
 /// The least time between two rounds of calls to a mint's guardians. Strangers can ask for rounds.
 pub const ROUND_GAP: Duration = Duration::from_millis(100);
 
@@ -75,8 +79,9 @@ pub const ROUND_GAP: Duration = Duration::from_millis(100);
 /// its row every 2 s.
 pub const DEPOSIT_LEASE: Duration = Duration::from_secs(10);
 
-/// How long a guardian of `c2d3a44` may take to bring a link: a call that hangs, and the pause after it.
-pub const EARLIER_RELEASE_LINK_DELAY: Duration = Duration::from_secs(22);
+/// How long a guardian of `c2d3a44` may take to bring a link. One that it has brought before, it
+/// repeats only every minute.
+pub const EARLIER_RELEASE_LINK_DELAY: Duration = Duration::from_secs(62);
 
 /// How long the client waits for an answer.
 pub const CALL_TIMEOUT_MS: u64 = 20_000;

@@ -418,6 +418,17 @@ mod tests {
         assert_eq!(restart(&disputed, false, &[3]), unchecked);
     }
 
+    /// The cheat says that it has found the row, which all the others have jumped over.
+    #[test]
+    fn one_cheat_cannot_hide_a_row_that_was_jumped_over() {
+        let survey =
+            survey(true, &[6; 4], |id, it| it.unchecked_rows.extend((id < 3).then_some(5)));
+        harbormint_known_bug::fails(206, "the risk is hidden", || {
+            let verdict = restart(&survey, false, &[]);
+            assert_eq!(verdict, Err(Objection::UncheckedRow(5)), "the risk is hidden");
+        });
+    }
+
     #[test]
     fn a_branch_without_the_rows_is_a_loss() {
         let survey = survey(true, &[6; 4], |_, it| it.holds_rows = false);

@@ -18,7 +18,7 @@ use axum::{
 };
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, HttpReserve, Refusal, Transfer};
+use harbormint_reserve::{Accounts, Board, HttpReserve, Refusal, Transfer};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{net::TcpListener, time::timeout};
 
@@ -26,7 +26,7 @@ use crate::{
     audit::SHORT_EPOCHS,
     backups::{empty, log, lose_gateway},
     gate::{load, reboot, save, start, stop},
-    harness::{PATIENCE, PROGRAM, guardian, random_key, with_federation, with_rules},
+    harness::{Member, PATIENCE, PROGRAM, guardian, random_key, with_federation, with_rules},
     pin::funded,
     shell::{Shell, wait_until},
 };
@@ -464,35 +464,67 @@ fn a_guardian_that_is_moved_to_an_ipv6_address_listens_there() {
 #[test]
 fn a_guardian_forgets_an_amendment_that_a_restart_has_lost() {
     with_rules(4, SHORT_EPOCHS, async |local, member| {
-        let mut notes = member.deposit(&[0]).await;
-        local.kill(Node::Reserve).unwrap();
-        local.settled_status().unwrap();
-        stop(local, 0..1);
-        save(local, 0..1, "old");
-        start(local, 0..1);
-        local.wait_until_ready(guardian(0)).unwrap();
         let change = format!("--add-gateway {}", local.url(Node::Gateway(1)));
-        carry(local, &change);
-        let link = local.url(guardian(3)) + "/amendments/1";
-        wait_until(|| get(&link).is_some());
-        let epoch = local.settled_status().unwrap().epoch;
-        while local.status(guardian(3)).unwrap().certified_epoch <= epoch + 1 {
-            notes = member.reissue(&notes).await;
-        }
-
-        lose_gateway(local);
-        stop(local, 0..4);
-        reboot(local, 0..4);
-        load(local, 0..1, "old");
-        empty(local, 1..3);
-        local.start(Node::Reserve).unwrap();
-        start(local, 0..3);
-        crate::restart::restart(local, 0, 0..3, "--accept-loss --without 3");
-        start(local, 3..4);
-        local.wait_until_ready(guardian(3)).unwrap();
-        assert_eq!(get(&link), None);
+        carry_and_lose(local, &member, &change).await;
         assert!(carry(local, &change).contains("Amendment 1 is now in force"));
     });
+}
+
+#[test]
+fn a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down() {
+    let mut is_made = false;
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let owner = funded(&member, 1).await;
+        let change = format!("--add-gateway {}", local.url(Node::Gateway(1)));
+        let lost = carry_and_lose(local, &member, &change).await;
+        // It would have fetched that itself, had it only been out of the guardians' reach.
+        let reserve = HttpReserve::new(&member.federation, None);
+        assert_eq!(reserve.amend(lost).await, Ok(1));
+        assert!(carry(local, "--wind-down Farewell").contains("now in force"));
+
+        let (mint, key) =
+            (member.federation.account(), member.federation.charter().reserve.identity);
+        let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
+        let made = async {
+            while reserve.transfer(deposit.sign(&key, &owner)).await.is_err() {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        is_made = timeout(PATIENCE, made).await.is_ok();
+    });
+    harbormint_known_bug::fails(840, "is made", || assert!(!is_made, "the deposit is made"));
+}
+
+/// Returns the mint's first link, which a restart has then lost.
+async fn carry_and_lose(local: &mut Local, member: &Member, change: &str) -> Link {
+    let mut notes = member.deposit(&[0]).await;
+    local.kill(Node::Reserve).unwrap();
+    local.settled_status().unwrap();
+    stop(local, 0..1);
+    save(local, 0..1, "old");
+    start(local, 0..1);
+    local.wait_until_ready(guardian(0)).unwrap();
+    carry(local, change);
+    let link = local.url(guardian(3)) + "/amendments/1";
+    wait_until(|| get(&link).is_some());
+    let lost = decode(&get(&link).unwrap()).unwrap();
+    let epoch = local.settled_status().unwrap().epoch;
+    while local.status(guardian(3)).unwrap().certified_epoch <= epoch + 1 {
+        notes = member.reissue(&notes).await;
+    }
+
+    lose_gateway(local);
+    stop(local, 0..4);
+    reboot(local, 0..4);
+    load(local, 0..1, "old");
+    empty(local, 1..3);
+    local.start(Node::Reserve).unwrap();
+    start(local, 0..3);
+    crate::restart::restart(local, 0, 0..3, "--accept-loss --without 3");
+    start(local, 3..4);
+    local.wait_until_ready(guardian(3)).unwrap();
+    assert_eq!(get(&link), None);
+    lost
 }
 
 /// Stand-ins show a ledger in which the third ballot came before the first was withdrawn.
