@@ -401,7 +401,10 @@ impl File {
         }
         // No hash covers these, so whoever serves the file could void any move with them.
         let earlier = Vec::from_iter(former);
-        if !overridden.is_empty() && overridden_urls(&earlier).eq(overridden) {
+        let mut urls = [Vec::from_iter(overridden_urls(&earlier)), Vec::from_iter(overridden)];
+        // Operators may have typed the same moves in different orders.
+        urls.iter_mut().for_each(|list| list.sort());
+        if !overridden.is_empty() && urls[0] == urls[1] {
             self.former = earlier;
         }
         Some(self)

@@ -155,13 +155,6 @@ fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
 
 #[test]
 fn a_new_invite_knows_that_a_move_in_the_file_is_the_latest() {
-    let join = |served: &Federation, invite: &Invite| {
-        let file: UncheckedFederation = serde_json::from_value(json!(served)).unwrap();
-        let joined = file.pinned_by(invite).unwrap().unwrap();
-        let stored: Federation = serde_json::from_value(json!(joined)).unwrap();
-        stored.follow(&served.amendments().0);
-        stored
-    };
     for places in ["Ab", "AbC", "AbA", "AbCd", "AbAc"] {
         let served = after_moves(places);
         let invite = Invite::new(&served, Vec::new());
@@ -180,23 +173,51 @@ fn a_new_invite_knows_that_a_move_in_the_file_is_the_latest() {
     }
 }
 
-/// Moves guardian 0 to each of `places`, and checks that it is found there.
+/// Bug 851.
+#[test]
+fn an_invite_fits_a_file_whose_moves_were_typed_in_another_order() {
+    let [ours, served] = [[(0, 'c'), (1, 'd')], [(1, 'd'), (0, 'c')]]
+        .map(|typed| after_moves_of([(0, 'A'), (1, 'B')].into_iter().chain(typed)));
+    assert_eq!(join(&served, &Invite::new(&ours, Vec::new())).roster(), ours.roster());
+    assert_eq!(join(&ours, &Invite::new(&served, Vec::new())).roster(), ours.roster());
+}
+
+fn join(served: &Federation, invite: &Invite) -> Federation {
+    let file: UncheckedFederation = serde_json::from_value(json!(served)).unwrap();
+    let joined = file.pinned_by(invite).unwrap().unwrap();
+    let stored: Federation = serde_json::from_value(json!(joined)).unwrap();
+    stored.follow(&served.amendments().0);
+    stored
+}
+
+/// Moves guardian 0 to each of `places`.
 fn after_moves(places: &str) -> Federation {
+    after_moves_of(places.chars().map(|place| (0, place)))
+}
+
+/// Moves each guardian to its place, and checks that it is found there.
+fn after_moves_of(moves: impl Iterator<Item = (u8, char)>) -> Federation {
     let dealt = Dealt::new(4, &mut ChaCha20Rng::seed_from_u64(0), |_| {}).unwrap();
     let (id, first) = (dealt.federation.id(), dealt.federation.fingerprint());
-    let (mut federation, me) = (dealt.federation.clone(), GuardianId(0));
+    let mut federation = dealt.federation.clone();
     // An amendment's place has a capital.
-    for place in places.chars() {
+    for (number, place) in moves {
         let at = place.to_ascii_lowercase().to_string();
         if place.is_lowercase() {
             let (peer_address, client_address, url) = (at.clone(), at.clone(), at.clone());
-            let moved =
-                Guardian { peer_address, client_address, url, ..federation.roster().remove(0) };
+            let moved = Guardian {
+                peer_address,
+                client_address,
+                url,
+                ..federation.roster().remove(number.into())
+            };
             federation = federation.after_move(moved).unwrap();
         } else {
             let [peer_address, client_address, url] = [(); 3].map(|()| at.parse().unwrap());
-            let changes =
-                vec![Change::MoveGuardian(me, Site { peer_address, client_address, url })];
+            let changes = vec![Change::MoveGuardian(
+                GuardianId(number),
+                Site { peer_address, client_address, url },
+            )];
             let amendment = Amendment { previous: federation.amendments().head(id), changes };
             let endorse = |(guardian, keys): (_, &GuardianKeys)| {
                 Endorsement::sign(&keys.identity, id, guardian, amendment.id())
@@ -205,7 +226,7 @@ fn after_moves(places: &str) -> Federation {
                 federation.guardian_ids().zip(&dealt.guardians).map(endorse).collect();
             federation.follow(&[Link { amendment, endorsements }]);
         }
-        assert_eq!(federation.roster()[0].url, at);
+        assert_eq!(federation.roster()[usize::from(number)].url, at);
         assert!(federation.clone().pinned_by(first).is_some());
     }
     federation
