@@ -17,4 +17,5 @@ The changelog has the step: run both commands from the new program.
 
 **The test.** reserve-server: `an_approval_of_another_series_is_rejected`.
 
-**Expected to fail.** guardian: `the_last_releases_recover_reads_the_inventory_of_an_emptied_folder`, which decodes as that release does. No test has the old `status`.
+**Expected to fail.** guardian: `the_last_releases_recover_reads_the_inventory_of_an_emptied_folder`, which decodes as that release does.
+federation: `the_last_releases_status_is_not_misled_by_a_guardian_with_no_password_set`, which calls a real guardian as that release does.

@@ -36,3 +36,4 @@ client: `after_a_burst_only_its_own_crowd_is_turned_away_and_only_while_the_mint
 
 **What is left.** One who was turned away twice may pause for 20 s, even if there is room sooner. A shorter pause would bring more calls to refuse.
 On many machines, with this fix and more network threads, that work's p99 came back 16 s after the burst, where the workload allows 5. We did not run it on many machines again.
+wallet: `one_who_was_turned_away_twice_is_served_soon_after_the_burst` is expected to fail. On a paused clock, the wallet waits 10 to 20 s after the mint has room.

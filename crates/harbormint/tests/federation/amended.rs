@@ -228,18 +228,52 @@ fn guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments()
         while epoch() < amended_in + 8 || get(&moved).is_none() {
             notes = member.reissue(&notes).await;
         }
-        stop(local, 0..3);
-        let segments = |it| local.layout().data(guardian(it)).join("segments");
-        let names = fs::read_dir(segments(3)).unwrap().map(|it| it.unwrap().file_name());
-        let common = names.filter(|name| (0..3).all(|it| segments(it).join(name).exists()));
-        let age = |name: &std::ffi::OsString| {
-            fs::metadata(segments(0).join(name)).unwrap().modified().unwrap()
-        };
-        let oldest = common.min_by_key(age).unwrap();
-        (0..3).for_each(|it| fs::remove_file(segments(it).join(&oldest)).unwrap());
-        start(local, 0..3);
+        restart_without_a_segment(local);
         local.wait_until_ready(guardian(0)).unwrap();
     });
+}
+
+#[test]
+fn so_do_those_whose_amendments_came_after_their_newest_checkpoint() {
+    // Only reissues end an epoch.
+    let rules = EpochRules { blocks_max: 4096, batch_bytes_max: 16 << 10, segment_entries_min: 1 };
+    with_rules(4, rules, async |local, member| {
+        let mut notes = member.deposit(&[0; 8]).await;
+        let has_sealed = |local: &Local, it| local.status(it).unwrap().certified_epoch >= 2;
+        while local.settled_status().unwrap().epoch < 2 {
+            notes = member.reissue(&notes).await;
+        }
+        wait_until(|| local.guardians().all(|it| has_sealed(local, it)));
+        let moved = amend_last(local)[2];
+        let reserve = move_reserve(local);
+        let urls = (0..3).map(|it| local.url(guardian(it))).chain([format!("http://{moved}")]);
+        urls.for_each(|url| wait_until(|| get(&format!("{url}/amendments/2")).is_some()));
+        restart_without_a_segment(local);
+        tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+        harbormint_known_bug::fails(683, "stays closed", || {
+            assert!(local.get(guardian(0), "/ready").is_ok(), "the mint stays closed");
+        });
+
+        for node in (0..3).map(guardian) {
+            set(local, node, "--reserve-url", &reserve);
+            local.restart(node).unwrap();
+        }
+        local.wait_until_ready(guardian(0)).unwrap();
+    });
+}
+
+/// Leaves the last guardian alone with the oldest segment.
+fn restart_without_a_segment(local: &mut Local) {
+    stop(local, 0..3);
+    let segments = |it| local.layout().data(guardian(it)).join("segments");
+    let names = fs::read_dir(segments(3)).unwrap().map(|it| it.unwrap().file_name());
+    let common = names.filter(|name| (0..3).all(|it| segments(it).join(name).exists()));
+    let age = |name: &std::ffi::OsString| {
+        fs::metadata(segments(0).join(name)).unwrap().modified().unwrap()
+    };
+    let oldest = common.min_by_key(age).unwrap();
+    (0..3).for_each(|it| fs::remove_file(segments(it).join(&oldest)).unwrap());
+    start(local, 0..3);
 }
 
 #[test]

@@ -163,4 +163,14 @@ mod tests {
         held.remove(0);
         assert!(from(0, 1).is_some());
     }
+
+    #[test]
+    fn clients_at_eight_addresses_leave_a_permit_for_a_ninth() {
+        let admissions = Arc::<Admissions>::default();
+        let from = |host: u8| admissions.permit([192, 0, 2, host].into());
+        let _held: Vec<_> = (0..=u8::MAX).filter_map(|call| from(call % 8)).collect();
+        harbormint_known_bug::fails(850, "stays on TCP", || {
+            assert!(from(8).is_some(), "its link stays on TCP");
+        });
+    }
 }
