@@ -21,6 +21,7 @@ mod page;
 mod remnant;
 mod scrub;
 mod segment;
+mod splice;
 mod store;
 mod tail;
 pub mod transfer;

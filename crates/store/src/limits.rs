@@ -98,6 +98,10 @@ pub(crate) const FETCH_FILES_MAX: usize = 12;
 /// Chunks of one file that are asked for or being written at once.
 pub(crate) const FETCH_CHUNKS_MAX: usize = 32;
 
+/// Hashes of a chunk that one splice of rotten copies may take: enough for two copies that differ in
+/// 12 pieces.
+pub(crate) const SPLICE_TRIES_MAX: usize = 2 << 12;
+
 /// Unanswered asks to one donor: enough for 100 MB/s at a round trip of 80 ms.
 pub(crate) const WINDOW_MAX: usize = 32;
 

@@ -23,7 +23,7 @@ fn a_segment_with_another_bad_chunk_at_each_guardian_is_put_together_at_the_star
     });
 }
 
-/// Three rotten copies are the fewest that will do, and the fourth guardian has none.
+/// Three rotten copies are the fewest that can vote, and the fourth guardian has none.
 #[test]
 fn a_chunk_with_other_bad_bytes_at_each_guardian_is_put_together() {
     play(4, SHORT_EPOCHS, |stage| {
@@ -76,6 +76,36 @@ fn a_chunk_whose_every_byte_is_sound_at_most_guardians_is_put_together() {
                 bytes[HEADER_BYTES as usize + usize::from(pair)] ^= 0xff;
             }
             fs::write(file, bytes).unwrap();
+            drop(fs::remove_dir_all(stage.data(guardian).join("outlines")));
+        }
+        stage.start(&stage.everyone());
+        stage.members.spend();
+        stage.members.check_all();
+    });
+}
+
+/// Bug 785.
+#[test]
+fn a_chunk_with_one_bad_sector_at_four_guardians_and_another_at_three_is_spliced() {
+    reopens_with_bad_sectors(7, &[1, 1, 1, 1, 2, 2, 2]);
+}
+
+#[test]
+fn the_only_two_copies_of_a_chunk_are_spliced() {
+    reopens_with_bad_sectors(4, &[1, 2]);
+}
+
+/// The first guardians have one bad sector each. The others have lost the file.
+fn reopens_with_bad_sectors(guardians: usize, sectors: &[u64]) {
+    play(guardians, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        for guardian in stage.everyone() {
+            let file = stage.segment(guardian, stage.past);
+            match sectors.get(usize::from(guardian)) {
+                Some(sector) => folder::rot(&file, HEADER_BYTES + sector * 4096, 4096),
+                None => fs::remove_file(file).unwrap(),
+            }
             drop(fs::remove_dir_all(stage.data(guardian).join("outlines")));
         }
         stage.start(&stage.everyone());

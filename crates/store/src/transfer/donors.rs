@@ -10,7 +10,7 @@
 //! slow link of our own every answer is late, and asking again would only make the next ones later.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
@@ -76,8 +76,8 @@ struct Wanted<'a, P> {
 /// Our own copy of the chunk that is wanted.
 pub(super) struct RottenCopy {
     pub bytes: Bytes,
-    /// The donors' rotten copies, once half of them have given one, which cheats alone are too few
-    /// for. Each donor changes it only once.
+    /// The donors' rotten copies, once half of them have had no sound one, which cheats alone are
+    /// too few for. It changes only when it grows, and each donor keeps its place.
     pub others: watch::Sender<Vec<Bytes>>,
 }
 
@@ -118,16 +118,26 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         own: Option<&RottenCopy>,
         is_right: impl Fn(&[u8]) -> bool + Sync,
     ) -> Bytes {
-        let mut rotten = BTreeMap::<S::PublicKey, Bytes>::new();
-        let mut mend = |donor: &Donor<S::PublicKey>, copy: Bytes| {
+        let (mut lacking, mut places) = (BTreeSet::new(), BTreeMap::new());
+        let mut rotten = Vec::<Bytes>::new();
+        let mut mend = |donor: &Donor<S::PublicKey>, copy: Option<Bytes>| {
             let own = own?;
-            let mut tries = rotten.values().map(|other| majority([&own.bytes, other, &copy]));
-            let mended = tries.find(|bytes| is_right(bytes));
-            let is_new = rotten.insert(donor.key.clone(), copy).is_none();
-            if is_new && mended.is_none() && 2 * rotten.len() >= self.donors.len() {
-                own.others.send_replace(rotten.values().cloned().collect());
+            lacking.insert(donor.key.clone());
+            if let Some(copy) = copy {
+                let mut tries = rotten.iter().map(|other| majority([&own.bytes, other, &copy]));
+                if let Some(mended) = tries.find(|bytes| is_right(bytes)) {
+                    return Some(mended);
+                }
+                let place = *places.entry(donor.key.clone()).or_insert(rotten.len());
+                match rotten.get_mut(place) {
+                    Some(earlier) => *earlier = copy,
+                    None => rotten.push(copy),
+                }
             }
-            mended
+            if 2 * lacking.len() >= self.donors.len() && own.others.borrow().len() < rotten.len() {
+                own.others.send_replace(rotten.clone());
+            }
+            None
         };
         let _wanted = Wanted { donors: &self.donors, part };
         // A donor that was asked goes to the back, or two liars could pass a part to and fro.
@@ -142,7 +152,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 (donor, answer) = next_or_never(&mut asks) => {
                     match answer {
                         Answer::Given(bytes) => return bytes,
-                        Answer::Lacking(copy) => match copy.and_then(|copy| mend(donor, copy)) {
+                        Answer::Lacking(copy) => match mend(donor, copy) {
                             Some(bytes) => return bytes,
                             None => next_ask = self.clock.current(),
                         },
@@ -163,7 +173,8 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 (donor, asked_at, answer) = next_or_never(&mut overdue) => {
                     let right = match answer {
                         Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => Some(bytes),
-                        Ok(Some(Chunk::Rotten(copy))) => mend(donor, copy),
+                        Ok(Some(Chunk::Rotten(copy))) => mend(donor, Some(copy)),
+                        Ok(None) => mend(donor, None),
                         _ => None,
                     };
                     if let Some(bytes) = right {

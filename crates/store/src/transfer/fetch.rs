@@ -18,13 +18,14 @@ use super::donors::{Donors, RottenCopy};
 use super::wire::Part;
 use crate::files::{File, Lacking};
 use crate::limits::{ASK_AGAIN_AFTER, CHUNK_BYTES, FETCH_CHUNKS_MAX, FETCH_FILES_MAX};
+use crate::splice::splice;
 use crate::{Error, Files, Hash, Runtime, SegmentRef, chunk, segment};
 
 /// Gets files from all peers at once. Clones share the same windows.
 pub struct Fetcher<E: Runtime, S: Sender> {
     files: Files<E>,
     donors: Arc<Donors<E, S>>,
-    /// Searches for a flipped bit take one core in all.
+    /// Searches among rotten copies take one core in all.
     searches: Arc<Semaphore>,
 }
 
@@ -171,20 +172,32 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         }
     }
 
-    /// Ends only if what the others make of our copy is right, or if one of those two is right but
-    /// for a flipped bit that all share.
+    /// Ends only if what the others make of our copy is right, if one of those two is right but
+    /// for a flipped bit that all share, or if pieces of the copies make up the chunk.
     async fn search(&self, own: Option<&RottenCopy>, hash: Hash) -> Result<Bytes, Error> {
         let Some(own) = own else { return future::pending().await };
         let (mut others, mut tried) = (own.others.subscribe(), HashSet::new());
+        let mut paired = 0;
         loop {
             let (bytes, copies) = (own.bytes.clone(), others.borrow_and_update().clone());
             if !copies.is_empty() {
                 let _turn = self.searches.acquire().await;
-                let vote = |_| async move { Ok(chunk::outvoted(&bytes, &copies)) };
+                let voters = copies.clone();
+                let vote = |_| async move { Ok(chunk::outvoted(&bytes, &voters)) };
                 let voted = self.files.offload(vote).await?;
                 if segment::chunk_hash(&voted) == hash {
                     return Ok(voted);
                 }
+                // First with each donor alone, so that a cheat's copy spoils nothing.
+                for group in copies[paired..].chunks(1).chain([&copies[..]]) {
+                    let (bytes, group) = (own.bytes.clone(), group.to_vec());
+                    let is_right = move |bytes: &[u8]| segment::chunk_hash(bytes) == hash;
+                    let search = |_| async move { Ok(splice(&bytes, &group, is_right)) };
+                    if let Some(sound) = self.files.offload(search).await? {
+                        return Ok(sound);
+                    }
+                }
+                paired = copies.len();
                 for bytes in [voted, own.bytes.clone()] {
                     if tried.insert(blake3::hash(&bytes))
                         && let Some(sound) = chunk::undo_flip(&self.files, &bytes, hash).await?

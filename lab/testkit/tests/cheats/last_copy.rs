@@ -196,7 +196,6 @@ fn segments_are_rebuilt_if_half_the_guardians_share_one_rot_and_half_another() {
         pass_epochs(world, 6).await;
         world.sleep(Duration::from_secs(1)).await;
         (0..4).for_each(|guardian| world.stop(guardian));
-        let sound = world.machines[0].disk.image();
         for guardian in 0..4 {
             let disk = &world.machines[usize::from(guardian)].disk;
             let offsets = [9, 11].map(|it| it + usize::from(guardian / 2)).into_iter();
@@ -204,14 +203,7 @@ fn segments_are_rebuilt_if_half_the_guardians_share_one_rot_and_half_another() {
             world.start(guardian);
         }
         world.sleep(Duration::from_secs(30)).await;
-        harbormint_known_bug::fails(785, "stays closed", || {
-            assert!(world.status(0).is_ready(), "the mint stays closed");
-        });
-
-        world.stop(0);
-        let disk = &world.machines[0].disk;
-        disk.restore(&disk.image().with_partition_of(&sound, "segments"));
-        world.start(0);
+        assert!(world.status(0).is_ready(), "the mint stays closed");
         world.wait_until_live().await;
         world.pay(1).await;
     });
