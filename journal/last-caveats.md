@@ -21,5 +21,5 @@ A separate review of the promises listed the caveats in the documents. These had
 [`last-caveats-twins.py`](last-caveats-twins.py) starts one of four guardians twice, from a confirmed copy, and pauses the two in turn. Two wallets race for each token.
 In two runs, each of 319 races had one winner, the other three guardians ended at one head, and the audit passed. Nobody was named.
 
-The twins took turns: while one had the peers' connections, the other heard nobody. In the log that we read, the one that came back noticed that its disk was old, and caught up before it voted.
+The twins took turns: while one had the peers' connections, the other heard nobody. In the run whose logs we read, one that was still starting noticed that its disk was old. One that was already live went on without noticing.
 We did not split the peers between the twins. In three earlier runs the twin was of the guardian that dials nobody, and never reached a peer.
