@@ -297,13 +297,8 @@ pub async fn run_on<E: Runtime>(
     let securing = Arc::new(securing.await?);
     let witnesses =
         Witnesses { securing: securing.clone(), run_file: setup.run_file, answered_height, rows };
-    let rows = rows::run(
-        guardian.clone(),
-        reserve.clone(),
-        ordering.status(),
-        securing.clone(),
-        hear_rows,
-    );
+    let rows =
+        rows::run(guardian.clone(), reserve.clone(), ordering.clone(), securing.clone(), hear_rows);
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);

@@ -17,6 +17,7 @@ pub struct Handle<C> {
     pub(crate) woken: Arc<Notify>,
     pub(crate) first_height: u64,
     pub(crate) recalled_height: u64,
+    pub(crate) recalled_proof: Option<Arc<FinalBlock>>,
 }
 
 impl<C> Handle<C> {
@@ -87,6 +88,11 @@ impl<C> Handle<C> {
     /// The height up to which [`Events`] replays this guardian's own log, with no peer's help.
     pub fn recalled_height(&self) -> u64 {
         self.recalled_height
+    }
+
+    /// The highest certificate that its log had at the start.
+    pub fn recalled_proof(&self) -> Option<Arc<FinalBlock>> {
+        self.recalled_proof.clone()
     }
 
     /// What ordering is doing, now and as it changes.

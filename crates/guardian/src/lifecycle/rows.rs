@@ -4,7 +4,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use commonware_macros::select;
 use futures::future::try_join;
-use harbormint_ordering::{FinalBlock, Status};
+use harbormint_ordering::{FinalBlock, Handle, Status};
 use harbormint_reserve::{Board, Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
@@ -12,6 +12,7 @@ use super::securing::{OwnRow, Securing};
 use crate::{
     Error, Runtime,
     amend::show_links,
+    checked::Checked,
     guardian::Guardian,
     limits::{RESERVE_RETRY_INTERVAL, ROW_PATIENCE, ROW_REPEAT_INTERVAL, ROW_RETRY_INTERVAL},
     metrics::Stage,
@@ -20,7 +21,7 @@ use crate::{
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserve: impl RowKeeper + Board,
-    ordering: watch::Receiver<Status>,
+    ordering: Handle<Checked>,
     securing: Arc<Securing<E>>,
     heard: watch::Sender<Option<Arc<Rows>>>,
 ) -> Result<Infallible, Error> {
@@ -70,11 +71,15 @@ async fn read<E: Runtime>(
 async fn write<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &(impl RowKeeper + Board),
-    mut ordering: watch::Receiver<Status>,
+    handle: Handle<Checked>,
     securing: &Securing<E>,
 ) -> Result<Infallible, Error> {
     let Guardian { context, federation, keys, me, monitor, .. } = guardian;
-    let mut cover = proof_from(&mut ordering, 0).await?;
+    let mut ordering = handle.status();
+    let mut cover = match handle.recalled_proof() {
+        Some(proof) => proof,
+        None => proof_from(&mut ordering, 0).await?,
+    };
     let (mut repeat_at, mut links_shown) = (context.current(), 0);
     loop {
         let due = async {
