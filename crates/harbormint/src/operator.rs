@@ -55,9 +55,10 @@ impl Operator {
 }
 
 /// [`follow_mint`], for a command that has no runtime.
-pub fn follow_amendments(federation: &Federation, reserve_url: Option<&str>) -> Result<bool> {
+pub fn follow_amendments(federation: &Federation, reserve_url: Option<&str>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    Ok(runtime.block_on(follow_mint(federation, reserve_url, PATIENCE)))
+    runtime.block_on(follow_mint(federation, reserve_url, PATIENCE));
+    Ok(())
 }
 
 pub fn say(line: &str) -> Result<()> {

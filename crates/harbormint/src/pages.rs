@@ -1,10 +1,13 @@
 //! Reads the pages that guardians and gateways serve, with or without TLS.
 
-use std::{pin::pin, time::Duration};
+use std::{ffi::OsStr, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::{Arg, Command, builder::TypedValueParser, error::ErrorKind};
 use harbormint_transport::{read_body, tls};
-use reqwest::Url;
+use percent_encoding::percent_decode_str;
+use reqwest::{Url, header::AUTHORIZATION};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -29,6 +32,24 @@ pub fn parse_url(text: &str) -> Result<Url> {
         .context("expected an address such as http://localhost:7402")
 }
 
+/// [`parse_url`] for an argument. Clap's own error would quote it, password and all.
+#[derive(Clone)]
+pub struct UrlParser;
+
+impl TypedValueParser for UrlParser {
+    type Value = Url;
+
+    fn parse_ref(
+        &self,
+        command: &Command,
+        _: Option<&Arg>,
+        text: &OsStr,
+    ) -> Result<Url, clap::Error> {
+        parse_url(&text.to_string_lossy())
+            .map_err(|why| command.clone().error(ErrorKind::ValueValidation, why))
+    }
+}
+
 /// The address without its user name and password, so that it can be shown.
 pub fn without_login(url: &Url) -> Url {
     let mut url = url.clone();
@@ -37,7 +58,7 @@ pub fn without_login(url: &Url) -> Url {
 }
 
 /// [`ask`], for a command that has no runtime and asks one server. It soon says if that is silent.
-pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
+pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&[u8]>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut page = pin!(ask(url, path, password, PATIENCE));
         if let Ok(page) = timeout(SLOW, &mut page).await {
@@ -53,15 +74,21 @@ pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -
 pub async fn ask<T: DeserializeOwned>(
     url: &str,
     path: &str,
-    password: Option<&str>,
+    password: Option<&[u8]>,
     patience: Duration,
 ) -> Result<T> {
     let url = parse_url(url)?;
+    let in_link = url.password().map(|it| Vec::from_iter(percent_decode_str(it)));
+    let user = if password.is_some() { "" } else { url.username() };
+    let user = Vec::from_iter(percent_decode_str(user));
+    let password = password.or(in_link.as_deref());
     let url = String::from(if password.is_some() { without_login(&url) } else { url });
     let http = tls::client_for([&*url]).timeout(TIMEOUT).read_timeout(patience).build()?;
     let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
-    if password.is_some() {
-        request = request.basic_auth("", password);
+    // `basic_auth` takes only text, and a password is any bytes.
+    if let Some(password) = password {
+        let login = BASE64_STANDARD.encode([&user[..], b":", password].concat());
+        request = request.header(AUTHORIZATION, format!("Basic {login}"));
     }
     let mut response = request.send().await?;
     ensure!(response.status().is_success(), Refused(response.status().as_u16()));

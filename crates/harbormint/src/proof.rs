@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use harbormint_guardian::Misconduct;
 use harbormint_protocol::{Federation, GuardianId, decode, encode};
+use reqwest::Url;
 use serde::Deserialize;
 
 use crate::{files, pages, show_receipt};
@@ -28,7 +29,8 @@ pub enum Command {
     /// Save each proof that a guardian or gateway holds as a file, after checking it.
     Fetch {
         /// The guardian's or gateway's HTTP address.
-        url: String,
+        #[arg(value_parser = pages::UrlParser)]
+        url: Url,
 
         /// The federation file.
         #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
@@ -77,8 +79,10 @@ fn verify(file: &Path, federation: &Federation) -> Result<()> {
     Ok(())
 }
 
-fn fetch(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
-    let listed: Vec<Listed> = pages::get(url, "/proofs", None)
+fn fetch(link: &Url, federation: &Federation, folder: &Path) -> Result<()> {
+    let url = pages::without_login(link);
+    let url = url.as_str().trim_end_matches('/');
+    let listed: Vec<Listed> = pages::get(link.as_str(), "/proofs", None)
         .with_context(|| format!("cannot get the proofs from {url}"))?;
     let mut false_ones = 0;
     for Listed { proof } in &listed {

@@ -18,6 +18,7 @@ use harbormint_guardian::{
 };
 use harbormint_protocol::GuardianId;
 use harbormint_runtime::{LinkReport, Transport};
+use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use reqwest::Url;
 
 use crate::{
@@ -29,7 +30,7 @@ use crate::{
 #[derive(Args)]
 pub struct Command {
     /// The guardian's HTTP address.
-    #[arg(default_value = "http://localhost:7402", value_parser = pages::parse_url)]
+    #[arg(default_value = "http://localhost:7402", value_parser = pages::UrlParser)]
     url: Url,
 
     /// A file with the dashboard's password, if its operator has set one.
@@ -49,6 +50,8 @@ pub struct Command {
     json: bool,
 }
 
+/// `Url` escapes all else, but takes a `%` for the start of an escape.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 const CHART_SAMPLES: usize = 40;
 const NAME_CHARS_MAX: usize = 32;
 
@@ -60,8 +63,7 @@ impl Command {
         let mut out = io::stdout().lock();
         if self.link {
             let mut link = self.url;
-            // `Url` escapes all else, but takes a `%` for the start of an escape.
-            if let Some(password) = password.map(|it| it.replace('%', "%25")) {
+            if let Some(password) = password.map(|it| percent_encode(&it, ESCAPED).to_string()) {
                 _ = (link.set_username("operator"), link.set_password(Some(&password)));
             }
             writeln!(out, "{link}")?;
@@ -77,8 +79,8 @@ impl Command {
     }
 
     /// Also returns the password that it took, unless that is the URL's own.
-    fn fetch(&self) -> Result<(Overview, Option<String>)> {
-        let ask = |password: Option<String>| match pages::get(
+    fn fetch(&self) -> Result<(Overview, Option<Vec<u8>>)> {
+        let ask = |password: Option<Vec<u8>>| match pages::get(
             self.url.as_str(),
             OVERVIEW_PATH,
             password.as_deref(),
@@ -87,9 +89,9 @@ impl Command {
             answer => Some(answer.map(|overview| (overview, password))),
         };
         let given = self.password_file.as_deref().map(files::read).transpose()?;
-        let given = given.map(|it| String::from_utf8(it.trim_ascii_end().into())).transpose()?;
+        let given = given.map(|it| it.trim_ascii_end().to_vec());
         // The first call has the guardian make its secret, if that is missing.
-        let local = || self.local_passwords().into_iter().map(Some).find_map(ask);
+        let local = || self.local_passwords().into_iter().find_map(|it| ask(Some(it.into())));
         ask(given).or_else(local).unwrap_or_else(|| {
             bail!(
                 "give its password with --password-file. If none is set, ask at localhost, as root \

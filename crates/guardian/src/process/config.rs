@@ -87,8 +87,9 @@ pub struct Config {
 
     /// The public keys of gateways that get their full rate at once, also in a flood [default: none].
     #[arg(long, env = "HARBORMINT_GATEWAY_KEYS", value_name = "KEY,...", value_delimiter = ',')]
+    #[arg(value_parser = |key: &str| (!key.is_empty()).then(|| key.parse::<PublicKey>()).transpose())]
     #[serde(default)]
-    pub gateway_keys: Vec<PublicKey>,
+    pub gateway_keys: Vec<Option<PublicKey>>,
 
     /// How many cores to use [default: all].
     #[arg(long, env = "HARBORMINT_THREADS")]
@@ -134,11 +135,14 @@ impl Config {
         let guardians = &federation.charter().guardians;
         let public = &guardians[me.index()];
 
-        if self.peers.as_ref().is_some_and(|peers| peers.len() != guardians.len()) {
+        // In a flag or a variable, an empty list is one empty item.
+        let gateways = Vec::from_iter(self.gateway_keys.iter().flatten().copied());
+        let peers = self.peers.clone().filter(|peers| *peers != [""]);
+        if peers.as_ref().is_some_and(|peers| peers.len() != guardians.len()) {
             return Err(Error::Config(format!("`peers` must have {} addresses", guardians.len())));
         }
         // Anyone can prove a key of small order, such as a placeholder of zeros.
-        if let Some(key) = self.gateway_keys.iter().find(|key| BaseKey::decode(**key).is_none()) {
+        if let Some(key) = gateways.iter().find(|key| BaseKey::decode(**key).is_none()) {
             return Err(Error::Config(format!(
                 "`gateway-keys` has {key}, which is no gateway's key"
             )));
@@ -152,14 +156,14 @@ impl Config {
         let setup = Setup {
             listen_peers: listen(self.listen_peers, &public.peer_address, "listen-peers")?,
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
-            peers: self.peers.clone(),
+            peers,
             folder: Folder::at(&self.data),
             run_file: self.run_file((federation.id(), me))?,
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref())
                 .following(&federation)
                 .of_guardian(me, &keys.identity),
             cores,
-            gateways: self.gateway_keys.clone(),
+            gateways,
             workers: worker_list::follow(
                 self.workers.clone().unwrap_or_else(|| self.keys.with_added_extension("workers")),
             ),

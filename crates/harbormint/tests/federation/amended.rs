@@ -343,6 +343,33 @@ fn a_move_in_the_file_learns_of_older_amendments_from_a_reserve_that_has_moved()
 }
 
 #[test]
+fn a_move_in_the_file_beats_an_amendment_that_the_reserve_has_missed() {
+    with_federation(4, async |local, _| {
+        let [amended, moved] = [4, 5].map(|it| local.ports().guardian(GuardianId(it))[0]);
+        let (file, name) = (local.layout().federation(), last_name(local));
+        let read = || serde_json::from_slice::<Federation>(&fs::read(&file).unwrap()).unwrap();
+        local.settled_status().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        carry(local, &format!("--move-guardian {name} --address {amended}"));
+        let informed = read();
+        assert!(follow_mint(&informed, None, PATIENCE).await);
+        assert_eq!(informed.amendments().0.len(), 1);
+        local.guardians().for_each(|node| local.kill(node).unwrap());
+        local.start(Node::Reserve).unwrap();
+        wait_until(|| get(&(local.url(Node::Reserve) + "/ready")).is_some());
+
+        let line =
+            format!("setup move --federation {} --name {name} --address {moved}", file.display());
+        assert!(Shell::new().succeed(&line).contains("run this again"));
+        let new = read();
+        new.follow(&informed.amendments().0);
+        harbormint_known_bug::fails(853, "the amendment counts", || {
+            assert_eq!(new.roster()[3].peer_address, moved.to_string(), "the amendment counts");
+        });
+    });
+}
+
+#[test]
 fn empty_guardians_deny_no_amendment_and_restart_from_a_survivor_that_has_moved() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[0]).await;

@@ -164,7 +164,7 @@ fn a_link_holds_any_password_and_no_error_shows_it() {
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
     let file = folder.path().join("password").display().to_string();
-    fs::write(&file, "sesame %41%ff% :@/?#+é").unwrap();
+    fs::write(&file, b"sesame %41%ff% :@/?#+\xc3\xa9\xff").unwrap();
     local.command_line(guardian(0)).extend(["--dashboard-password-file", &file].map(Into::into));
     local.start(guardian(0)).unwrap();
     let link = until_shown(&local, &["--link", "--password-file", &file], "operator:sesame");
@@ -184,6 +184,33 @@ fn a_link_holds_any_password_and_no_error_shows_it() {
     local.pause(guardian(0)).unwrap();
     let silent = follow(link, &[]);
     assert!(silent.contains("has not answered") && !silent.contains("sesame"), "{silent}");
+}
+
+#[test]
+fn neither_a_mistyped_link_nor_proof_fetch_shows_the_password() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
+    local.start(guardian(0)).unwrap();
+    until_shown(&local, &[], "as seen by");
+    let link = local.url(guardian(0)).replace("//", "//operator:sesame@");
+    let fetch = format!("proof fetch --federation {}", local.layout().federation().display());
+    let said = Shell::new().succeed(&format!("{fetch} {link}"));
+    assert!(said.contains("holds no proof") && !said.contains("sesame"), "{said}");
+    for command in ["status", &fetch] {
+        let said = Shell::new().reject(&format!("{command} {link}000"));
+        assert!(said.contains("expected an address") && !said.contains("sesame"), "{said}");
+    }
+}
+
+#[test]
+fn a_guardian_starts_with_empty_lists_in_its_flags() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
+    local.command_line(guardian(0)).extend(["--gateway-keys", "", "--peers", ""].map(Into::into));
+    local.start(guardian(0)).unwrap();
+    until_shown(&local, &[], "as seen by");
 }
 
 #[test]
