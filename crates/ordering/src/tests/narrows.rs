@@ -60,6 +60,46 @@ fn a_guardian_on_a_narrow_link_catches_up_in_a_time_that_follows_the_gap() {
     }
 }
 
+/// Each guardian appends a small batch a second, and all that the returner is sent shares its line.
+async fn load_a_line_lightly(world: &mut World, per_mib: Duration) {
+    world.network.links().delay = ms(10);
+    world.warm_up().await;
+    world.history().load = Some(ms(1000));
+    world.network.links().narrow.insert(RETURNER, per_mib);
+    world.network.links().narrow_for_all = true;
+}
+
+fn restart_on_a_line(per_mib: Duration) {
+    simulate(0, 7, async |world| {
+        load_a_line_lightly(world, per_mib).await;
+        world.cut_power(RETURNER);
+        world.wait(5000).await;
+        catch_up(world, ms(30_000)).await;
+    });
+}
+
+#[test]
+fn one_of_seven_catches_up_on_a_line_of_half_a_mbit_per_s() {
+    restart_on_a_line(5 * NARROW);
+    harbormint_known_bug::fails(842, "it has caught up", || restart_on_a_line(20 * NARROW));
+}
+
+fn come_to_need_a_line(per_mib: Duration) {
+    simulate(0, 7, async |world| {
+        load_a_line_lightly(world, per_mib).await;
+        world.wait(20_000).await;
+        (5..7).for_each(|node| world.cut_power(node));
+        world.wait(1000).await;
+        assert!(world.orders_within(20, |_| true).await, "nothing is ordered");
+    });
+}
+
+#[test]
+fn five_of_seven_order_although_one_has_a_line_of_half_a_mbit_per_s() {
+    come_to_need_a_line(5 * NARROW);
+    harbormint_known_bug::fails(843, "nothing is ordered", || come_to_need_a_line(20 * NARROW));
+}
+
 /// The pushes take 72% of the link. They wait behind the answers, and must not all be fetched too.
 #[test]
 fn a_guardian_catches_up_on_a_link_that_is_mostly_taken_by_live_traffic() {

@@ -54,6 +54,8 @@ pub struct Links {
     pub far: BTreeMap<usize, Duration>,
     /// Nodes whose link takes so long to bring a MiB of bulk data.
     pub narrow: BTreeMap<usize, Duration>,
+    /// Whether votes and all else take their turn on such a link too.
+    pub narrow_for_all: bool,
     /// Pairs whose connection takes so long to carry a MiB, as TCP does at a steady loss.
     pub thin: BTreeMap<(usize, usize), Duration>,
     /// Whether small messages pass the bulk data on such a connection. They take its time even so.
@@ -80,6 +82,7 @@ impl Network {
             held: BTreeMap::new(),
             far: BTreeMap::new(),
             narrow: BTreeMap::new(),
+            narrow_for_all: false,
             tamper: Box::new(|_| true),
             votes: BTreeMap::new(),
             context: context.child("links"),
@@ -147,7 +150,8 @@ impl Links {
             let jitter = self.context.random_range(0..=self.jitter.as_millis() as u64);
             let (now, held) = (self.context.current(), self.held.get(&(packet.from, packet.to)));
             let mut departure = held.map_or(now, |until| now.max(*until));
-            if let Some(per_mib) = self.narrow.get(&packet.to).filter(|_| packet.channel == BULK) {
+            let queues = self.narrow_for_all || packet.channel == BULK;
+            if let Some(per_mib) = self.narrow.get(&packet.to).filter(|_| queues) {
                 let busy_until = self.busy_until.entry(packet.to).or_insert(now);
                 let takes = *per_mib * packet.bytes.len() as u32 / (1 << 20);
                 departure = departure.max(*busy_until) + takes;

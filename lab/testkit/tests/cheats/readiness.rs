@@ -96,6 +96,22 @@ fn guardians_notice_that_withheld_shares_halt_the_mint() {
 }
 
 #[test]
+fn five_guardians_that_serve_with_one_link_cut_say_that_the_mint_is_open() {
+    harbormint_known_bug::fails(841, "it serves, but only 0 are ready", || {
+        simulate_one_epoch(7, async |world| {
+            stays_open(world, 1).await;
+            let [one, other, down @ ..] = [1, 2, 5, 6].map(|step| (world.leader() + step) % 7);
+            down.into_iter().for_each(|guardian| world.stop(guardian));
+            world.cut_link(one, other);
+            world.sleep(NOTICE_MAX).await;
+            world.pay_promptly(2).await;
+            let ready = world.honest().iter().filter(|it| world.status(**it).is_ready()).count();
+            assert!(ready == 5, "it serves, but only {ready} are ready");
+        });
+    });
+}
+
+#[test]
 fn a_slow_mint_makes_no_more_blocks_once_it_is_idle() {
     simulate_one_epoch(4, async |world| {
         (0..4).for_each(|guardian| world.delay(guardian, Duration::from_millis(300)));

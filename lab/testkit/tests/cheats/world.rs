@@ -329,6 +329,10 @@ impl World {
         self.network.set_weather(guardian, weather(delay));
     }
 
+    pub fn cut_link(&self, one: u8, other: u8) {
+        self.network.set_cuts([(one, other), (other, one)].into());
+    }
+
     pub fn start(&mut self, guardian: u8) {
         let index = usize::from(guardian);
         self.setups[index].monitor = Monitor::new(&self.federation);
