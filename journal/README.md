@@ -97,6 +97,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
 - [runs-after-bug-640](runs-after-bug-640.md): the probe, the fault workloads and what the fixes cost.
+- [last-runs](last-runs.md): the tests ten times under load, and the long checks after bug 870.
+- [last-caveats](last-caveats.md): five caveats that had no verdict.
 - [long-runs](long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
@@ -468,12 +470,30 @@ All are mended unless they say otherwise.
 - [781](bug-781-late-approval-does-not-wait.md): a late approval of a wind-down did not wait for the reserve.
 - [782](bug-782-audit-waits-five-times.md): an audit waited five times for a guardian that hung.
 - [783](bug-783-right-vote-thrown-away.md): a chunk was not rebuilt although most guardians had each byte.
-- [784](bug-784-verdict-before-the-first-rows.md): an image that cannot call out gives verdicts just after its start. **Open.**
-- [785](bug-785-rot-shared-by-half.md): a chunk is not rebuilt if half the guardians share a bad part, and the rest another. **Open.**
+- [784](bug-784-verdict-before-the-first-rows.md): an image that could not call out gave verdicts just after its start.
+- [785](bug-785-rot-shared-by-half.md): a chunk was not rebuilt if half the guardians shared a bad part, and the rest another. **Partly mended.**
 - [786](bug-786-lacking-a-link-hid-the-pins.md): an image that lacked an amendment ignored the guardians' pins.
 - [800](bug-800-restore-spent-another-redemption.md): a restore spent the notes of another lost redemption.
 - [801](bug-801-late-for-having-waited.md): a token that came in time was `late`.
 - [802](bug-802-notes-of-the-lost-time.md): the web wallet writes off a lost redemption's notes that came in the lost time. **Open.**
 - [803](bug-803-two-deposits-plan-one-move.md): of two deposits at once from several accounts, one got a false 602.
-- [804](bug-804-withheld-amendment.md): a gateway can hide an amendment from a wallet. **Open.**
-- [805](bug-805-deposits-at-once-waste-fees.md): deposits at once waste transfer fees. **Open.**
+- [804](bug-804-withheld-amendment.md): a gateway could hide an amendment from a wallet.
+- [805](bug-805-deposits-at-once-waste-fees.md): deposits at once wasted transfer fees.
+- [820](bug-820-example-shop-drops-an-order.md): the example shop signed `paid` for an order that it never recorded.
+- [821](bug-821-recovered-rest-hides-its-sale.md): a recovered rest read "Done" while its sale lacked 900 of 1,000.
+- [830](bug-830-underpaid-while-the-mint-is-silent.md): `request --wait` did not say what was missing while the mint was silent.
+- [831](bug-831-one-token-two-orders.md): one token paid one order at the till, and another in the history.
+- [832](bug-832-token-pasted-twice.md): the command line called a token damaged that was pasted twice.
+- [833](bug-833-check-hid-the-shops-answer.md): `check` did not say what a shop had answered.
+- [840](bug-840-reserve-keeps-a-lost-link.md): a reserve that has a lost amendment misses a later wind-down. **Open.**
+- [841](bug-841-unready-with-a-cut-link.md): with two guardians down and one link cut, `/ready` fails while the mint serves. **Open.**
+- [842](bug-842-ordering-fills-a-thin-line.md): one guardian of seven does not catch up on 0.5 Mbit/s. **Open.**
+- [843](bug-843-needed-thin-line-stalls.md): a mint that comes to need a guardian on 0.5 Mbit/s stalls. **Open.**
+- [850](bug-850-eight-addresses-take-quic.md): clients at eight addresses can keep unlisted gateways on TCP. **Open.**
+- [851](bug-851-moves-in-another-order.md): a new invite dialled dead addresses if operators typed their moves in different orders.
+- [852](bug-852-ten-seconds-of-delay.md): the mint closes while every packet takes over ten seconds. **Open.**
+- [853](bug-853-move-that-nobody-informs.md): `setup move` loses to an amendment that no running server knows. **Open.**
+- [854](bug-854-password-still-printed.md): a link's password was still printed.
+- [855](bug-855-password-that-is-no-text.md): `status` refused a password that is not UTF-8.
+- [856](bug-856-empty-list-in-a-flag.md): an empty list in a flag or variable stopped a guardian's start.
+- [870](bug-870-slow-start-leaves-a-later-row.md): an image that started slowly shut the true folders out.
