@@ -15,6 +15,7 @@ A payment does not, since the time would let each gateway tie the member's addre
 No receipt or reading names the chain, so a signed answer would take a new statement from every guardian. The reserve has the links, but a wallet that only pays never calls it.
 
 **Cost.** The other gateways see the member's address at those times, unless there is a proxy. While one is silent, such a look takes 2 s longer, or 3 s in a browser.
+A page that a payment's link opens does so seconds before that payment.
 A wallet with no honest gateway still needs `--direct` or `--gateway`, as for any question.
 
 **Tests.** [`amendments.rs`](../crates/harbormint/tests/wallet/amendments.rs) and `web/test/amendments.test.ts`.
