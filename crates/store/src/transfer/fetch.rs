@@ -1,6 +1,5 @@
 //! Brings whole files to disk.
 
-use std::collections::HashSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -11,15 +10,15 @@ use commonware_p2p::Sender;
 use commonware_runtime::ReadOptions;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, Semaphore, watch};
 
 use super::donors::{Donors, RottenCopy};
+use super::mend::mend;
 use super::wire::Part;
 use crate::files::{File, Lacking};
 use crate::limits::{ASK_AGAIN_AFTER, CHUNK_BYTES, FETCH_CHUNKS_MAX, FETCH_FILES_MAX};
-use crate::splice::splice;
-use crate::{Error, Files, Hash, Runtime, SegmentRef, chunk, segment};
+use crate::{Error, Files, Hash, Runtime, SegmentRef, segment};
 
 /// Gets files from all peers at once. Clones share the same windows.
 pub struct Fetcher<E: Runtime, S: Sender> {
@@ -164,49 +163,12 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
 
     /// A chunk from the donors, or from what is left of it there and in our `own` rotten copy.
     async fn chunk(&self, part: Part, hash: Hash, own: Option<Bytes>) -> Result<Bytes, Error> {
-        let own = own.map(|bytes| RottenCopy { bytes, others: watch::Sender::default() });
         let is_right = |bytes: &[u8]| segment::chunk_hash(bytes) == hash;
+        let Some(bytes) = own else { return Ok(self.donors.get(part, None, is_right).await) };
+        let own = RottenCopy { bytes, others: watch::Sender::default() };
         select! {
-            given = self.donors.get(part, own.as_ref(), is_right) => Ok(given),
-            found = self.search(own.as_ref(), hash) => found,
-        }
-    }
-
-    /// Ends only if what the others make of our copy is right, if one of those two is right but
-    /// for a flipped bit that all share, or if pieces of the copies make up the chunk.
-    async fn search(&self, own: Option<&RottenCopy>, hash: Hash) -> Result<Bytes, Error> {
-        let Some(own) = own else { return future::pending().await };
-        let (mut others, mut tried) = (own.others.subscribe(), HashSet::new());
-        let mut paired = 0;
-        loop {
-            let (bytes, copies) = (own.bytes.clone(), others.borrow_and_update().clone());
-            if !copies.is_empty() {
-                let _turn = self.searches.acquire().await;
-                let voters = copies.clone();
-                let vote = |_| async move { Ok(chunk::outvoted(&bytes, &voters)) };
-                let voted = self.files.offload(vote).await?;
-                if segment::chunk_hash(&voted) == hash {
-                    return Ok(voted);
-                }
-                // First with each donor alone, so that a cheat's copy spoils nothing.
-                for group in copies[paired..].chunks(1).chain([&copies[..]]) {
-                    let (bytes, group) = (own.bytes.clone(), group.to_vec());
-                    let is_right = move |bytes: &[u8]| segment::chunk_hash(bytes) == hash;
-                    let search = |_| async move { Ok(splice(&bytes, &group, is_right)) };
-                    if let Some(sound) = self.files.offload(search).await? {
-                        return Ok(sound);
-                    }
-                }
-                paired = copies.len();
-                for bytes in [voted, own.bytes.clone()] {
-                    if tried.insert(blake3::hash(&bytes))
-                        && let Some(sound) = chunk::undo_flip(&self.files, &bytes, hash).await?
-                    {
-                        return Ok(sound);
-                    }
-                }
-            }
-            others.changed().await.expect("`own` holds the sender");
+            given = self.donors.get(part, Some(&own), is_right) => Ok(given),
+            found = mend(&self.files, &self.searches, &own, hash) => found,
         }
     }
 }

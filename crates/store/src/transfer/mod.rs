@@ -7,6 +7,7 @@
 mod donate;
 mod donors;
 mod fetch;
+mod mend;
 mod wire;
 
 use std::num::NonZeroU64;
