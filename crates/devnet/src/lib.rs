@@ -179,10 +179,16 @@ impl Local {
 
     /// Freezes `node`. Its connections stay open.
     pub fn pause(&mut self, node: Node) -> Result<()> {
+        self.begin_pause(node)?;
+        self.wait_until_paused(node)
+    }
+
+    /// [`Self::pause`], but `node` may still answer for a moment.
+    pub fn begin_pause(&mut self, node: Node) -> Result<()> {
         self.signal(node, Signal::STOP)
     }
 
-    /// Waits until [`Self::pause`] has reached every thread, each of which first ends its system call.
+    /// Waits until [`Self::begin_pause`] has reached every thread, each of which first ends its system call.
     pub fn wait_until_paused(&self, node: Node) -> Result<()> {
         let process = self.running.get(&node).with_context(|| format!("{node} is not running"));
         process?.wait_until_stopped().context(node)

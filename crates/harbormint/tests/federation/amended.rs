@@ -157,7 +157,6 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         timeout(PATIENCE, made).await.unwrap();
 
         local.pause(Node::Reserve).unwrap();
-        local.wait_until_paused(Node::Reserve).unwrap();
         let said = carry(local, "--wind-down Farewell");
         assert!(said.contains("now in force"), "{said}");
         stop(local, 0..4);
@@ -467,7 +466,7 @@ fn a_guardian_that_has_moved_is_found_without_waiting_for_one_that_is_paused() {
             wait_until(|| get(&format!("{url}/ready")).is_some());
             wait_until(|| get(&format!("{url}/amendments/1")).is_some());
         }
-        local.pause(guardian(0)).and_then(|()| local.wait_until_paused(guardian(0))).unwrap();
+        local.pause(guardian(0)).unwrap();
         assert!(timeout(PATIENCE, follow_mint(&founded, None, 2 * PATIENCE)).await.unwrap());
         local.kill(guardian(0)).unwrap();
     });

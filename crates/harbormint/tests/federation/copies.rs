@@ -35,7 +35,6 @@ fn no_receipt_is_given_before_its_row_unless_the_reserve_is_late() {
         }
         // A row may follow its receipt too closely to be missed. None can now.
         local.pause(Node::Reserve).unwrap();
-        local.wait_until_paused(Node::Reserve).unwrap();
         member.reissue(&notes).await;
         assert!(count_late(local) >= 3, "its signers have not waited for their rows");
     });
@@ -47,7 +46,6 @@ fn the_gauge_shows_a_receipt_that_a_paused_reserve_has_not_heard_of() {
         let notes = member.deposit(&[3]).await;
         wait_until(|| count_unsecured(local) == 0);
         local.pause(Node::Reserve).unwrap();
-        local.wait_until_paused(Node::Reserve).unwrap();
         // Each guardian repeats its row meanwhile, and that call hangs.
         sleep(TEMPTATION).await;
         let notes = member.reissue(&notes).await;
@@ -116,7 +114,6 @@ fn a_backup_that_is_written_over_the_folder_in_place_stays_closed() {
         local.settled_status().unwrap();
         for node in local.guardians() {
             local.pause(node).unwrap();
-            local.wait_until_paused(node).unwrap();
         }
         copy_all(local, "", "old");
         local.guardians().for_each(|node| local.resume(node).unwrap());

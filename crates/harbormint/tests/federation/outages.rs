@@ -128,7 +128,6 @@ fn no_thread_runs_on_in_a_guardian_that_is_seen_to_be_paused() {
     with_federation(4, async |local, _| {
         for _ in 0..50 {
             local.pause(guardian(0)).unwrap();
-            local.wait_until_paused(guardian(0)).unwrap();
             let threads = format!("/proc/{}/task", local.pid(guardian(0)).unwrap());
             for thread in std::fs::read_dir(threads).unwrap().flatten() {
                 let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();

@@ -53,10 +53,7 @@ fn a_copy_gives_no_verdict_and_pauses_the_mint_until_its_keeper_confirms_it() {
             // The backup is of a running reserve, and no guardian sees the credit.
             local.guardians().for_each(|node| local.kill(node).unwrap());
             member.reserve.journal_length().await.unwrap();
-            local
-                .pause(Node::Reserve)
-                .and_then(|()| local.wait_until_paused(Node::Reserve))
-                .unwrap();
+            local.pause(Node::Reserve).unwrap();
             sh(local, r#"rm -rf "$2"; cp -a "$1" "$2""#);
             local.resume(Node::Reserve).unwrap();
             funded(&member, 777).await;
@@ -178,7 +175,7 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals()
 fn a_reserve_gives_no_verdict_before_it_has_waited_for_the_pins() {
     with_federation(4, async |local, member| {
         for node in local.guardians() {
-            local.pause(node).and_then(|()| local.wait_until_paused(node)).unwrap();
+            local.pause(node).unwrap();
         }
         local.kill(Node::Reserve).unwrap();
         let began = Instant::now();

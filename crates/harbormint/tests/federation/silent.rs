@@ -30,7 +30,7 @@ fn no_command_waits_out_a_paused_guardian_that_it_can_do_without() {
         let receipt = member.accepted(&member.replacing(&notes).spend(&notes)).await.receipt;
         fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
         local.settled_status().unwrap();
-        local.pause(guardian(3)).and_then(|()| local.wait_until_paused(guardian(3))).unwrap();
+        local.pause(guardian(3)).unwrap();
 
         let said = shell.fail(&format!("status {}", local.url(guardian(3))));
         assert!(said.contains("has not answered in 3s"), "{said}");

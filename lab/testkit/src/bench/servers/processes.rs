@@ -122,7 +122,7 @@ impl Processes {
 
     pub fn set_node_paused(&mut self, node: Node, paused: bool) -> Result<()> {
         match self.local.pid(node) {
-            Some(_) if paused && self.paused.insert(node) => self.local.pause(node),
+            Some(_) if paused && self.paused.insert(node) => self.local.begin_pause(node),
             Some(_) if !paused && self.paused.remove(&node) => self.local.resume(node),
             _ => Ok(()),
         }
