@@ -13,5 +13,7 @@ The limit is new: that of a call is 3 s, just what a row and a question can take
 **The cost.** If the reserve starts while its mint is closed, its first such answers come up to 5 s later.
 
 **What remains.** Guardians whose calls take longer than that to arrive count as down, which is [521](bug-521-image-answers-behind-the-pin.md).
+A separate test showed how far that goes. With guardians that started 6 s after the image, it debited again just after all seven were ready, in four tries of seven, and in neither try 3 s later.
+A pin comes up to a second after its guardian's row. To wait for the pins of guardians whose rows have come has not been built, and only 521's test covers it.
 
 **The test.** reserve-server: `an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_rows`.
