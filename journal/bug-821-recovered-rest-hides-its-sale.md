@@ -11,3 +11,5 @@
 **Cost.** The screen of such a token reads the whole history, if the latest operations lack its sale.
 
 **Test.** `web/test/sales.test.ts`.
+
+**A fault of the first fix,** found by a separate test. A second 100 that was recovered after the sale was paid read "900 missing". Such a token is now held against its own amount.

@@ -38,7 +38,9 @@ export function saleOf(operation: Operation, history: Operation[]): Sale {
     const atRisk = sale && asked < sale.asked ? sale.unsettled : 0n;
     if (!sale || sale.got - atRisk >= sale.asked) {
       if (part.number > operation.number) break;
-      sale = { asked, got: 0n, unsettled: 0n, earlier: sale, isCut };
+      // A recovered token that comes after a paid sale may have answered any part of it.
+      const due = sale && !part.asked ? part.amount : asked;
+      sale = { asked: due, got: 0n, unsettled: 0n, earlier: sale, isCut };
     }
     const worth = part.problem ? 0n : part.amount - part.lost;
     sale.got += worth;

@@ -40,3 +40,22 @@ for (const isTakenBack of [false, true])
     const shown = [wordingAmong(history, last).badge, missingOf(last, history)];
     assert.deepEqual(shown, isTakenBack ? ["900 missing", 900n] : ["Paid", 0n]);
   });
+
+test("a recovered token whose sale is paid already lacks nothing", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(2000n), await world.member(2000n)];
+  const stall = await world.member();
+  const first = await world.run(ada.wallet.send(900n));
+  const { asked } = await stall.wallet.accept(
+    first.token!,
+    stall.wallet.request({ amount: 1000n }),
+  );
+  const rest = stall.wallet.request({ amount: 100n, id: restId(asked!), restOf: asked! });
+  const paid = [await world.run(ada.wallet.pay(rest)), await world.run(bo.wallet.pay(rest))];
+  const { wallet } = await stall.start();
+  await world.run(wallet.resume());
+  for (const { token } of paid) {
+    const [last, history] = [await world.run(wallet.recover(token!)), await wallet.history()];
+    assert.deepEqual([wordingAmong(history, last).badge, missingOf(last, history)], ["Paid", 0n]);
+  }
+});
