@@ -13,6 +13,8 @@ The search begins once half the donors have no sound copy. One that lacks the fi
 
 **What remains.** The choices double with each bad piece, and only the whole chunk has a hash. Two copies are mended if they differ in up to twelve pieces of one size, and a long run of damage is few large pieces.
 More scattered damage in one chunk can still take a sound copy from an operator. So can damage that no two copies mend and no majority, while a cheat adds junk. Stored hashes of sectors would end both, but segments have none.
+More copies give more choices: seven with different junk over five sectors were not mended. What [a short copy](bug-873-short-copy-gives-nothing.md) has lost counts as bad pieces too.
+A chunk that needs a splice and also has a flipped bit in every copy is not mended. The search for that bit takes seconds, and would have to run for each choice.
 
 **The tests.** recovery: `a_chunk_with_one_bad_sector_at_four_guardians_and_another_at_three_is_spliced` and `the_only_two_copies_of_a_chunk_are_spliced`.
-cheats: `segments_are_rebuilt_if_half_the_guardians_share_one_rot_and_half_another`. store: `splice::`, of which `so_do_two_with_forty` is expected to fail.
+cheats: `segments_are_rebuilt_if_half_the_guardians_share_one_rot_and_half_another`. store: `splice::`, of which `so_do_two_with_forty` is expected to fail, as is `a_flipped_bit_that_both_halves_of_a_splice_share_is_undone`.

@@ -48,6 +48,17 @@ impl Chunk {
     }
 }
 
+/// The start of chunk `number`, filled up with zeros, from the longest file that ends inside it.
+pub(crate) async fn stump(sources: &[(&impl Blob, u64)], number: usize, len: u64) -> Option<Bytes> {
+    let offset = (number * CHUNK_BYTES) as u64;
+    let end = len.min(offset + CHUNK_BYTES as u64);
+    let &(blob, cut) =
+        sources.iter().filter(|(_, cut)| offset < *cut && *cut < end).max_by_key(|it| it.1)?;
+    let mut bytes = read_what_is_left(blob, offset, cut).await.to_vec();
+    bytes.resize((end - offset) as usize, 0);
+    Some(bytes.into())
+}
+
 /// Sectors that cannot be read come as zeros, so that one does not cost its neighbours.
 async fn read_what_is_left(blob: &impl Blob, offset: u64, end: u64) -> Bytes {
     let read = |offset, most| segment::read(blob, offset, most, end, ReadOptions::default());

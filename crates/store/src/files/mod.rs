@@ -18,7 +18,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
-use crate::chunk::Chunk;
+use crate::chunk::{self, Chunk};
 use crate::descriptor::{Descriptor, OpenFiles};
 use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
 use crate::outline::{self, Outline};
@@ -71,6 +71,9 @@ pub(crate) struct Lacking {
     pub number: usize,
     /// Whether a rotten copy lies in its place.
     pub is_rotten: bool,
+    /// If none does, what is left of it in a file that was whole and is cut short. It is not
+    /// written, and so not donated: its zeros would spoil the others' votes and splices.
+    pub stump: Option<Bytes>,
 }
 
 enum Disk<E: Runtime> {
@@ -364,18 +367,23 @@ impl<E: Runtime> Files<E> {
         // An earlier repair may have been cut short before it had taken over every good chunk.
         let Folder { context, partition, quarantine, .. } = &*self.0;
         let copies = quarantine.open_copies(context, *partition, &file.hash).await?;
+        let is_unfinished = old.is_some() && !file.was_whole.load(Ordering::Relaxed);
         let (descriptor, new) = self.create(file, &mut disk, len, chunk_hashes).await?;
         let old = old.iter().map(|(_, blob, len)| (&**blob, *len));
         let sources: Vec<_> = old.chain(copies.iter().map(|(blob, len)| (blob, *len))).collect();
+        let once_whole = &sources[usize::from(is_unfinished)..];
         let mut lacking = Vec::new();
         for (number, hash) in chunk_hashes.iter().enumerate() {
             match Chunk::find(&sources, number, len, hash).await {
                 Some(Chunk::Sound(bytes)) => segment::write_chunk(&new, number, bytes).await?,
                 Some(Chunk::Rotten(bytes)) => {
                     segment::write_chunk(&new, number, bytes).await?;
-                    lacking.push(Lacking { number, is_rotten: true });
+                    lacking.push(Lacking { number, is_rotten: true, stump: None });
                 }
-                None => lacking.push(Lacking { number, is_rotten: false }),
+                None => {
+                    let stump = chunk::stump(once_whole, number, len).await;
+                    lacking.push(Lacking { number, is_rotten: false, stump });
+                }
             }
         }
         let chunk_hashes = chunk_hashes.to_vec();

@@ -77,8 +77,8 @@ struct Wanted<'a, P> {
 pub(super) struct RottenCopy {
     pub bytes: Bytes,
     /// The donors' rotten copies, once half of them have had no sound one, which cheats alone are
-    /// too few for. It changes only when it grows, and each donor keeps its place.
-    pub others: watch::Sender<Vec<Bytes>>,
+    /// too few for. It may be empty, changes only when it grows, and each donor keeps its place.
+    pub others: watch::Sender<Option<Vec<Bytes>>>,
 }
 
 enum Answer {
@@ -134,8 +134,9 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                     None => rotten.push(copy),
                 }
             }
-            if 2 * lacking.len() >= self.donors.len() && own.others.borrow().len() < rotten.len() {
-                own.others.send_replace(rotten.clone());
+            let is_news = own.others.borrow().as_ref().is_none_or(|it| it.len() < rotten.len());
+            if 2 * lacking.len() >= self.donors.len() && is_news {
+                own.others.send_replace(Some(rotten.clone()));
             }
             None
         };

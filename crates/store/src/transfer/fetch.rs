@@ -150,10 +150,10 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         count(wanted.len - lacking.iter().map(chunk_len).sum::<u64>());
 
         let blob = &blob;
-        let fetch_chunk = |Lacking { number, is_rotten }| async move {
+        let fetch_chunk = |Lacking { number, is_rotten, stump }| async move {
             let offset = (number * CHUNK_BYTES) as u64;
             let own = segment::read(blob, offset, CHUNK_BYTES, wanted.len, ReadOptions::default());
-            let own = if is_rotten { own.await.ok() } else { None };
+            let own = if is_rotten { own.await.ok() } else { stump };
             let chunk = self.chunk(part(Some(number as u32)), hashes[number], own).await?;
             let len = chunk.len() as u64;
             segment::write_chunk(blob, number, chunk).await.map(|()| count(len))

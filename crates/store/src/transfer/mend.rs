@@ -26,10 +26,10 @@ pub(super) async fn mend<E: Runtime>(
     let mut others = own.others.subscribe();
     let mut mending =
         Mending { files, searches, own: &own.bytes, hash, paired: 0, searched: HashSet::new() };
-    let mut untried = vec![others.borrow_and_update().clone()];
+    let mut untried = Vec::from_iter(others.borrow_and_update().clone());
     loop {
         let newest_first = async {
-            while let Some(copies) = untried.last().filter(|copies| !copies.is_empty()) {
+            while let Some(copies) = untried.last() {
                 if let Some(sound) = mending.with(copies).await? {
                     return Ok(sound);
                 }
@@ -41,7 +41,7 @@ pub(super) async fn mend<E: Runtime>(
             found = newest_first => return found,
             changed = others.changed() => changed.expect("`own` holds the sender"),
         }
-        untried.push(others.borrow_and_update().clone());
+        untried.extend(others.borrow_and_update().clone());
     }
 }
 
@@ -127,14 +127,15 @@ mod tests {
     fn mends_as_the_last_copy_comes(bad_bytes: &[&[usize]], free_cores: usize) {
         let (sound, mut copies) = (copy(&[]), Vec::from_iter(bad_bytes.iter().copied().map(copy)));
         let (bytes, last) = (copies.remove(0), copies.pop().unwrap());
-        let own = RottenCopy { bytes, others: watch::Sender::new(copies) };
+        let own = RottenCopy { bytes, others: watch::Sender::new(Some(copies.clone())) };
+        copies.push(last);
         deterministic::Runner::default().start(|context| async move {
             let files = Files::open(context.child("files")).await.unwrap();
             let searches = Arc::new(Semaphore::new(free_cores));
             let mut mended = pin!(mend(&files, &searches, &own, segment::chunk_hash(&sound)));
             select! {
                 _ = &mut mended => panic!("the last copy was not needed"),
-                () = context.sleep(MOMENT) => own.others.send_modify(|copies| copies.push(last)),
+                () = context.sleep(MOMENT) => drop(own.others.send_replace(Some(copies))),
             }
             select! {
                 mended = mended => assert!(mended.unwrap() == sound),
@@ -156,14 +157,16 @@ mod tests {
     #[test]
     fn junk_that_comes_late_does_not_spoil_the_splice_of_the_earlier_copies() {
         let copy = |bad_bytes| copy(bad_bytes).slice(..64);
-        let others = watch::Sender::new(vec![copy(&[1, 2, 3]), copy(&[0, 2, 3]), copy(&[0, 1, 3])]);
+        let mut copies = vec![copy(&[1, 2, 3]), copy(&[0, 2, 3]), copy(&[0, 1, 3])];
+        let others = watch::Sender::new(Some(copies.clone()));
         let (own, sound) = (RottenCopy { bytes: copy(&[0, 1, 2]), others }, copy(&[]));
         deterministic::Runner::timed(Duration::from_secs(60)).start(|context| async move {
             let files = Files::open(context.child("files")).await.unwrap();
             let searches = Arc::new(Semaphore::new(1));
             let mut mended = pin!(mend(&files, &searches, &own, segment::chunk_hash(&sound)));
             assert!(futures::poll!(&mut mended).is_pending());
-            own.others.send_modify(|copies| copies.push(vec![1; sound.len()].into()));
+            copies.push(vec![1; sound.len()].into());
+            own.others.send_replace(Some(copies));
             assert!(mended.await.unwrap() == sound);
         });
     }

@@ -7,6 +7,7 @@ mod damage;
 mod federation;
 mod folder;
 mod index;
+mod last_copies;
 mod lookup;
 mod model;
 mod pipe;
