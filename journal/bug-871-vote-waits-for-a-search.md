@@ -13,3 +13,5 @@ The splice of [bug 785](bug-785-rot-shared-by-half.md) hid this from that test, 
 **The cost.** Each donor can make one splice or one search for a bit begin again, once for a chunk in one fetch. Votes no longer share the searches' one core.
 
 **The tests.** store: `transfer::mend::`. `a_new_copy_does_not_wait_for_the_search_among_the_earlier_ones` and `a_vote_does_not_wait_for_the_search_of_another_chunk` fail without the fix.
+
+**A fault of the first fix,** found by a separate test. A splice of three copies that would have worked waited for the bit searches of each larger set. A repair of 2 to 6 s then took over 30 s. Every splice now comes before any bit search.

@@ -167,7 +167,7 @@ fn all_seven_killed_at_once_under_load_lose_no_receipt() {
                 // Each round ends at another point of an epoch.
                 let goal = stage.members.receipts() + 20 + 7 * round;
                 stage.wait_for("receipts", |it| (it.members.receipts() >= goal).then_some(()));
-                everyone.iter().for_each(|&guardian| stage.local.pause(node(guardian)).unwrap());
+                everyone.iter().for_each(|&it| stage.local.begin_pause(node(it)).unwrap());
                 stage.kill(&everyone);
                 stage.start(&everyone);
             }

@@ -4,7 +4,7 @@
 //! new copy puts off the search among the earlier ones. That is taken up again if the newer one
 //! fails, since one more copy can make a splice too long.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,8 +24,15 @@ pub(super) async fn mend<E: Runtime>(
     hash: Hash,
 ) -> Result<Bytes, Error> {
     let mut others = own.others.subscribe();
-    let mut mending =
-        Mending { files, searches, own: &own.bytes, hash, paired: 0, searched: HashSet::new() };
+    let mut mending = Mending {
+        files,
+        searches,
+        own: &own.bytes,
+        hash,
+        paired: 0,
+        votes: BTreeMap::new(),
+        searched: HashSet::new(),
+    };
     let mut untried = Vec::from_iter(others.borrow_and_update().clone());
     loop {
         let newest_first = async {
@@ -35,7 +42,10 @@ pub(super) async fn mend<E: Runtime>(
                 }
                 untried.pop();
             }
-            std::future::pending().await
+            match mending.undo_flip().await? {
+                Some(sound) => Ok(sound),
+                None => std::future::pending().await,
+            }
         };
         select! {
             found = newest_first => return found,
@@ -52,6 +62,8 @@ struct Mending<'a, E: Runtime> {
     hash: Hash,
     /// This many of the copies were spliced with ours in vain.
     paired: usize,
+    /// The wrong result of each vote, by its number of copies.
+    votes: BTreeMap<usize, Bytes>,
     /// What was searched for a flipped bit in vain.
     searched: HashSet<blake3::Hash>,
 }
@@ -77,14 +89,23 @@ impl<E: Runtime> Mending<'_, E> {
         if let Some(sound) = self.splice(copies, turn.clone()).await? {
             return Ok(Some(sound));
         }
-        for bytes in [&voted, self.own] {
+        self.votes.insert(copies.len(), voted);
+        Ok(None)
+    }
+
+    /// The longest search, so it comes after every splice. It may be dropped at any point.
+    async fn undo_flip(&mut self) -> Result<Option<Bytes>, Error> {
+        for bytes in
+            self.votes.values().rev().flat_map(|voted| [voted, self.own]).collect::<Vec<_>>()
+        {
             let name = blake3::hash(bytes);
-            if !self.searched.contains(&name)
-                && let Some(sound) = chunk::undo_flip(self.files, bytes, self.hash).await?
-            {
-                return Ok(Some(sound));
+            if !self.searched.contains(&name) {
+                let _turn = self.searches.acquire().await.expect("it is never closed");
+                if let Some(sound) = chunk::undo_flip(self.files, bytes, self.hash).await? {
+                    return Ok(Some(sound));
+                }
+                self.searched.insert(name);
             }
-            self.searched.insert(name);
         }
         Ok(None)
     }
@@ -155,8 +176,7 @@ mod tests {
     }
 
     #[test]
-    fn junk_that_comes_late_does_not_spoil_the_splice_of_the_earlier_copies() {
-        let copy = |bad_bytes| copy(bad_bytes).slice(..64);
+    fn junk_that_comes_late_neither_spoils_nor_delays_the_splice_of_the_earlier_copies() {
         let mut copies = vec![copy(&[1, 2, 3]), copy(&[0, 2, 3]), copy(&[0, 1, 3])];
         let others = watch::Sender::new(Some(copies.clone()));
         let (own, sound) = (RottenCopy { bytes: copy(&[0, 1, 2]), others }, copy(&[]));
@@ -167,7 +187,10 @@ mod tests {
             assert!(futures::poll!(&mut mended).is_pending());
             copies.push(vec![1; sound.len()].into());
             own.others.send_replace(Some(copies));
-            assert!(mended.await.unwrap() == sound);
+            select! {
+                mended = mended => assert!(mended.unwrap() == sound),
+                () = context.sleep(MOMENT) => panic!("the splice waits for a search"),
+            }
         });
     }
 }
