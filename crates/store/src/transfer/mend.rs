@@ -4,7 +4,7 @@
 //! new copy puts off the search among the earlier ones. That is taken up again if the newer one
 //! fails, since one more copy can make a splice too long.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,24 +24,34 @@ pub(super) async fn mend<E: Runtime>(
     hash: Hash,
 ) -> Result<Bytes, Error> {
     let mut others = own.others.subscribe();
-    let mut mending =
-        Mending { files, searches, own: &own.bytes, hash, paired: 0, searched: HashSet::new() };
-    let mut untried = vec![others.borrow_and_update().clone()];
+    let mut mending = Mending {
+        files,
+        searches,
+        own: &own.bytes,
+        hash,
+        paired: 0,
+        votes: BTreeMap::new(),
+        searched: HashSet::new(),
+    };
+    let mut untried = Vec::from_iter(others.borrow_and_update().clone());
     loop {
         let newest_first = async {
-            while let Some(copies) = untried.last().filter(|copies| !copies.is_empty()) {
+            while let Some(copies) = untried.last() {
                 if let Some(sound) = mending.with(copies).await? {
                     return Ok(sound);
                 }
                 untried.pop();
             }
-            std::future::pending().await
+            match mending.undo_flip().await? {
+                Some(sound) => Ok(sound),
+                None => std::future::pending().await,
+            }
         };
         select! {
             found = newest_first => return found,
             changed = others.changed() => changed.expect("`own` holds the sender"),
         }
-        untried.push(others.borrow_and_update().clone());
+        untried.extend(others.borrow_and_update().clone());
     }
 }
 
@@ -52,6 +62,8 @@ struct Mending<'a, E: Runtime> {
     hash: Hash,
     /// This many of the copies were spliced with ours in vain.
     paired: usize,
+    /// The wrong result of each vote, by its number of copies.
+    votes: BTreeMap<usize, Bytes>,
     /// What was searched for a flipped bit in vain.
     searched: HashSet<blake3::Hash>,
 }
@@ -77,14 +89,23 @@ impl<E: Runtime> Mending<'_, E> {
         if let Some(sound) = self.splice(copies, turn.clone()).await? {
             return Ok(Some(sound));
         }
-        for bytes in [&voted, self.own] {
+        self.votes.insert(copies.len(), voted);
+        Ok(None)
+    }
+
+    /// The longest search, so it comes after every splice. It may be dropped at any point.
+    async fn undo_flip(&mut self) -> Result<Option<Bytes>, Error> {
+        for bytes in
+            self.votes.values().rev().flat_map(|voted| [voted, self.own]).collect::<Vec<_>>()
+        {
             let name = blake3::hash(bytes);
-            if !self.searched.contains(&name)
-                && let Some(sound) = chunk::undo_flip(self.files, bytes, self.hash).await?
-            {
-                return Ok(Some(sound));
+            if !self.searched.contains(&name) {
+                let _turn = self.searches.acquire().await.expect("it is never closed");
+                if let Some(sound) = chunk::undo_flip(self.files, bytes, self.hash).await? {
+                    return Ok(Some(sound));
+                }
+                self.searched.insert(name);
             }
-            self.searched.insert(name);
         }
         Ok(None)
     }
@@ -127,14 +148,15 @@ mod tests {
     fn mends_as_the_last_copy_comes(bad_bytes: &[&[usize]], free_cores: usize) {
         let (sound, mut copies) = (copy(&[]), Vec::from_iter(bad_bytes.iter().copied().map(copy)));
         let (bytes, last) = (copies.remove(0), copies.pop().unwrap());
-        let own = RottenCopy { bytes, others: watch::Sender::new(copies) };
+        let own = RottenCopy { bytes, others: watch::Sender::new(Some(copies.clone())) };
+        copies.push(last);
         deterministic::Runner::default().start(|context| async move {
             let files = Files::open(context.child("files")).await.unwrap();
             let searches = Arc::new(Semaphore::new(free_cores));
             let mut mended = pin!(mend(&files, &searches, &own, segment::chunk_hash(&sound)));
             select! {
                 _ = &mut mended => panic!("the last copy was not needed"),
-                () = context.sleep(MOMENT) => own.others.send_modify(|copies| copies.push(last)),
+                () = context.sleep(MOMENT) => drop(own.others.send_replace(Some(copies))),
             }
             select! {
                 mended = mended => assert!(mended.unwrap() == sound),
@@ -154,17 +176,21 @@ mod tests {
     }
 
     #[test]
-    fn junk_that_comes_late_does_not_spoil_the_splice_of_the_earlier_copies() {
-        let copy = |bad_bytes| copy(bad_bytes).slice(..64);
-        let others = watch::Sender::new(vec![copy(&[1, 2, 3]), copy(&[0, 2, 3]), copy(&[0, 1, 3])]);
+    fn junk_that_comes_late_neither_spoils_nor_delays_the_splice_of_the_earlier_copies() {
+        let mut copies = vec![copy(&[1, 2, 3]), copy(&[0, 2, 3]), copy(&[0, 1, 3])];
+        let others = watch::Sender::new(Some(copies.clone()));
         let (own, sound) = (RottenCopy { bytes: copy(&[0, 1, 2]), others }, copy(&[]));
         deterministic::Runner::timed(Duration::from_secs(60)).start(|context| async move {
             let files = Files::open(context.child("files")).await.unwrap();
             let searches = Arc::new(Semaphore::new(1));
             let mut mended = pin!(mend(&files, &searches, &own, segment::chunk_hash(&sound)));
             assert!(futures::poll!(&mut mended).is_pending());
-            own.others.send_modify(|copies| copies.push(vec![1; sound.len()].into()));
-            assert!(mended.await.unwrap() == sound);
+            copies.push(vec![1; sound.len()].into());
+            own.others.send_replace(Some(copies));
+            select! {
+                mended = mended => assert!(mended.unwrap() == sound),
+                () = context.sleep(MOMENT) => panic!("the splice waits for a search"),
+            }
         });
     }
 }
