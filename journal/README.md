@@ -97,7 +97,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [runs-after-the-fixes](runs-after-the-fixes.md): the probe and the property tests, after bugs 200 to 399.
 - [runs-after-bug-500](runs-after-bug-500.md): the probe, before and after bugs 500 to 699.
 - [runs-after-bug-640](runs-after-bug-640.md): the probe, the fault workloads and what the fixes cost.
-- [last-runs](last-runs.md): the tests ten times under load, and the long checks after bug 871.
+- [last-runs](last-runs.md): the tests ten times under load, and the long checks after bug 873.
 - [last-caveats](last-caveats.md): five caveats that had no verdict.
 - [long-runs](long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
@@ -498,3 +498,5 @@ All are mended unless they say otherwise.
 - [856](bug-856-empty-list-in-a-flag.md): an empty list in a flag or variable stopped a guardian's start.
 - [870](bug-870-slow-start-leaves-a-later-row.md): an image that started slowly shut the true folders out.
 - [871](bug-871-vote-waits-for-a-search.md): copies that would mend a chunk waited for a hopeless search.
+- [872](bug-872-flip-in-the-only-copy.md): a flipped bit in the only copy of a segment was not undone.
+- [873](bug-873-short-copy-gives-nothing.md): a segment that was cut short gave nothing of its last chunk.
