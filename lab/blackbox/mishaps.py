@@ -119,7 +119,9 @@ def _is_closed_gateway(url: str) -> bool:
 
 def _waits_for_lost_blocks(url: str) -> bool:
     status, answer = client.call(f"{url}/ready")
-    return status == 503 and b"which its ledger has not reached" in answer
+    # The folders are not copied at one instant, so a peer's may hold a vote that its own lacks.
+    reasons = b"which its ledger has not reached", b"the data folder was empty or old"
+    return status == 503 and any(reason in answer for reason in reasons)
 
 
 def _secret(key_file: bytes, public: str) -> Scalar:

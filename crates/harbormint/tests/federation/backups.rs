@@ -153,7 +153,10 @@ async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNo
     let notes = member.deposit(&[3, 4]).await;
     back_up(local, "old");
     local.start_all().unwrap();
+    // From the lane of 5 or 6, the restored five would order it again, and that ends their halt.
+    (5..7).for_each(|number| local.kill(guardian(number)).unwrap());
     redeem(local, member, &notes[..1]).await;
+    local.start_all().unwrap();
     back_up(local, "right");
     let true_term = latest_term(local);
 

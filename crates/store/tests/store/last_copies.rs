@@ -75,3 +75,15 @@ fn a_flipped_bit_that_both_halves_of_a_splice_share_is_undone() {
         assert!(mended, "not mended");
     });
 }
+
+#[test]
+fn copies_whose_lists_of_hashes_are_all_damaged_are_combined() {
+    fn spoil<const AT: usize>(bytes: &mut [u8]) {
+        bytes[100 * AT] ^= 0xff;
+        bytes[bytes.len() - AT] ^= 1;
+    }
+    assert!(is_mended(true, |it| spoil::<1>(it), |it| it[200] ^= 0xff));
+    harbormint_known_bug::fails(874, "not mended", || {
+        assert!(is_mended(true, |it| spoil::<1>(it), |it| spoil::<2>(it)), "not mended");
+    });
+}
