@@ -501,3 +501,4 @@ All are mended unless they say otherwise.
 - [872](bug-872-flip-in-the-only-copy.md): a flipped bit in the only copy of a segment was not undone.
 - [873](bug-873-short-copy-gives-nothing.md): a segment that was cut short gave nothing of its last chunk.
 - [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
+- [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again. **Open.**

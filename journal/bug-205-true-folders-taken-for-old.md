@@ -14,4 +14,4 @@ It could ignore those of a history that never changed the ledger, but the bystan
 
 **The tests.** federation: `backups_that_ran_beside_a_bystander_with_no_rows_spoil_no_true_folder`. The same with `images_` is expected to fail.
 
-Images can also shut the true folders out with no bystander: they order a batch that was waiting when they were taken, and leave a row for it. That was [seen once](bug-337-tests-under-load.md), and has no test of its own.
+Images can also shut the true folders out with no bystander: they order a batch that was waiting when they were taken, and leave a row for it. [The probe](last-runs.md#the-long-checks) meets such rows now and then. That has no test of its own, and we have not read which batch it was.

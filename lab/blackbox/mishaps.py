@@ -20,6 +20,7 @@ from outside.record import Kind, Writer, now_us
 from outside.wire import U64
 
 NOTICE_S_MAX = 40
+LOST_BLOCKS = b"which its ledger has not reached"
 DISK_FAULTS = "wipe_disk", "stale_disk", "rot", "behind"
 
 
@@ -70,6 +71,7 @@ def return_true_folders(ended: Event, bench: Bench, from_s: int, until_s: int) -
     else:
         raise AssertionError(f"not all guardians were waiting within {NOTICE_S_MAX} s")
     while not ended.wait(0.2) and time.monotonic() < deadline:
+        assert any(LOST_BLOCKS in client.call(f"{url}/ready")[1] for url in urls), "no gate holds"
         for url in urls:
             assert _waits_for_lost_blocks(url), f"{url} no longer waits"
             status, _ = client.call(f"{url}/report/{'0' * 64}")
@@ -120,7 +122,7 @@ def _is_closed_gateway(url: str) -> bool:
 def _waits_for_lost_blocks(url: str) -> bool:
     status, answer = client.call(f"{url}/ready")
     # The folders are not copied at one instant, so a peer's may hold a vote that its own lacks.
-    reasons = b"which its ledger has not reached", b"the data folder was empty or old"
+    reasons = LOST_BLOCKS, b"the data folder was empty or old"
     return status == 503 and any(reason in answer for reason in reasons)
 
 
