@@ -22,6 +22,7 @@ A first set had its data on the disk, where 350 threads waited at once. We stopp
 Two recovery tests ran out of time while their mints crawled, both `parts_…` failed as above, and one wallet went past its gateway to the guardians.
 
 Elsewhere, `a_link_holds_any_password…` failed once in 38 runs, and its message was not kept. It asks a guardian right after `pause`, which did not wait for the process to stop. Now it does.
+The expected failure of bug 683 once did not come, since a third epoch had ended. Its epochs are now four times as long.
 
 ## The long checks
 

@@ -235,7 +235,7 @@ fn guardians_with_a_damaged_segment_find_the_sound_one_by_their_own_amendments()
 #[test]
 fn so_do_those_whose_amendments_came_after_their_newest_checkpoint() {
     // Only reissues end an epoch.
-    let rules = EpochRules { blocks_max: 4096, batch_bytes_max: 16 << 10, segment_entries_min: 1 };
+    let rules = EpochRules { blocks_max: 4096, batch_bytes_max: 64 << 10, segment_entries_min: 1 };
     with_rules(4, rules, async |local, member| {
         let mut notes = member.deposit(&[0; 8]).await;
         let has_sealed = |local: &Local, it| local.status(it).unwrap().certified_epoch >= 2;
