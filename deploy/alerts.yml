@@ -1,5 +1,4 @@
-# Prometheus rules. They expect the jobs `guardian` and `gateway`, each scraping /metrics.
-# docs/operating.md says what to do about each.
+# Prometheus rules, for the jobs of prometheus.yml. docs/monitoring.md says what to do about each.
 
 groups:
   # A guardian has waited 3 s before it shows an outage, so these wait no longer. Scrape each second.
@@ -77,7 +76,7 @@ groups:
         annotations: { summary: "There is proof of {{ $labels.offence }} by guardian {{ $labels.guardian }}." }
 
       - alert: ProcessDown
-        expr: up{job=~"guardian|gateway"} == 0
+        expr: up{job=~"guardian|gateway|reserve|web-wallet|shop"} == 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not answer." }
@@ -153,9 +152,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The guardian uses over 85% of its machine's or container's memory." }
 
-      # This one needs the node exporter, and the data folder's own mount point.
+      - alert: CertificateExpiring
+        expr: harbormint_tls_expiry_timestamp_seconds - time() < 10 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.job }} at {{ $labels.instance }} expires within 10 days." }
+
+      - alert: CertificateExpired
+        expr: harbormint_tls_expiry_timestamp_seconds < time()
+        labels: { severity: page }
+        annotations: { summary: "Wallets refuse {{ $labels.job }} at {{ $labels.instance }}: its certificate has expired." }
+
       - alert: DiskFilling
-        expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/harbormint"}[6h], 7 * 86400) < 0
+        expr: predict_linear(harbormint_health_disk_free_bytes[6h], 7 * 86400) < 0
         for: 1h
         labels: { severity: ticket }
         annotations: { summary: "At this rate the disk is full in a week, and so are the other guardians'." }

@@ -14,10 +14,13 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [engines](engines.md): Simplex against AlephBFT, in the real system.
 - [waits](waits.md): every wait in ordering, and what ends it.
 - [full-links](full-links.md): why a full link stopped the mint, and bounding a lane in time.
+- [pacing](pacing.md): why full links stood a third idle, and spacing out a lane.
 - [quiet-mint](quiet-mint.md): no views while nothing waits, and a slow disk that becomes needed.
 - [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
 - [larger-than-memory](larger-than-memory.md): the index on disk, and a filter that fits a memory setting.
+- [memory-under-load](memory-under-load.md): why a guardian with 512 MB took 825.
+- [catching-up-at-speed](catching-up-at-speed.md): why a guardian never caught up at 50,000 a second.
 - [catching-up](catching-up.md): coming back with an old, rotten or empty disk.
 - [checkpoint-window](checkpoint-window.md): bounding the log when cheats sign no checkpoint, and naming those who sign a false one.
 - [rollbacks](rollbacks.md): an old disk that answered, and why the simulator did not mind.
@@ -25,17 +28,22 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [lost-history](lost-history.md): an overdrawn keyset, and guardians that have all forgotten the same thing.
 - [the-gate](the-gate.md): why a start waits for a witness from outside its data folder.
 - [signed-restart](signed-restart.md): how t operators reopen a mint that stays closed.
+- [converting-version-0](converting-version-0.md): how the oldest data folders open, and why that takes a new era.
 - [amendments](amendments.md): how t operators change a running mint, and how everybody follows.
+- [key-rotation](key-rotation.md): making keys in a running mint, with absentees and cheats.
+- [Replacing a guardian](replacing-a-guardian.md): a patch that is not whole yet.
 - [eras-in-statements](eras-in-statements.md): why a restart that loses blocks convicts nobody.
 - [adoption-shortfall](adoption-shortfall.md): telling the payouts of a lost history from the ledger's own.
 - [short-absences](short-absences.md): why a guardian that was away for five seconds stayed useless for five more.
 - [peer-network](peer-network.md): connections among guardians that heal by themselves, whatever strangers do.
+- [start-without-syncfs](start-without-syncfs.md): a start that waits only for its own files.
 - [clocks](clocks.md): timers that no setting of the clock can stop.
 - [fair-shares](fair-shares.md): a price and an owner for all that a client can ask.
 - [siege](siege.md): attacking those prices on real processes, and the two floods that stopped a gateway.
 - [payouts](payouts.md): room for them that no cheat can use up, and paying 10,000 a second.
 - [gathering-shares](gathering-shares.md): combining shares, and naming who gave a wrong one.
-- [five-signers](five-signers.md): asking five guardians for shares, and the spares only when needed.
+- [five-signers](five-signers.md): asking five guardians for shares, the spares only when needed, and what a slow one costs.
+- [balancing](balancing.md): giving each guardian as much work as it can do, and holding back before any refuses.
 
 **Members**
 
@@ -48,7 +56,10 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [wallet-defaults](wallet-defaults.md): what the command-line wallet does unasked.
 - [payment-requests](payment-requests.md): what makes a payment final offline, and why a shop gets no locked token.
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
+- [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
+- [web-wallet-crowd](web-wallet-crowd.md): many payments at once in Node.
 - [web-wallet-records](web-wallet-records.md): calls that cost the same after 100,000 operations, and the curve in WebAssembly.
+- [web-wallet-rotation](web-wallet-rotation.md): keysets that change under an open wallet.
 - [web-wallet-steps](web-wallet-steps.md): versioned data and typed steps in the browser.
 - [linking](linking.md): what denominations and tags give away, and what hiding that costs.
 - [web-wallet](web-wallet.md): a second wallet, written from the documents alone.
@@ -57,6 +68,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 
 - [ceremony](ceremony.md): making the keys without a dealer.
 - [dashboard](dashboard.md): what a guardian shows, and to whom.
+- [operating](operating.md): packages, the options that all servers share, and trying the guide.
 - [readiness](readiness.md): saying truthfully whether the mint serves.
 - [fees-and-audit](fees-and-audit.md): fees, rate limits, and checking that the notes are backed.
 - [versions](versions.md): telling versions of the protocol apart.
@@ -66,9 +78,12 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [measuring](measuring.md): how the benchmark keeps us from fooling ourselves.
 - [quic](quic.md): links that lose packets, and the window that starved.
 - [real-packets](real-packets.md): losing and queueing them in the benchmark.
+- [benchmark-runs-on-one-machine](benchmark-runs-on-one-machine.md): the closing runs on one machine, and what each failure looked like.
+- [benchmark-runs-after-the-release](benchmark-runs-after-the-release.md): the runs on the way to twice its rate.
 - [benchmark-runs](benchmark-runs.md): the runs up to the first release.
 - [earlier-runs](earlier-runs.md): what earlier versions measured, back to the first.
 - [ifma](ifma.md): curve arithmetic on eight points at once.
+- [curve-work](curve-work.md): why a guardian spends more than the microbenchmarks say, smaller jobs, and a product with fewer multiplications.
 - [curves](curves.md): one set of algorithms on three fields, and what each gains.
 - [pairings](pairings.md): the fixed cost of a batch.
 - [wire-and-batches](wire-and-batches.md): what a request costs besides the curve.
@@ -78,16 +93,22 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [short-of-cores](short-of-cores.md): the slowest requests when the cores are nearly full.
 - [pooled-jobs](pooled-jobs.md): large jobs, hints, and spares that breed no work.
 - [rate-on-seven-machines](rate-on-seven-machines.md): the highest rate against `977a911`, and what stops it.
+- [scaling-out](scaling-out.md): seven guardians with workers, on the way to 100,000 a second, and why whole requests are still ordered.
+- [peak-on-many-machines](peak-on-many-machines.md): the peak with loss, faults, floods and overload.
+- [closing-runs](closing-runs.md): the last code on many machines, and why it misses what it misses.
+- [fast-lanes](fast-lanes.md): why rules for thin links shed load on fast ones.
+- [the-core](the-core.md): what a guardian spends outside the curves.
 - [workers](workers.md): a guardian on several machines.
 - [overload](overload.md): when the cores run out.
+- [one-rule-for-the-limit](one-rule-for-the-limit.md): why gateways turned away load that the mint could serve.
 
 **Finding what is wrong**
 
 - [history-checker](history-checker.md): judging a run from bytes and public keys.
 - [outside-checker](outside-checker.md): judging it again, with none of our code.
-- [promise-checks](promise-checks.md): the runs of the probe and that checker, up to the first release.
+- [promise-checks](promise-checks.md): the runs of the probe and that checker.
 - [upgrade-fixtures-and-probe-runs](upgrade-fixtures-and-probe-runs.md): opening released data, and the probe's runs since.
-- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md): separate reviews on real processes.
+- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md), [review-of-rotation-and-the-shop](review-of-rotation-and-the-shop.md), [closing-review](closing-review.md): separate reviews on real processes.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [mutants](mutants.md): planting bugs, to see whether the tests can fail.
 - [cheats](cheats.md): what cheating guardians achieved.
@@ -218,4 +239,5 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [118](bug-118-lucky-seeds.md): tests that passed by the luck of their seed.
 - [120](bug-120-full-disks.md): one unit filled every disk.
 - [122](bug-122-failed-unlink.md): a failed unlink counted as done.
+- [154](bug-154-asking-each-other.md): two guardians that were behind asked each other.
 - [Every log damaged](bug-every-log-damaged.md): one flipped bit in each ordering log closed the mint for good.

@@ -1,4 +1,4 @@
-# Amendments: the chain, and what is still to come
+# Amendments: the chain
 
 ## The problem
 
@@ -28,7 +28,7 @@ Carrying takes a position, since the gate witnesses only blocks that change the 
 ## Following
 
 `Federation` is in 64 files. Rather than pass a second value beside it, it holds the chain behind a lock, and only ever grows. All holders of one `Arc` see a new link at once: the reserve's client and the dialler read their address at each call.
-A clone is a snapshot. The simulator's guardians share one `Arc`, which is harmless for addresses, but they must each get their own before keysets are amended.
+A clone is a snapshot.
 
 Links travel over HTTP, one to a page, and not as a query of the sessions. One function then serves gateways, wallets, the audit and operators, and a released server's 404 means "none".
 A wallet asks while it reads the restore notices, so a command waits no longer. The number that it asks for shows how current it is, which nearly all wallets share.
@@ -38,8 +38,4 @@ A wallet asks while it reads the restore notices, so a command waits no longer. 
 Our first thought was that the ledger refuses deposits. That loses money: the transfer is made at the reserve first, and would stay in the mint's account.
 So the reserve refuses the transfer, and the ledger credits whatever the reserve took.
 
-## Not built yet
-
-- Keysets (announced, active, retired), the fee that belongs to each, and paying out the fees. `Federation::keyset` returns a reference, so its list must become append-only. Dealings can be further kinds of `AmendmentStep`.
-- The dashboard does not show what waits.
-- The simulator draws no amendments, and no fuzzer has a seed with one.
+Keysets and fees are in [key-rotation.md](key-rotation.md).

@@ -1,6 +1,6 @@
 # Benchmark runs, up to `977a911`
 
-The figures come first, and [the commands](../docs/benchmarks.md#on-one-machine) follow. They are of commit `d745db5` unless they
+The figures come first, and [the commands](../docs/benchmarking.md#on-one-machine) follow. They are of commit `d745db5` unless they
 say otherwise. [Earlier runs](earlier-runs.md) are in the journal, back to the first version.
 `5965c84`, `27f6722`, `9cd92d2` and `5ea1654` were steps on the way to `a3a073c`, and are not in the repository by themselves.
 
@@ -66,7 +66,7 @@ Each bug's file in the journal has its own cost. The largest in availability are
 Seven guardians, four gateways and five generators each had a virtual machine of 8 cores: AMD EPYC with
 AVX-512 IFMA. Round trips between guardians are 80 ms, fsync is on, and the ledger starts with 300 million spent notes.
 The hosts had other tenants. **Their speed drifts by up to 1.6 times, and some lost a fifth of their time
-to others.** The commands are under [Across machines](../docs/benchmarks.md#across-machines).
+to others.** The commands are under [Across machines](../docs/benchmarking.md#across-machines).
 
 These are all the runs of this commit, one of each. No answer was wrong in any.
 
@@ -88,9 +88,9 @@ These are all the runs of this commit, one of each. No answer was wrong in any.
 a bad one. In both failed runs one or two guardians lost 8 to 18% of their time to other tenants.
 On quieter hosts, earlier commits passed both at 25,000 (seeds 442 and [604](short-of-cores.md)).
 
-![Latency in each second of peak.toml, seed 621](../docs/charts/peak.svg)
+![Latency in each second of peak.toml, seed 621](charts/peak.svg)
 
-![Latency in each second of peak_two_down.toml, seed 625](../docs/charts/peak_two_down.svg)
+![Latency in each second of peak_two_down.toml, seed 625](charts/peak_two_down.svg)
 
 The largest guardian held 3.1 GB. The busiest one's CPU went to:
 
@@ -113,7 +113,7 @@ So a gateway serves about 2,800 requests a second for each core. With `--connect
 generators it passed (seed 634). The mint served **27,700 a second** during the burst, 99% of the
 refusals came within 16 ms, and p99 was back in the first second after it. The requests that were let in had a p99 of 1.5 s.
 
-![Requests sent and completed in each second of overload.toml, seed 634](../docs/charts/overload.svg)
+![Requests sent and completed in each second of overload.toml, seed 634](charts/overload.svg)
 
 ### Faults
 
@@ -139,7 +139,7 @@ final version met such hosts once: p99 was 392 ms at 15,000, and it ran out of c
 
 ### How it scales
 
-![Rate and cost against cores, guardians and spent notes](../docs/charts/scaling.svg)
+![Rate and cost against cores, guardians and spent notes](charts/scaling.svg)
 
 These are of commit `3777093`. Each row is one ramp of 40 s over 30 million spent notes. The rates are those at which one second's
 p99 first passed the limit, so they are rougher and higher than what five minutes hold. `>` marks a

@@ -40,3 +40,9 @@ Nothing in the mint.
 ## What is left
 
 A program that takes no lock can still take a port of a block while its guardian is down. The time limit of a seed has no test.
+
+## Later cases
+
+- The browser's test of a mint that winds down failed once in CI, and we did not see its error. It took the first eight hexadecimal digits in the output for the amendment's id, and a successor's invite has such a run in at least 3.5% of draws.
+  It now reads the id from the command that is printed. After that the new browser tests passed 10 runs of 10 under load, and the new tests on real processes 8 of 8.
+- `a_restore_finds_the_wages…` could fail by chance too, and was mended with `pay_many`'s tags.

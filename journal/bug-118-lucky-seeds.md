@@ -47,10 +47,11 @@ Also tried for the copies: to stop each request's clock for the time that useful
 
 ## What is left
 
-- Four cases are expected to fail: a lane that is reported in two parts ([65](bug-65-hindered-repair.md)), little free time ([113](bug-113-stakes-from-free-time.md)), a lone batch with jitter, and the peak of a pruned disk.
+- Three of ordering's cases are expected to fail: a leader on a slow link in a busy mint ([65](bug-65-hindered-repair.md)), a lone batch with jitter, and the peak of a pruned disk. Each failed as expected on 12 further seeds.
   We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back.
-- `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.
-  After [the work on full links](full-links.md) the lane in two parts passes, and this test failed on 3 seeds of 120. We did not look for the cause.
+- `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments, and fails on 4 seeds of 120. Its limit is unchanged.
+
+[The true limits](#the-true-limits) has the causes.
 
 ## Two tests on real processes that a kill could mislead
 
@@ -60,3 +61,13 @@ saved data. But the kill can fall inside that write, and then nothing has relied
 - `reserve_files::` now ends the reserve's log with an answered commit. A separate review found it as strict.
 - `quarantine::rotten_contents_are_kept_and_counted` now damages a section of votes that the watermark names. The log of the
   failed run shows that the page was repaired from its spare. The assertions are the same.
+
+## The true limits
+
+- **A lone batch** takes 41.3 ms without jitter, and each of its five hops may add the test's 1 ms. So the limit is 46.3 ms, which no schedule can bring down to 45.
+- **A pruned disk** deletes whole files, so its peak is over the bound by up to one section.
+- **A leader that paces itself** outlasts eight rounds of payments on seeds 74, 103 and 119 of 120. In those too, every member was answered in time.
+  It lets its proposals out every 225 ms. Voters count a silence only from the last one that they have worked through, and allow 150 ms and a tenth of the time, which is 172.
+  On those seeds two of three voters saw silences of 185 to 191 ms, so their complaints need over 25 pauses. On seed 0 they saw 203 to 209, and needed 15.
+  To count from the proposals' arrival would catch it sooner. But an honest leader waits 187 ms when votes are slow to reach it, and would then lose its term. We left the rule.
+  With `13199778` it also fails on seed 9, which we did not trace.

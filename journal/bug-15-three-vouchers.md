@@ -53,7 +53,7 @@ Two earlier tries at 1,000 and 2,000 a second were starved of cores, before the 
 | two down | f+1 | 221, 231 | 1,180, 1,677 | 762, 570 |
 | | t | 269, 313 | 1,200, 1,339 | 826, 978 |
 
-**It has not been run at peak on separate machines.** By arithmetic from [the last such runs](../docs/benchmarks.md#at-peak-on-separate-machines), `validate` took 65 µs of a guardian's 246, and at most doubles.
+**It has not been run at peak on separate machines.** By arithmetic from [the last such runs](benchmark-runs.md#at-peak-on-separate-machines), `validate` took 65 µs of a guardian's 246, and at most doubles.
 So 15,000 a second take at most 4.7 of 8 cores, where they took 3.7. With two down they take about 5, since all five then verify everything. The runs that held 20,000 took about 4.8, and the one that held 25,000 took 5.8.
 We therefore expect 15,000 to hold, and 20,000 only narrowly and on good hosts. `one_machine.toml` was near its machine's limit, and may now be over it.
 

@@ -97,3 +97,4 @@ A trace there showed that a repair is given up after one timeout although its an
 Two of the three tests that were expected to fail now pass, with [the work on full links](full-links.md). A second request for a lane is small, so a lane that is reported in two parts does not come twice.
 And a leader proposes another's batch only once f+1 hold it, so the voters have begun to check it. An author with accomplices can still make up that number.
 The leader on a slow link in a busy mint still loses its term.
+We leave it so. Its link holds up every honest lane for 1.4 s, and the cheat can repeat that at once. If it kept its term, members would wait each time. A leader on a quicker link ends that.

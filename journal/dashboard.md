@@ -12,7 +12,7 @@ little that `/status` and `/metrics` do not. So it shares the port, and each cal
 The caller's address alone is not enough. A proxy on the same machine calls from loopback, and so does
 the operator's browser for a web site that points its name at 127.0.0.1. So the `Host` header must be
 local too, and no forwarding header present. The plainest nginx set-up passed both tests, so its HTTP/1.0
-is refused as well. A proxy that hides all three still gets in, and the guide says so.
+is refused as well. A proxy that hides all three still got in, so it now [always takes a password](operating.md#the-dashboards-password).
 
 ## Is it backed?
 

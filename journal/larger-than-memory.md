@@ -66,7 +66,7 @@ With ample memory and 200 million notes, on a quiet Zen 3, in three alternating 
 | memory | 1,640 MB | 595 MB |
 
 So a ledger that fits is slower, by 0.4 µs a request at the median, and the goal was no slower. Those runs had one run in each shard. A mint that has been up for long has about five, and that was not compared.
-The tail's map takes about as long as the filters, since it cannot overlap its cache misses. That is the place to win it back.
+The tail's map takes about as long as the filters, since it cannot overlap its cache misses. We thought that the place to win it back, but it was [the filter's loop](memory-under-load.md#a-ledger-that-fits).
 
 The disk holds 30% more. And a start no longer verifies old segments: look-ups and the scrub do, and the scrub needs 2.5 hours for a billion notes.
 

@@ -50,6 +50,14 @@ showed a bug in the code. What the tests had missed was this:
   its sizes are now asserted. A hash that crowds one slot had only made the tests hang.
 - **The last value** that a limit lets through.
 
+## After amendments, the pin and the index on disk
+
+A first pass left about 45 survivors of 391 in `ledger`, and about 61 of 901 in `protocol`. None showed a bug, and each got a test or an exclusion with its reason.
+
+- `ledger` ran again at `4167c848`. Of 356, 298 were caught, 57 do not build, and one makes a loop endless. None survived.
+- `protocol` was not run again, so its new tests are not shown to catch their mutants.
+- `store` has 734, and only 31 were tried, with no survivor. `there_may_be_thousands_of_segments` took 148 s on a busy machine, so we gave up.
+
 ## What it costs
 
 With `cargo test`, a mutant of `protocol` that builds takes about 12 s, caught or not, because one test that

@@ -54,7 +54,7 @@ On hosts that had turned slow, the version before these changes fell behind a pl
 10,000. A member who was turned away asked every gateway twice a second, for 30 s. A gateway let in
 everything or nothing, and decoded each call before it refused it.
 
-**What we do now.** The code is [`throttle.rs`](../crates/client/src/throttle.rs) and
+**What we did then.** The limit has since got [one rule](one-rule-for-the-limit.md). The wallet's side is
 [`retries.rs`](../crates/wallet/src/retries.rs).
 
 - A gateway limits its calls in flight, and refuses the rest before it decodes them.
@@ -94,7 +94,7 @@ was killed at 2,100 a second, the mint stalled for 672 ms, nobody was turned awa
 **Still open.**
 
 - No run recovered at a base rate above three quarters of the highest. `overload.toml`
-  [passes across machines](../docs/benchmarks.md#overload), at 60%.
+  [passes across machines](benchmark-runs.md#overload), at 60%.
 - A refusal costs a gateway roughly 25 µs, spread thinly over HTTP/2, the kernel and the allocator. An
   answer costs about 300. So a gateway that is itself the limit serves less as retries pile up: from
   3,400 to 2,900 in the run that passed. Give gateways slack.
@@ -134,3 +134,20 @@ The floor is now a quarter over the latency from before the limit, which f cheat
 
 **A gateway's own links.** When those are full, no guardian says that it is busy, and there was no limit at all. A gateway now keeps an empty read under way in each session, behind its requests and their shares.
 A round trip 400 ms over the session's recent least counts as that guardian being busy. This is tested against scripted guardians only: the benchmark cannot narrow a gateway's link.
+
+## With one rule for the limit
+
+`overload.toml` [ran once](closing-runs.md) on `2ee675b5`, with seven guardians and four gateways on Zen 5. The run before it, of `659e978f`, had slower machines.
+
+| | before | now | limit |
+|---|---:|---:|---:|
+| served in the burst | 42% | 74%, or 36,800 a second | at least 45% |
+| recovery, s | 24 | 1 | 5 |
+| p99 outside the burst, ms | 2,695 | 792 | 1,000 |
+| refusals' p99, ms | 204 | **256** | 100 |
+
+**So it still fails, on the speed of refusals.** They took 23 to 92 ms in the burst's first 21 s, and 121 to 524 in its last nine.
+By then retries had brought them to 50,000 a second or more, and one gateway was losing half of its time to its host. That one had 12% idle, and answered 200 to 300 ms later than the others, which had a third idle.
+We suppose that the slow refusals were its own. The report does not tell gateways apart.
+
+The burst of 50,000 is now only 1.4 times what the mint can serve. The workload means it to be twice that, and we have not run it scaled up.

@@ -69,4 +69,4 @@ at about 4 µs a request, so that task fills near 150,000 a second.
 ## A crash that the simulator cannot see
 
 One run of the tests on real processes lost a guardian to a panic in `Queue::next`. It had seen that an order waited. That order's caller then left, on another thread, and a second look dropped it, so the job was empty.
-`next` now gives no job then. The simulator has one thread, and never has a caller leave between two lines. No test forces that moment.
+`next` now gives no job then. The simulator has one thread, and never has a caller leave between two lines. A unit test now forces that moment, by a waker that runs while the queue drops another order. It panics without the mend.

@@ -1,8 +1,80 @@
-# Checks of the promises, up to `977a911`
+# Checks of the promises
 
-[The list](../docs/promise-list.md) has the 60 promises that the brief and the documents made at commit `4fccf01`. [The probe](../lab/blackbox/probe/README.md), which shares no code
-with the mint, holds real processes to them. At that commit it found 14 broken. **Nine are broken by [open bugs](../README.md#known-issues) that it seldom or never shows,**
-and it cannot check four others.
+[The probe](../lab/blackbox/probe/README.md), which shares no code with the mint, holds real processes to [the promises](../docs/promise-list.md).
+The first section has its runs against the present list of 100. All later sections are about the code up to `977a911`, and the 60 promises that the documents made at `4fccf01`.
+At that commit it found 14 broken.
+
+## Since the first release
+
+These are release builds on one machine of 32 cores, which compilers, tests and benchmarks were using too. The results of the runs in which the new scenes were written are lost. No whole run had passed then.
+
+| seed | commit | parts | load average | result |
+|---|---|---|---|---|
+| 91001 | `6066b5fc` | the 16 scenes of rotation, amendments, the shop, wages, workers and lossy links | 170 to 190 | **P26 broken** three times in `rotations_amid_kills`, [see below](#a-guardian-that-starts-denied-amendments). The other 15 were kept |
+| 91005 to 91011, odd | `6066b5fc` | four drafts of `new_gateway_at_a_start` | about 300 | none showed the fault. 91007 crashed: with no fee the probe's members merged their notes until too few were left |
+| 91013 | `6066b5fc` | `new_gateway_at_a_start` | about 300 | **P26 broken** in 21 starts of 21, as it should be before the fix |
+| 91003 | `6066b5fc` | all 126, in 21 minutes | 150 to 425 | **failed:** 122 kept, P86 broken once, and three parts did not end. [All four](#mistakes-in-the-probe) were our own mistakes |
+| 91003 | `ef84e8b6` | `rotations_amid_kills` and `lossy_links`, after those were mended | about 240 | kept |
+| 91003 | `ef84e8b6` | `status_without_quorum` and `dishonest_shops`, likewise | about 200 | kept |
+| 91004 | `ef84e8b6` | the five groups and `wallets`, with the shipped epochs | 90 to 330 | **P17 broken** once in `absences`: [a stall of 60 s](#a-stall-after-a-long-freeze). The other five were kept |
+| 93001 | `13199778` | all 127 | 230 to 330 | stopped after five minutes, for a build with the stall's fix. The five parts that had ended were kept |
+| 93003 | `2ee675b5` | all 127, in 20 minutes | 80 to 410 | **failed:** 125 kept. **P33 broken** in `halt_on_a_members_receipt`, by [an open fault](#true-folders-that-wait-for-ever). **P28 broken** in `index_on_disk`, by [our mistake](#mistakes-in-the-probe) |
+| 93003 | `2ee675b5` | `index_on_disk`, after it was mended | about 160 | kept |
+| 95001 | `2ee675b5` | `halt_after_reopening`, which is new | about 80 | kept |
+| 96004 | `2ee675b5` | all 128, in 17 minutes, with the shipped epochs | 70 to 330 | kept. This run is [the published one](../docs/promises.md). The program is that of seed 93003, so P33 was kept only by chance |
+
+### A guardian that starts denied amendments
+
+A gateway answered a valid request with error 106, "no such keyset". Before it says that, it asks all guardians for amendments, and believes t that answer 404.
+But a guardian serves its pages before it has replayed its log. For about 0.2 s it answered 404 for links that it held, and with an empty disk it would do so until it had caught up.
+In the run, all servers rebooted at about the time of an announcement. The probe did not record when the three errors came, so that this was their cause is an inference.
+
+Our first three scenes waited for the gateway's error, with ordinary, hung and slow disks, and never saw it: five guardians must be in that moment at once, before any has left it.
+Polling the guardians showed the 404 at once, so the scene now holds each of them to it.
+A guardian that has not caught up now answers 503 for a link that it lacks, and the gateway then says "try again".
+
+### A stall after a long freeze
+
+Two guardians were frozen for 65 s and thawed. Once both said that they were ready, two others were frozen. The five that ran ordered nothing for 60 s, until the others were thawed too. No answer was wrong.
+All five logged the same complaint within 7 ms, so they were not starved of processor time.
+
+We then ran only that fault in six federations at once, on `ef84e8b6` with debug logs (seeds 92004 to 92024). These are the first 25 tries:
+
+| frozen for, s | seconds until the next receipt |
+|---:|---|
+| 15 | 1.5, 2.6, 2.7, 3.4, 3.7, 6.6, 7.8, 9.4, 10.0, 14.1, over 15 |
+| 30 | 1.4, 2.2, 5.4, 10.6, over 15 twice |
+| 65 | 1.2, 6.5, 8.0, 9.0, 9.3, 10.8, 13.3, over 47 |
+
+In the longest, the two that had thawed were 770 blocks behind, and fetched only 9 to 12 blocks a second.
+They were asking each other for blocks that both lacked: [bug 154](bug-154-asking-each-other.md).
+
+With that mended, on `2ee675b5`, nine tries after 65 s took 0.8, 1.0, 1.7, 12.7, 13.6, 14.2, 14.2 and 14.4 s, and once between 15 and 47. The load average was 280 to 400, where it had been 160 to 250.
+So the usual stall is no shorter, and nine tries are too few to show that the longest is gone. What takes those 14 s has not been traced.
+
+### True folders that wait for ever
+
+**This is open.** It takes more than f restored folders, and a reserve that has lost its rows too. No answer was wrong, and nothing was lost.
+
+All seven went back to backups and opened. A member's receipt halted them one second later. In that second they had ordered a block, and shown it to the reserve as their row.
+With the true folders back, each waited with "the reserve knows of another block 15", although P33 and the guide said that the mint would open.
+The scene had passed with seed 91003, presumably because the halt came before any row. A real member would never be that quick.
+
+The gate cannot tell which history is true, so we did not change it. `halt_after_reopening` shows that a signed restart with `--accept-loss` reopens the mint, with all of the true history and a clean audit. The guide now says so.
+`halt_on_a_members_receipt` keeps its rule, and so fails whenever a row comes first.
+
+### Mistakes in the probe
+
+A separate review checked each change to a scene. No rule or limit was relaxed.
+
+- **`rotations_amid_kills`, P86.** The announcement of one rotation came into force between the proposal of the next and its approval. The command said "propose it again", as the documents do,
+  and the scene repeated the approval 132 times instead. It now proposes again, once.
+- **`lossy_links`** ran out of notes, like seed 91007. Members no longer merge equal notes.
+- **`dishonest_shops`.** A shop took one note and refused the token, but not within the 3 s that the scene gives `pay`. The load average was 420 in those seconds, and tasks waited for a core 90% of the time.
+  `pay` rightly said "not finished". The next `check` reported the loss as `pay` would have, and the scene looked for a balance in that report. It now expects the report.
+- **`index_on_disk`, P28.** Eight of 924 reads got no answer in tries of 3 s, while the guardians were ready and ordering. The probe made requests of 256 notes on the same event loop, which blocked it.
+  Asked side by side under that load, one guardian answered a separate thread 47 times of 47 within 30 ms, while the shared loop timed out 11 times of 13 (seed 94001, in part with a loop that we slowed further). The reads now have a thread.
+- **`status_without_quorum`** reads `deploy/alerts.yml`, and we had run a copy of the probe's folder alone.
 
 ## The probe
 
@@ -261,7 +333,7 @@ Before they halted, the guardians of `lost_history` gave 28 answers from the old
 
 ### What failed
 
-[Operators are told](../docs/operating.md#payouts-that-wait) that reissues are not affected when there is no room for payouts. `reserve_away` allows the slowest 1% of them 1 s.
+[Operators are told](../docs/recovery.md#payouts-that-wait) that reissues are not affected when there is no room for payouts. `reserve_away` allows the slowest 1% of them 1 s.
 
 **Before a mend,** the redemptions that wait tried again 5,000 times a second and more, over HTTP/2 connections that the bench's members share.
 The median reissue then took 5 s instead of 0.3, and the slowest 1% of the run over 17 s. Runs of seeds 1001 to 1004 all failed.

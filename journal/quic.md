@@ -83,7 +83,6 @@ With that window and only CUBIC, on the same shared cores, one run each. All pas
 
 ## What is left
 
-- A link never moves back when its loss ends. It stays on QUIC until it is dialled again.
 - If the route of a full and lossy link grows by 25 ms, the window takes that for a queue for 4 to 8 s.
 - Nothing ran on the internet: no reordering, policer, ECN, NAT or real network card. QUIC over IPv6 is untested.
 - Clients race a name's addresses. Guardians still dial one at random, as commonware does, so a dead address can cost them 10 s at a time.
@@ -93,3 +92,44 @@ With that window and only CUBIC, on the same shared cores, one run each. All pas
 commonware's runtime begins with `syncfs`, which also waits for other programs' files, and has no switch. It would be as safe to fsync only our own files and folders.
 But the only way round the call is to show the runtime another folder while it starts, through a link that we then turn to the real one. Its lock would be on the wrong folder,
 and a lost link would send writes elsewhere without an error. We left the call, and a guardian now says after 2 s what it waits for.
+
+That was [mended later](start-without-syncfs.md).
+
+## Later: the way back
+
+A link now returns to TCP. Once both ends have seen 50,000 packets without a loss, each ends its QUIC stream and writes on to the TCP connection, which has stayed open.
+QUIC is alive then, so this needs no acknowledgements of our own. The connection is closed once both have read all.
+
+- **Not while the link is busy.** TCP keeps the low threshold that its losses left, and by CUBIC's formula takes 8 s from there to the 30 Mbit/s of a lane at peak. So a link returns only when its rate fits that threshold, which may be at night.
+- **Dialling again** would give a fresh TCP at any rate, but loses what is under way. We did not build it.
+- Our first version began to count at the listener only once the caller had asked, and took twice the packets.
+
+## Later: what loss costs at the peak
+
+We expected QUIC's CPU to be what keeps `far_peak` from its p99 of a second. So we profiled four guardians at 1,500 requests a second and 0.1% loss, on a crowded machine. Symbols were sorted by their names.
+
+| share of the samples | QUIC and its cipher | the kernel's network | tokio and waking | curves |
+|---|---:|---:|---:|---:|
+| a guardian | 3.7% | 3.0% | 5.0% | 63% |
+| a gateway | 4.8% | 4.7% | 8.8% | 29% |
+
+So a transport that cost nothing would save a guardian an eighth at most, and we left it.
+
+On separate Zen 4 machines, `ef84e8b6` then served all of a `far_peak` that was cut to 60 s, with a p50 of 723 ms and a **p99 of 1,346.**
+
+| seconds | p50, ms | p99, ms |
+|---|---|---|
+| all up, before the leader's death | 650 to 740 | 860 to 1,080 |
+| the four around its death | 810 to 1,250 | 1,070 to 1,700 |
+| one dead and one banned | 620 to 880 | 770 to 1,190 |
+
+Work queued for under 65 ms in the gateways' samples, and they set no limit but at the start and at that death. So we put the rest down to waiting for lost packets. That is reckoned, not traced:
+
+- A link between two guardians carries about 3,000 packets a second, and so loses three. Each loss holds up all that follows for a round trip, so the link stands still a quarter of the time.
+- A block needs 20 such links at least, so nearly every block waits for one. The same happens on the way from the gateway, and again for the five shares.
+- Gateways asked the spares for about a seventh of all requests. Their least wait for a share is 50 ms, which is shorter than a lost packet takes.
+
+With a median of 700 ms, a change of leader alone makes about 1% of the whole workload late.
+A parity packet after each few would end most of those waits. We did not build it: it needs a new format, and hides loss from the window and from the way back to TCP.
+
+The whole workload on `2ee675b5` **failed** in the same way: all were served, with a p50 of 788 ms and a p99 of 1,466.

@@ -43,7 +43,7 @@ With fsyncs of 70 ms, the next block came 6.3 s after two others had died ([bug 
 | votes are withheld too, since it made certificates of its own from them | 3.6 s |
 | once it leaps, every later finalization counts, and not only every fifth | 2.7 to 3.1 s on five seeds |
 
-Those were measured before the threshold below was raised. The test allows 3.6 s.
+Those were measured before the threshold below was raised. It now takes **2.54 to 2.90 s** on 24 seeds, where the goal was 3. The test allows 3.6 s.
 The rest is two leaps, and one term that is lost while the timeouts grow. A single file for the votes of many views would shorten each step, but is a new format.
 At first this applied to any engine that was five views behind. A disk of 30 ms then lost a term to a silent cheat on one seed of eight, so now it takes thirteen.
 

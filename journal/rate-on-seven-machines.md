@@ -60,3 +60,64 @@ We wanted twice the rate, and 1.6 times with two dead. By the most served, which
 - The machines' tunnel takes about 0.6 of each guardian's 8 cores.
 
 To try next: ask a sixth signer while there is room, so that a slow one is not waited for; find why `session` fires; and count the hashes and copies of one request.
+
+## After balancing by queues
+
+The question and the machines' sizes are the same. One pair of ramps of `17de6856` and `977a911` ran on busy Zen 4 hosts, which need about 1.7 times as long for the curves.
+
+| version | ramp, thousands | rate | most served over 5 s | guardian, µs | gateway, µs |
+|---|---|---:|---:|---:|---:|
+| `17de6856` | 8 to 24 | 16,800 | 20,700 | 347 | 318 |
+| `977a911` | 5 to 17 | 12,400 | 12,900 | 604 | 702 |
+
+The cores were now up to 90% busy, with two thirds of the machine in the curves. At the limit each request was still verified and signed 5.9 times.
+
+## In turn on Zen 5
+
+Each kind of run had its own machines. [runs-on-many-machines.jsonl](runs-on-many-machines.jsonl) has each report, with every second.
+A third pair with all up hung in our own script before it began, and was run again with `fd0044a1`, whose gateways raise their limit faster.
+
+| run | version | kind | ramp, thousands | rate | most served over 5 s | guardian, µs | gateway, µs |
+|---|---|---|---|---:|---:|---:|---:|
+| un1 | `f82255d2` | all up | 18 to 42 | 35,200 | 38,700 | 173 | 229 |
+| uo1 | `977a911` | all up | 14 to 30 | 22,300 | 22,700 | 310 | 450 |
+| un2 | `f82255d2` | all up | 18 to 42 | 37,600 | 39,300 | 169 | 233 |
+| uo2 | `977a911` | all up | 14 to 30 | 23,300 | 22,500 | 308 | 459 |
+| un4 | `fd0044a1` | all up | 18 to 42 | 30,500 | 33,100 | 193 | 243 |
+| uo4 | `977a911` | all up | 14 to 30 | 20,700 | 22,700 | 312 | 458 |
+| dn1 | `f82255d2` | two dead | 14 to 34 | none | 16,700 | 264 | 403 |
+| do1 | `977a911` | two dead | 10 to 24 | 14,600 | 17,000 | 349 | 490 |
+| dn2 | `f82255d2` | two dead | 14 to 34 | none | 23,000 | 237 | 360 |
+| do2 | `977a911` | two dead | 10 to 24 | 17,100 | 18,900 | 342 | 472 |
+| dn3 | `f82255d2` | two dead | 14 to 34 | none | 21,800 | 250 | 397 |
+| do3 | `977a911` | two dead | 10 to 24 | 19,400 | 19,000 | 337 | 459 |
+| dn4 | `fd0044a1` | two dead | 14 to 34 | none | 17,900 | 258 | 479 |
+| do4 | `977a911` | two dead | 10 to 24 | 17,800 | 19,300 | 364 | 461 |
+| an1 | `f82255d2` | no IFMA | 8 to 24 | 16,000 | 18,900 | 405 | 376 |
+| ao1 | `977a911` | no IFMA | 1 to 4 | 3,000 | 3,600 | 2,670 | 2,219 |
+| an2 | `f82255d2` | no IFMA | 8 to 24 | 16,800 | 16,800 | 423 | 366 |
+| ao2 | `977a911` | no IFMA | 1 to 4 | 3,000 | 3,400 | 2,631 | 2,348 |
+| an3 | `f82255d2` | no IFMA | 8 to 24 | 16,900 | 19,700 | 392 | 364 |
+| ao3 | `977a911` | no IFMA | 1 to 4 | 3,000 | 3,600 | 2,681 | 2,123 |
+
+We wanted 2, 1.6 and 3 times. With all up we have 1.6, and without IFMA 5.5.
+
+**With two dead it is worse than `977a911`.** They are killed in the first second, as the load begins at 7,000. No run ever brought its p99 under a second, and 7 to 25% of requests got no answer in time.
+The old version's ramp began lower, at 5,000, which favours it. We saw two causes, and have tried a mend for only the first.
+
+- **A cold start sets a low limit.** In the first second guardians shed for `links`: we suppose that TCP's slow start looks like a full link. Gateways then see a queue of over a second, and let in about 800 calls each. `fd0044a1` shortened that from 8 s to 4 with all up, but did not help here.
+- **One slow guardian holds the limit down.** With five left, each is needed. In three runs one lost 35 to 40% of its time to its host, and in the fourth another lost half.
+  Those two mostly lost less in the old version's runs, so some of that time may be our doing. Huge pages and more wake-ups are the suspects.
+
+`top_rate.toml` on `f82255d2` had a p99 of 952 ms, but **failed:** it served 99.983% where 99.99% are asked. Its first 10 s served less than half, and the retries spilled into the measured time.
+On `fd0044a1` and the same machines it **failed** by more, with 97.9% served: it never worked off its start. Guardians lost 2 to 11% of their time, and took 175 µs where they had taken 159. One try before that never began, by a fault of our script.
+`top_rate_two_bad.toml` **failed** with a p99 of 12 s. It held with one dead. With the liar banned too, one of the five lost a quarter of its time, and gateways shed.
+
+At a steady 35,000 each request was verified and signed 5.6 times. A guardian spent 112 µs of its 155 in the curves.
+
+One more question needs the same machines, twice: does leaving lanes unpaced for their first 2 s mend the run with two dead?
+
+We ran that change once, beside `fd0044a1` on other machines. Both sets were Zen 4, and each had a guardian that lost a third to a half of its time, so the ramp was too high for them.
+Gateways saw a queue of 20 ms at the start, against 1.4 s, and the third second served 8,700 of 9,100, against 4,500. But they still set a limit, and neither p99 came under a second. The runs served 49% and 37%.
+
+[The closing runs](closing-runs.md#ramps) have these ramps on the last code, where two dead are no longer worse.

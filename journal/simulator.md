@@ -139,6 +139,8 @@ the latter. The store's `bad_donors_cost_only_time` does. [Security](../docs/sec
 
 ## What 10,000 seeds reached
 
+At `2ee675b5`, the mixed seeds 5,000,000 to 5,009,999 all passed. So did a million inputs for each of 64 fuzz targets in Rust, with seed 5001. That is a tenth of the default.
+
 At commit `d745db5`, mixed seeds 0 to 10,015 all passed, and so did seeds 0 to 63 of each of the ten ordeals.
 The mixed ones simulated 171,150 s. Each of 22 kinds of fault struck in 1,699 to 2,450 of them, and the attackers
 did 46 kinds of deed, the rarest in 6. A guardian jumped to a checkpoint in 2,990, recovered from a lost disk in

@@ -21,7 +21,7 @@ wallet restores itself. The second wrongly expected `redeem` to succeed with the
 The test of `977a911` ran to its end twice, and passed: in 121 s at a load of 300 on 32 cores, and in 48 s together with the other test.
 A start before those failed because `web/` had no packages installed.
 
-Not covered: the data folders of `4fccf01`, for which no conversion was tried; a fee; and IndexedDB itself, since the purses were written by the released library under Node.
+Not covered: the data folders of `4fccf01`, which were [converted later](converting-version-0.md); a fee; and IndexedDB itself, since the purses were written by the released library under Node.
 An unpacked command-line wallet is a copy, so it restores itself. A wallet that is upgraded in place does not take that path.
 
 ## What changed in the probe

@@ -25,12 +25,32 @@ timer, and if all were late because the guardian itself stalled, all are back on
 under 505 when three workers were killed, was 537 in the second when two were paused, and 668 when a guardian was killed.
 A guardian and its two workers took 374 µs a request at those 3,000 a second.
 
+## The guardian's own threads
+
+With three workers each, guardians still ran jobs on their own threads, although the workers were only 40% busy. A job went to an idle thread of the guardian rather than wait at a worker.
+Jobs come in bursts, above all after a stall. So all eight threads started just when the guardian had most to order and apply.
+
+We scaled this down in `bench-core`: four guardians pinned to 3 cores, each with three workers of 4 cores that sleep for a job's time, and 30,000 requests a second.
+The machine was crowded, and no run served all. Each cell has one run with jobs of 350 µs a request, and one with 260.
+
+| rule | served a second | CPU of the guardians' threads outside the runtime, s |
+|---|---|---|
+| as before | 24,200; 23,300 | 105; 80 |
+| **one of its cores stays free for every four of its workers'** | 28,200; 29,000 | 51; 42 |
+| its threads come last, and each worker's core may have a second job waiting | 24,600; 28,000 | 33; 16 |
+
+We kept the first, since it also holds when the workers are full. The second would make a job wait for a whole other job at a small worker, beside idle cores.
+One thread can always work, so nothing changes for a guardian of one core, or for one without workers. At 13,000 a second, where nothing stalled, the rule made no difference.
+
 ## What failed
 
 - A report carries the job's processor time, which made two runs of one seed differ in the simulator. It is now capped by the time that the runtime's clock has moved.
 - A crowded lane had one piece under way at a time, whatever its size. With jobs 40 ms apart, an honest lane would never have recovered. It now gets an eighth of the cores.
 
-## Not measured
+## The rate against the number of workers
 
-The rate against the number of workers, and any run across machines. `CORES=1 workloads/floods/pinned.sh` is meant for the first.
-By arithmetic, a lane's window of 8 MiB holds about 14,000 requests a second, so six or seven lanes stop just short of 100,000.
+[The benchmarks](../docs/benchmarks.md#each-worker) have the chart, and [scaling-out](scaling-out.md) the runs across machines. We wanted each worker to add 80% of what the first did.
+In one run of each they added 100, 190, 60, 31 and 94%, and by the most served over 5 s, 100, 189, 118, 69 and 101%. So the mean holds, and **single steps do not**.
+
+The host was not steady. Just before each run, whole jobs on all threads took 683, 645, 545, 547, 478 and 476 µs a request. That flatters the later workers, and their sharing real cores with each other does the opposite.
+Seven guardians would have left room for only three workers each, and on a faster field the gateways and the load fill their cores first.

@@ -15,7 +15,9 @@ if (process.argv.includes("--tests")) {
     "test/*.test.ts",
     "browser-test/*.test.ts",
     "browser-test/restoring.ts",
+    "browser-test/till.ts",
     "browser-test/timing.ts",
+    { in: "core/node-thread.ts", out: "browser-test/node-thread" },
   ];
   const forNode = { platform: "node", format: "esm", packages: "external", sourcemap: "inline" };
   await build({ entryPoints, outdir: ".build", outbase: ".", bundle: true, ...forNode });

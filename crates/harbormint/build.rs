@@ -8,9 +8,13 @@ use std::{
 };
 
 fn main() -> io::Result<()> {
-    let crates = entries(Path::new(".."))?;
+    // A packaged crate has strangers for neighbours, and a lock file with the hashes of our others.
+    let (root, crates) = match Path::new("Cargo.toml.orig").exists() {
+        true => (".", vec![".".into()]),
+        false => ("../..", entries(Path::new(".."))?),
+    };
     let sources = crates.iter().flat_map(|it| [it.join("Cargo.toml"), it.join("src")]);
-    let workspace = ["../../Cargo.toml", "../../Cargo.lock"].map(PathBuf::from);
+    let workspace = ["Cargo.toml", "Cargo.lock"].map(|file| Path::new(root).join(file));
     let mut hasher = DefaultHasher::new();
     for path in sources.chain(workspace).filter(|path| path.exists()) {
         println!("cargo::rerun-if-changed={}", path.display());

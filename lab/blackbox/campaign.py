@@ -5,37 +5,61 @@ Status 1 means that a promise was broken, or that a run could not be judged.
 
 import argparse
 import json
+import re
 import secrets
 import shutil
 import sys
 import threading
 import time
+import tomllib
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import mishaps
+from outages import Outage, Outages
 from outside import bench, probe
 from outside.bench import Bench
 from outside.digest import digest, processes
 from outside.judge import judge, report
 
 ROOT = Path(__file__).parents[2]
+KILLED = r"[\w-]+: it ended with signal: 9"
 
 
 class Plan(NamedTuple):
     mishap: Callable | None = None
     # Beyond f, the bench's own verdict is left aside, and no new member can be served at the end.
     is_beyond_f: bool = False
-    # Then the mint must halt, and the rules named below do not hold.
+    # Then the mint must stay closed, and the rules named below do not hold.
     loses_history: bool = False
+    outages: tuple[Outage, ...] = ()
 
+
+# Each power cut waits for the workload's next kill of all guardians.
+OUTAGES = (
+    Outage(1, 0, "power_cut"),
+    Outage(13, 3, "kill", ["gateway-0"]),
+    Outage(19, 4, "kill", ["reserve"]),
+    Outage(27, 5, "pause", ["gateway-1", "reserve"]),
+    Outage(37, 6, "cut_off", ["gateway-0"]),
+    Outage(46, 1, "wipe_gateways"),
+    Outage(61, 7, "power_cut"),
+    Outage(82, 6, "cut_off", ["reserve"]),
+    Outage(94, 0, "power_cut"),
+    Outage(122, 1, "wipe_gateways"),
+    Outage(128, 8, "pause", ["gateway-0"]),
+    Outage(146, 2, "kill", ["reserve", "gateway-1"]),
+    Outage(177, 0, "power_cut"),
+    Outage(189, 0, "power_cut"),
+)
 
 PLANS = {
+    "together": Plan(outages=OUTAGES),
     "rollbacks": Plan(),
     "everything": Plan(partial(mishaps.freeze_reserve, from_s=106, until_s=130)),
     "no_room": Plan(partial(mishaps.freeze_reserve, from_s=8, until_s=70)),
@@ -46,17 +70,16 @@ PLANS = {
     "window": Plan(),
     "overdraft": Plan(partial(mishaps.leak_keys, at_s=10), is_beyond_f=True),
     "lost_history": Plan(
-        partial(mishaps.expect_halt, from_s=10), is_beyond_f=True, loses_history=True
+        partial(mishaps.expect_closed, from_s=10), is_beyond_f=True, loses_history=True
     ),
 }
 
 EXCUSED_BY_LOST_HISTORY = (
     "no guardian halts for lost history",
     "every valid request ends in a receipt or a final refusal",
-    # Nobody is left who knows better, until a receipt from the lost time turns up.
+    # No peer is left who knows better.
     "a guardian says that it has lost its disk if that was emptied or rolled back",
-    "nor does a guardian whose disk was emptied or rolled back",
-    # The last receipts may die with the guardians, and a halted mint does not give them again.
+    # The last receipts may die with the guardians, and a closed mint does not give them again.
     "the signed heads follow from the receipts, position by position",
     "the ledger has no change but the members' requests, and one acknowledgement for each payout",
 )
@@ -98,13 +121,20 @@ def run(
     options, failures = ("--seed", seed, "--report", folder / "bench.json"), []
     if rate:
         options += "--rate", rate
+    outages, cleanup = None, ExitStack()
+    if plan.outages:
+        guardians = tomllib.loads(workload.read_text())["guardians"]
+        outages = cleanup.enter_context(closing(Outages(folder, guardians, plan.outages)))
     with (
+        cleanup,
         (folder / "bench.log").open("a") as log,
         bench.running(program, workload, folder, *options, log=log) as running,
+        running.beside_members(),
         probe.watching(running.record),
     ):
         note_harm = partial(mishaps.note_harmed_disks, workload=workload)
-        with _noting(failures), _meanwhile(running, note_harm, mishaps.weigh_logs, plan.mishap):
+        tasks = note_harm, mishaps.weigh_logs, plan.mishap, outages
+        with _noting(failures), _meanwhile(running, *tasks):
             assert running.wait_for_end_of_run(), "the bench did not finish its run"
         if not plan.loses_history:
             with _noting(failures), processes(per_core=2) as pool:
@@ -115,6 +145,9 @@ def run(
     if not plan.is_beyond_f:
         with _noting(failures):
             told = json.loads((folder / "bench.json").read_text())["failures"]
+            kills = [it for it in told if re.match(KILLED, it)]
+            if outages and len(kills) <= outages.unexpected_kills:
+                told = [it for it in told if it not in kills]
             for failure in told:
                 # A late generator spoils the latencies, and none of the checks.
                 is_late = failure.startswith("the generator fell behind")

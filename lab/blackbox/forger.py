@@ -100,9 +100,17 @@ class Forger:
     def add_fetched(self, url: str, body: bytes | None, answer: bytes, suffix: str = ".probe"):
         self.add(Kind.FETCHED, client.fetched(now_us(), url, body, 200, answer), suffix)
 
-    def endorse(self, heading: bytes, guardian: int) -> bytes:
-        digest = H("checkpoint-heading", self.federation.id + heading)
+    def endorse(self, value: bytes, guardian: int, purpose: str = "checkpoint-heading") -> bytes:
+        digest = H(purpose, self.federation.id + value)
         return self.keys[guardian].sign(to_sign(digest)).signature
+
+    def amend(self, change: bytes) -> bytes:
+        """Gives the record one amendment, and returns its id."""
+        amendment = self.federation.id + listed([change])
+        id = H("amendment", amendment)
+        signers = [bytes([it]) + self.endorse(id, it, "endorsement") for it in range(5)]
+        (self.part.folder / "amendments.bin").write_bytes(listed([amendment + listed(signers)]))
+        return id
 
     def add_false_checkpoint(self, guardian: int, lie: bytes, truth: bytes, others: list[int]):
         signers = listed([bytes([it]) + self.endorse(truth, it) for it in others])

@@ -4,6 +4,7 @@ import json
 import math
 import os
 import signal
+import time
 import tomllib
 from pathlib import Path
 from threading import Event
@@ -17,7 +18,8 @@ from outside.member import Member
 from outside.record import Kind, Writer, now_us
 from outside.wire import U64
 
-HALT_S_MAX = 40
+EXPLAINED_S_MAX = 40
+CLOSED_PHASES = "waiting", "recovering", "halted"
 DISK_FAULTS = "wipe_disk", "stale_disk", "rot", "behind"
 
 
@@ -45,22 +47,19 @@ def leak_keys(ended: Event, bench: Bench, at_s: int):
         Member(federation, Client(writer, client.gateways(part))).overdraw(mint_key)
 
 
-def expect_halt(ended: Event, bench: Bench, from_s: int):
-    """All guardians must halt, say so, and answer nobody for the rest of the run."""
+def expect_closed(ended: Event, bench: Bench, from_s: int):
+    """No guardian may answer anybody from this second on, and each must soon say why."""
     urls = bench.part.federation.urls
     ended.wait(from_s)
-    for waited_s in range(HALT_S_MAX):
-        if all(_is_halted(url) for url in urls):
-            print(f"all had halted {waited_s} s after second {from_s}")
-            break
-        ended.wait(1)
-    else:
-        raise AssertionError(f"not all guardians halted within {HALT_S_MAX} s")
+    deadline, unexplained = time.monotonic() + EXPLAINED_S_MAX, urls
     while not ended.wait(0.2):
         for url in urls:
-            assert client.call(f"{url}/ready")[0] != 200, f"{url} is ready after a halt"
+            assert client.call(f"{url}/ready")[0] != 200, f"{url} is ready on an old folder"
             status, report = client.call(f"{url}/report/{'0' * 64}")
-            assert status != 200 or report[-65] == 1, f"{url} does not report its halt"
+            assert status != 200 or report[-65] == 1, f"{url} reports, and not a halt"
+        unexplained = [url for url in unexplained if not _says_why_closed(url)]
+        assert not unexplained or time.monotonic() < deadline, f"{unexplained} do not say why"
+    assert not unexplained, f"{unexplained} do not say why"
 
 
 def note_harmed_disks(ended: Event, bench: Bench, workload: Path):
@@ -87,9 +86,9 @@ def weigh_logs(ended: Event, bench: Bench):
     print(f"largest ordering log: {largest / 1e6:.0f} MB")
 
 
-def _is_halted(url: str) -> bool:
+def _says_why_closed(url: str) -> bool:
     status, answer = client.call(f"{url}/status", timeout_s=1)
-    return status == 200 and "halted" in json.loads(answer)["phase"]
+    return status == 200 and any(it in json.loads(answer)["phase"] for it in CLOSED_PHASES)
 
 
 def _secret(key_file: bytes, public: str) -> Scalar:

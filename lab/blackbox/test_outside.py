@@ -12,6 +12,7 @@ from nacl.signing import SigningKey
 
 from forger import CHEAT, HONEST, Forger, acceptance
 from outside import bench, client, probe
+from outside.amendments import ACTIVATE
 from outside.digest import digest
 from outside.judge import Verdict, judge
 from outside.record import Kind, now_us
@@ -28,6 +29,9 @@ MAY_HAVE_NO_CASE = (
     "emptied or rolled back",
     "no room",
     "(204)",
+    "(205)",
+    "its place in the signed heads",
+    "until its retirement",
 )
 
 
@@ -174,6 +178,16 @@ class DoctoredRecord(unittest.TestCase):
         self.assertEqual(self.breaches("calls a keyset closed"), 1)
         self.assertEqual(self.breaches("only a closed keyset refuses"), 2)
 
+    def test_an_amendment_is_in_no_head_and_a_keyset_is_called_retired(self) -> None:
+        self.forger.amend(bytes([ACTIVATE]) + self.request.summary.terms.keyset)
+        self.forger.add_outcome(b"\1" + self.forger.loser.id + bytes([205]))
+        self.assert_broken("its place in the signed heads", "(205)")
+
+    def test_a_keyset_gives_notes_before_its_activation(self) -> None:
+        id = self.forger.amend(bytes([ACTIVATE]) + self.request.summary.terms.keyset)
+        self.forger.replace_history([self.reissue], [b"\0" + self.reissue.id, b"\3" + id])
+        self.assert_broken("from its activation")
+
     def test_4_more_is_spent_than_was_outstanding(self):
         opening = self.forger.part.folder / "opening.bin"
         opening.write_bytes(opening.read_bytes()[:-8] + U64(0))
@@ -283,24 +297,43 @@ class DoctoredRecord(unittest.TestCase):
         )
         self.assert_broken("whose disk was emptied", "says that it has lost its disk if")
 
-    def test_a_false_alarm_with_a_sound_disk_and_after_a_recovery(self):
-        def raise_alarm():
-            url = f"{self.forger.federation.urls[HONEST]}/status"
-            for lost_disk in False, True:
-                status = {"phase": "live", "lost_disk": lost_disk}
-                status |= {"height": 0, "certified_epoch": 0}
-                self.forger.add_fetched(url, None, json.dumps(status).encode(), ".watch")
+    def raise_alarm(self) -> int:
+        """Has an honest guardian say that its disk is lost. Returns all false alarms so far."""
+        url = f"{self.forger.federation.urls[HONEST]}/status"
+        for lost_disk in False, True:
+            status = {"phase": "live", "lost_disk": lost_disk, "height": 0, "certified_epoch": 0}
+            self.forger.add_fetched(url, None, json.dumps(status).encode(), ".watch")
+        return self.breaches("only if that was harmed")
 
-        rule = "only if that was harmed"
-        raise_alarm()
-        self.assertEqual(self.breaches(rule), 1)
+    def plan_harm(self) -> None:
         late_us = min(it.time_us for it in self.forger.events if it.kind == Kind.SENT)
         self.forger.add(Kind.HARMED_DISK, bytes([HONEST]) + U64(now_us() - late_us) * 2, ".watch")
-        raise_alarm()
-        self.assertEqual(self.breaches(rule), 1)
+
+    def serve(self) -> None:
         self.forger.add_report(self.forger.end + 1000, 0, suffix=".watch")
-        raise_alarm()
-        self.assertEqual(self.breaches(rule), 2)
+
+    def stop(self) -> None:
+        url = f"{self.forger.federation.urls[HONEST]}/report/{'0' * 64}"
+        self.forger.add(Kind.FETCHED, client.fetched(now_us(), url, None, 503, b""), ".watch")
+
+    def test_a_false_alarm_with_a_sound_disk_and_after_a_recovery(self) -> None:
+        self.assertEqual(self.raise_alarm(), 1)
+        self.plan_harm()
+        self.assertEqual(self.raise_alarm(), 1)
+        self.serve()
+        self.assertEqual(self.raise_alarm(), 2)
+
+    def test_a_late_fault_excuses_only_the_alarm_after_the_next_stop(self) -> None:
+        self.serve()
+        self.plan_harm()
+        for false_alarms in 0, 1:
+            self.serve()
+            self.stop()
+            self.assertEqual(self.raise_alarm(), false_alarms)
+        self.plan_harm()
+        self.serve()
+        self.stop()
+        self.assertEqual(self.raise_alarm(), 2)
 
     def test_a_halt_and_a_log_that_outgrows_its_window(self):
         url = self.forger.federation.urls[HONEST]

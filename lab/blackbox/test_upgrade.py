@@ -6,19 +6,20 @@ import shutil
 import tarfile
 import tempfile
 import unittest
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from upgrade.make import FATES, FUNDS
 from upgrade.mint import GATEWAY, GUARDIANS, RESERVE, Mint, together, until
-from upgrade.wallets import FIXTURES, Wallet, bundle
+from upgrade.wallets import FIXTURES, SPENT, Wallet, bundle, finish, redeem_all
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = Path(os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint"))
 # What each member has gained once every payment has arrived, by the first word of its name.
 GAINS = {"payer": -19, "payee": 31, "lock": -8, "receive": 1, "accept": 1}
-SPENT = 201
 
 
 class Upgrade(unittest.TestCase):
@@ -33,17 +34,53 @@ class Upgrade(unittest.TestCase):
 
     def test_a_mint_of_977a911_pays_every_member_exactly_once(self) -> None:
         mint = self.unpack("977a911")
-        tokens = json.loads((mint.folder / "tokens.json").read_text())
         library = bundle(ROOT / "web", mint.folder)
-        wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
         purses = {name: Wallet.web(mint, name, library) for name in members(mint, "purses")}
-        self.assertEqual((len(wallets), len(purses)), (19, 14))
+        self.assertEqual(len(purses), 14)
+        self.pay_every_member(mint, purses, start_five)
+
+    def test_a_converted_mint_of_4fccf01_pays_every_member_exactly_once(self) -> None:
+        self.pay_every_member(self.unpack("4fccf01"), {}, convert_and_restart)
+
+    def test_a_conversion_bears_damage_and_refuses_what_could_lose_receipts(self) -> None:
+        mint = self.unpack("4fccf01")
+        mint.start_reserve()
+        old = set_aside(mint)
+        signature = convert(mint, 0, old)
+        shutil.copytree(mint.folder / old[6], mint.folder / "copy")
+        for arguments, why in [
+            ([*old[3:], "copy"], "only 2 of these folders hold block"),
+            ([*old[:4], f"./{old[0]}"], "folders of 5 guardians"),
+            ([*old, "keys"], "no data folder of this mint"),
+            ([*old, f"--signatures={'00' * 64}"], "signs another ledger"),
+        ]:
+            with self.assertRaisesRegex(AssertionError, why):
+                convert(mint, 1, arguments)
+
+        for file in (mint.folder / old[2]).glob("ordering-log/*"):
+            rotten = bytearray(file.read_bytes())
+            rotten[4100] ^= 1
+            file.write_bytes(rotten)
+        self.assertEqual(convert(mint, 0, old[2:]), signature)
+        for file in (mint.folder / old[0]).glob("*/*"):
+            file.write_bytes(file.read_bytes()[:4200].ljust(file.stat().st_size, b"x"))
+        self.assertEqual(convert(mint, 0, old), signature)
+        for file in mint.folder.glob("old-*/segments/*"):
+            file.write_bytes(file.read_bytes()[:-1] + b"?")
+        with self.assertRaisesRegex(AssertionError, "no folder has a sound copy"):
+            convert(mint, 1, old)
+
+    def pay_every_member(
+        self, mint: Mint, purses: dict[str, Wallet], reopen: Callable[[Mint], None]
+    ) -> None:
+        tokens = json.loads((mint.folder / "tokens.json").read_text())
+        wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
+        self.assertEqual(len(wallets), 19)
         shutil.copytree(mint.folder / "wallets/busy-0", mint.folder / "wallets/backup")
 
         mint.start_reserve()
         payouts_before = payouts(mint)
-        for number in range(5):
-            mint.start_guardian(number)
+        reopen(mint)
         mint.await_ready(range(5))
         # Its wallet never saw the receipt, so only the guardians can have this payout made.
         until("the old payout is made", lambda: payouts(mint) > payouts_before)
@@ -64,13 +101,16 @@ class Upgrade(unittest.TestCase):
 
         wallets["payee"]("receive", tokens["wallets"]["unclaimed"])
         wallets["payee"]("recover", tokens["wallets"]["locked"])
-        for kind in ("unclaimed", "locked"):
-            purses["payee"]("receive", tokens["purses"][kind])
-        for payer in (f"lock-{fate}" for fate in FATES):
+        lockers = [f"lock-{fate}" for fate in FATES]
+        for payer in lockers:
             number = the_lock(wallets[payer]("history"))["number"]
             wallets["payee"]("recover", wallets[payer]("token", number)["token"])
-            purses["payee"]("receive", the_lock(purses[payer]("overview"))["token"])
-        finish_in_web(purses["payee"])
+        if purses:
+            for kind in ("unclaimed", "locked"):
+                purses["payee"]("receive", tokens["purses"][kind])
+            for payer in lockers:
+                purses["payee"]("receive", the_lock(purses[payer]("overview"))["token"])
+            finish_in_web(purses["payee"])
         for busy in (wallets[f"busy-{number}"] for number in range(4)):
             for operation in busy("history")["operations"]:
                 if operation["status"] == "unclaimed":
@@ -95,31 +135,78 @@ class Upgrade(unittest.TestCase):
         proofs = [mint.get(GATEWAY, "/proofs"), *(mint.page(it, "/proofs") for it in GUARDIANS)]
         self.assertEqual(set(proofs), {b"[]"})
 
-    def test_the_keys_reserve_and_wallets_of_4fccf01_open(self) -> None:
-        mint = self.unpack("4fccf01")
+    def test_a_mint_of_977a911_rotates_and_moves_its_reserve(self) -> None:
+        mint = self.unpack("977a911")
         mint.start_reserve()
-        for number in GUARDIANS:
-            shutil.rmtree(mint.folder / f"data/guardian-{number}")
-            mint.start_guardian(number)
-        until("all serve", lambda: all(mint.page(it, "/federation") for it in GUARDIANS))
+        start_five(mint)
+        mint.await_ready(range(5))
+        mint.start_gateway()
         invite = mint.invite(mint.first_port + GATEWAY)
 
-        for name, spendable, at_reserve in [("payer", 31, 50), ("payee", 51, 52)]:
-            wallet = Wallet.command_line(mint, name)
-            balance = wallet("balance", "--offline")["balance"]
-            self.assertEqual(balance["spendable"], spendable)
-            wallet("--direct", "join", invite)
-            self.assertEqual(wallet("account")["amount"], at_reserve)
-        for name in members(mint, "wallets"):
-            if name.endswith(tuple(FATES)):
-                unfinished = Wallet.command_line(mint, name)("balance", "--offline")["unfinished"]
-                kind = name.split("-")[0].replace("accept", "receive")
-                self.assertEqual([operation["kind"] for operation in unfinished], [kind], name)
+        moved = mint.address(RESERVE + 10)
+        order = ["--rotate-keys", "--notice=0s", "--overlap=0s", f"--reserve-url=http://{moved}"]
+        propose = partial(mint.run, "amend", "propose", *order, f"--federation={mint.federation}")
+        together(partial(propose, f"--keys=keys/guardian-{number}") for number in range(5))
+        until("the first keys are retired", lambda: mint.get(GATEWAY, "/amendments/4"))
+        mint.kill("reserve")
+        options = ["--data=data/reserve", f"--listen={moved}", f"--mint={mint.federation}"]
+        mint.start("reserve", "reserve", *options)
+
+        # Their requests were signed by that release, for keys that are now retired.
+        names = [f"{kind}-{fate}" for kind in ("deposit", "redeem") for fate in FATES]
+        wallets = [Wallet.command_line(mint, name) for name in names]
+        together(partial(wallet, "join", invite) for wallet in wallets)
+        together(partial(finish, wallet) for wallet in wallets)
+        paid = together(partial(redeem_all, wallet) for wallet in wallets)
+        self.assertEqual(paid, [FUNDS] * len(names))
+
+        payee, restored = (Wallet.command_line(mint, name) for name in ("payee", "restored"))
+        had = payee("balance", "--offline")["balance"]["unconfirmed"]
+        found = restored("restore", invite, given=payee("words")["words"])["balance"]["spendable"]
+        self.assertEqual((found, had > 0), (had, True))
+        self.assertIn("fully backed", mint.run("audit", "--timeout=120", invite))
 
     def assert_spent(self, wallet: Wallet, tokens: list[str]) -> None:
         for token in tokens:
             status, printed = wallet.attempt("receive", token)
             self.assertEqual((status, printed.get("error", {}).get("code")), (1, SPENT), printed)
+
+
+def start_five(mint: Mint) -> None:
+    for number in range(5):
+        mint.start_guardian(number)
+
+
+def convert_and_restart(mint: Mint) -> None:
+    """Five operators follow the guide. The other two are left with empty folders."""
+    old = set_aside(mint)
+    signatures = ",".join(convert(mint, number, old) for number in range(5))
+    for number in range(5):
+        convert(mint, number, [*old, f"--signatures={signatures}"])
+    start_five(mint)
+    until("five have sealed", lambda: all(map(partial(approves_restart, mint), range(5))))
+
+
+def set_aside(mint: Mint) -> list[str]:
+    for number in GUARDIANS:
+        (mint.folder / f"data/guardian-{number}").rename(mint.folder / f"old-{number}")
+    return [f"old-{number}" for number in GUARDIANS]
+
+
+def convert(mint: Mint, number: int, arguments: list[str]) -> str:
+    said = recover(mint, number, "convert", f"--into=data/guardian-{number}", *arguments)
+    return said.partition("Your signature:")[2].split()[0]
+
+
+def approves_restart(mint: Mint, number: int) -> bool:
+    with suppress(AssertionError):
+        return bool(recover(mint, number, "restart", "0", "--without=5,6"))
+    return False
+
+
+def recover(mint: Mint, number: int, *words: str) -> str:
+    files = [f"--federation={mint.federation}", f"--keys=keys/guardian-{number}"]
+    return mint.run("recover", *words, *files)
 
 
 def members(mint: Mint, kind: str) -> list[str]:
@@ -136,28 +223,12 @@ def the_lock(history: Any) -> Any:
     return lock
 
 
-def finish(wallet: Wallet) -> None:
-    def is_finished() -> bool:
-        status, printed = wallet.attempt("check")
-        assert status in (0, 3), f"{wallet.command[2]}: {printed}"
-        return status == 0
-
-    until(f"{wallet.command[2]} has nothing pending", is_finished)
-
-
 def finish_in_web(purse: Wallet) -> None:
     def is_finished() -> bool:
         purse("resume")
         return all(it["status"] != "pending" for it in purse("overview")["operations"])
 
     until(f"{purse.command[2]} has nothing pending", is_finished)
-
-
-def redeem_all(wallet: Wallet) -> int:
-    """Returns what the member then has at the reserve."""
-    wallet.attempt("redeem", wallet("balance")["balance"]["spendable"])
-    finish(wallet)
-    return int(until("the reserve answers", lambda: wallet("account")["amount"]))
 
 
 def redeem_all_in_web(purse: Wallet) -> int:

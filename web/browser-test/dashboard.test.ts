@@ -11,13 +11,29 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
   suite.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1000, height: 760 } });
   page.setDefaultTimeout(PATIENCE_MS);
-  await page.goto(mint.node("guardian-0").url);
+  await page.goto(await mint.dashboard("guardian-0"));
   const row = page.locator('#guardians [data-guardian="2"]');
   await row.getByText("up", { exact: true }).waitFor();
   await page.getByText("the reserve held 0, and the mint owed 0.").waitFor();
+  await page
+    .locator('#links [data-link="2"]')
+    .getByText(/\(source \w+\)/)
+    .waitFor();
+  await page
+    .locator('#links [data-link="2"]')
+    .getByText(/^TCP, \d+ ms/)
+    .first()
+    .waitFor();
+  await page.getByText(/^free of [\d,.]+ GB/).waitFor();
+  await page.getByText(/^in use of [\d,.]+ GB/).waitFor();
+  await page
+    .locator("#invite")
+    .getByText(/^hminvite1/)
+    .waitFor();
 
   process.kill(mint.node("guardian-2").pid, "SIGKILL");
   await row.getByText("down", { exact: true }).waitFor();
+  await page.locator("#down").getByText("guardian-2").waitFor();
   await photograph(page, "dashboard-killed");
 
   // It comes back with its keys and its disk, and lies about every share.

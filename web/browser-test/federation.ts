@@ -11,7 +11,8 @@ import { serveWallet, type Site } from "./site.ts";
 
 /** It is there to end a hang, not to judge speed. */
 export const PATIENCE_MS = 300_000;
-const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
+const LINKS_PER_ROTATION = 4;
+export const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
 
 export class LocalFederation {
   readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));
@@ -58,39 +59,52 @@ export class LocalFederation {
     return { url: url!, pid: Number(pid) };
   }
 
+  /** The link that opens a guardian's dashboard. */
+  async dashboard(name: string): Promise<string> {
+    return (await promisify(execFile)(PROGRAM, ["status", "--link", this.node(name).url])).stdout;
+  }
+
+  /** Runs a command to its end, and returns what it printed. */
+  async run(...command: string[]): Promise<string> {
+    return (await promisify(execFile)(PROGRAM, command, { cwd: this.folder })).stdout;
+  }
+
   /** Runs `harbormint wallet` for a member, and returns what it printed. */
-  async wallet(member: string, ...command: string[]): Promise<string> {
+  wallet(member: string, ...command: string[]): Promise<string> {
+    return this.walletReading("", member, ...command);
+  }
+
+  /** The same, with this on its standard input. */
+  async walletReading(input: string, member: string, ...command: string[]): Promise<string> {
     const all = ["wallet", "--folder", member, "--timeout", String(PATIENCE_MS / 1000), ...command];
-    return (await promisify(execFile)(PROGRAM, all, { cwd: this.folder })).stdout;
+    const running = promisify(execFile)(PROGRAM, all, { cwd: this.folder });
+    if (input) running.child.stdin!.end(input);
+    return (await running).stdout;
   }
 
   /** Three of the four operators carry an amendment with these options of `propose`. */
   async amend(...options: string[]): Promise<void> {
-    const as = async (guardian: number, ...command: string[]) => {
+    const as = (guardian: number, ...command: string[]) => {
       const keys = join(this.folder, this.#name, "keys", `guardian-${guardian}`);
-      return (await promisify(execFile)(PROGRAM, ["amend", "--keys", keys, ...command])).stdout;
+      return this.run("amend", "--keys", keys, ...command);
     };
-    const id = /[0-9a-f]{8,}/.exec(await as(0, "propose", ...options))![0];
+    const id = /amend approve (\w+)/.exec(await as(0, "propose", ...options))![1]!;
     for (const guardian of [1, 2]) await as(guardian, "approve", id);
+  }
+
+  /** Replaces the keys, and waits until the gateway shows the old ones retired. */
+  async rotate(...options: string[]): Promise<void> {
+    const has = async (link: number) =>
+      (await fetch(`${this.node("gateway-0").url}/amendments/${link}`)).ok;
+    let count = 0;
+    while (await has(count + 1)) count++;
+    await this.amend("--rotate-keys", "--notice", "3s", "--overlap", "0s", ...options);
+    await until(() => has(count + LINKS_PER_ROTATION));
   }
 
   /** Makes a member's command-line wallet from 12 words. */
   async restore(member: string, words: string): Promise<void> {
-    const running = promisify(execFile)(
-      PROGRAM,
-      [
-        "wallet",
-        "--folder",
-        member,
-        "--timeout",
-        String(PATIENCE_MS / 1000),
-        "restore",
-        this.invite,
-      ],
-      { cwd: this.folder },
-    );
-    running.child.stdin!.end(words);
-    await running;
+    await this.walletReading(words, member, "restore", this.invite);
   }
 
   /** Starts a process that ends when this one does. */
@@ -98,8 +112,8 @@ export class LocalFederation {
     const program = command[0] === "cheat" ? `${PROGRAM}-lab` : PROGRAM;
     const child = spawn(program, [...command, "--tethered"], {
       cwd: this.folder,
-      stdio: ["pipe", "pipe", "inherit"],
     });
+    child.stderr.on("data", (text) => process.stderr.write(text));
     this.#children.push(child);
     return child;
   }

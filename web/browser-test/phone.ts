@@ -2,11 +2,11 @@
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { chromium, type Browser, type Page } from "playwright-core";
+import { chromium, type Browser, type Locator, type Page } from "playwright-core";
 import type { Purse } from "../core/index.ts";
 import { PATIENCE_MS, until } from "./federation.ts";
 
-export function launch(): Promise<Browser> {
+export function launch(host = "127.0.0.1", ...flags: string[]): Promise<Browser> {
   const folders = (process.env["PATH"] ?? "").split(delimiter);
   const paths = ["chromium", "chromium-browser", "google-chrome"].flatMap((name) =>
     folders.map((folder) => join(folder, name)),
@@ -17,7 +17,8 @@ export function launch(): Promise<Browser> {
   const args = [
     "--disable-gpu",
     "--disable-quic",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    `--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE ${host}`,
+    ...flags,
   ];
   return chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
 }
@@ -205,7 +206,7 @@ export class Phone {
   }
 
   /** Points the camera at another phone's QR code. It is given pictures of that screen, and no text. */
-  async scan(other: Phone): Promise<void> {
+  async scan(other: Phone, code?: Locator): Promise<void> {
     const camera = await this.page.evaluateHandle(() => {
       const canvas = Object.assign(document.createElement("canvas"), { width: 800, height: 800 });
       navigator.mediaDevices.getUserMedia = async () => canvas.captureStream();
@@ -216,11 +217,13 @@ export class Phone {
     await viewfinder.waitFor();
     await until(async () => {
       const picture = await other.page.screenshot({
-        clip: { x: 0, y: 120, width: 390, height: 440 },
+        clip: (await code?.boundingBox()) ?? { x: 0, y: 120, width: 390, height: 440 },
       });
       await camera.evaluate(async (context, base64) => {
         const bytes = Uint8Array.from(atob(base64), (letter) => letter.charCodeAt(0));
-        context.drawImage(await createImageBitmap(new Blob([bytes])), 45, 0, 709, 800);
+        const image = await createImageBitmap(new Blob([bytes]));
+        // If it were stretched, one dense code in fifty would never be read.
+        context.drawImage(image, 45, 0, 709, (709 * image.height) / image.width);
       }, picture.toString("base64"));
       return !(await viewfinder.isVisible());
     });

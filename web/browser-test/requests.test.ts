@@ -129,6 +129,8 @@ test("payment requests", async (suite) => {
     await ada.sees("We close <b>in May</b>.");
     await photograph(ada.page, "closing");
     await ada.go("Deposit");
+    // This comes late, and moves the button below it.
+    await ada.sees(/of play money$/);
     await ada.type("Amount", "1");
     await ada.press("Deposit");
     await ada.sees(/^This mint is closing, and takes no more deposits/);

@@ -1,8 +1,8 @@
-// Times the library's calls against a running mint, in a wallet with a short past and in one with a long one.
+// Times the library's calls against a running mint that has rotated once, in wallets with a short and a long past.
 // `npm run time:calls -- 100 100000` names the lengths.
 
 import { join } from "node:path";
-import { MemoryStore, Wallet, type Purse } from "../core/index.ts";
+import { MemoryStore, verifyProof, Wallet, type Purse } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
 import { lengthened, storeWhole } from "../test/long-life.ts";
 import { LocalFederation } from "./federation.ts";
@@ -10,6 +10,7 @@ import { LocalFederation } from "./federation.ts";
 const ROUNDS = 7;
 const mint = new LocalFederation();
 await mint.start();
+await mint.rotate();
 const other = await funded(new MemoryStore());
 const table: Record<string, Record<string, number>> = {};
 for (const count of process.argv.slice(2).map(Number)) {
@@ -41,7 +42,30 @@ for (const count of process.argv.slice(2).map(Number)) {
     await timed("overview", () => wallet.overview());
     await timed("history", () => wallet.history({ before: 100 }));
     await timed("backup", () => wallet.backup());
+    await timed("confirmBackup", () => wallet.confirmBackup());
+    await timed("uses", () => wallet.uses(mint.invite));
+    await timed("join", () => Wallet.join(store, mint.invite));
+    await timed("faucet", () => wallet.faucet(740n));
+    await timed("reserveTerms", () => wallet.reserveTerms());
+    await timed("reserveBalance", () => wallet.reserveBalance());
+    await timed("checkOvertaken", () => wallet.checkOvertaken());
+    await timed("quoteReissue", () => wallet.quoteReissue());
+
+    const asked = other.request({ amount: 740n });
+    await timed("quoteRequest", () => wallet.quoteRequest(asked));
+    const { proof } = await timed("pay", () => wallet.pay(asked));
+    await timed("verifyProof", async () => verifyProof(wallet.mint, proof!));
+    const wish = { amount: 740n, deliverTo: "https://shop.example" };
+    const request = await timed("request", async () => wallet.request(wish));
+    const delivery = { request, token: (await other.send(740n)).token! };
+    await timed("quoteToken", () => wallet.quoteToken(delivery.token));
+    await timed("takeDelivery", () => wallet.takeDelivery(delivery));
+    const locked = await other.pay(wallet.request({ amount: 740n }));
+    await timed("recover", () => wallet.recover(locked.token!));
+    const update = await timed("mintUpdate", async () => wallet.mintUpdate());
+    await timed("takeUpdate", () => wallet.takeUpdate(update!));
   }
+  await timed("restore", async () => (await Wallet.open(store))!.restore());
   for (const [name, all] of times)
     (table[name] ??= {})[count] = Math.round(all.sort((a, b) => a - b)[all.length >> 1]!);
   await store.close();

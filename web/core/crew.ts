@@ -1,5 +1,6 @@
 // Who does the curve arithmetic. A restore has many seconds of it, which a crew can share among cores.
 
+import { verifyKeyed } from "./protocol/notes.ts";
 import { blindAll, serialsOf, unblindAll } from "./protocol/outputs.ts";
 import {
   readCheck,
@@ -28,6 +29,7 @@ export const JOBS = {
   serialsOf,
   signAll,
   unblindAll,
+  verifyKeyed,
   verifyReceipt,
 };
 export type Job = keyof typeof JOBS;

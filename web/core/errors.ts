@@ -14,6 +14,7 @@ export const Code = {
   tagUsed: 202,
   keysetClosed: 203,
   overdraft: 204,
+  keysetRetired: 205,
   payoutsBacklogged: 303,
   paused: 304,
   insufficientFunds: 602,
@@ -76,6 +77,10 @@ export const DELAYS = {
     "The reserve has lost part of its records. Deposits and redemptions wait until the operators mend that. Payments still work.",
   [Code.noFunds]: "Your account at the reserve is empty. This is made as soon as it holds enough.",
 };
+
+export function isSilence(error: unknown): boolean {
+  return error instanceof Problem && error.code === Code.noAnswer;
+}
 
 /** Guards a conclusion drawn from what another party sent. */
 export function believe(condition: unknown, what: string): asserts condition {

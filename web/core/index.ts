@@ -5,7 +5,7 @@
 
 export { BrowserCrew, serveJobs } from "./browser-crew.ts";
 export type { Crew } from "./crew.ts";
-export { Code, DELAYS, Problem } from "./errors.ts";
+export { Code, DELAYS, isSilence, Problem } from "./errors.ts";
 export type { Connection } from "./net/http.ts";
 export type { WindDown } from "./protocol/amendments.ts";
 export type { Federation } from "./protocol/federation.ts";

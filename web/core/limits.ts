@@ -15,6 +15,7 @@ export const TIME_S_MAX = 253_402_300_799n;
 export const DELIVERED_NOTES_MAX = 128;
 export const DECIMALS_MAX = 9;
 export const CHANGES_MAX = 16;
+export const NOTICE_S_MIN = 3;
 export const LINE_BYTES_MAX = 4096;
 
 // Shared by all wallets, so that any of them can restore what another wrote.
@@ -57,6 +58,9 @@ export const COLLECTIONS_AT_ONCE_MAX = 32;
 /** Of those that wait for the same party. */
 export const OPERATIONS_AT_ONCE_MAX = 8;
 export const CREW_WORKERS_MAX = 16;
+/** More would only wait for the thread that keeps the purse. */
+export const NODE_WORKERS_MAX = 8;
+export const SOUND_KEYS_MAX = 4096;
 /** Fewer are not worth a job of their own. */
 export const PART_NOTES_MIN = 8;
 export const PART_KEYS_MIN = 200;

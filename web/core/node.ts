@@ -1,8 +1,8 @@
-// What the library has only for Node. Importing this also moves the curve arithmetic to WebAssembly.
+// What the library has only for Node. Importing this also makes the arithmetic quicker.
 
-import { useCurve } from "./protocol/curve.ts";
-import { loadWasmCurve } from "./protocol/wasm-curve.ts";
+import { useNodeArithmetic } from "./node-arithmetic.ts";
 
+export { NodeCrew } from "./node-crew.ts";
 export { NodeStore } from "./node-store.ts";
 
-useCurve(await loadWasmCurve());
+await useNodeArithmetic();

@@ -7,13 +7,13 @@ import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import { Wallet } from "harbormint-web";
-import { NodeStore } from "harbormint-web/node";
+import { NodeCrew, NodeStore } from "harbormint-web/node";
 
 const BODY_BYTES_MAX = 64 * 1024;
 
 const [folder, invite, port] = process.argv.slice(2);
-const store = new NodeStore(folder);
-const wallet = (await Wallet.open(store)) ?? (await Wallet.join(store, invite));
+const [store, options] = [new NodeStore(folder), { crew: new NodeCrew() }];
+const wallet = (await Wallet.open(store, options)) ?? (await Wallet.join(store, invite, options));
 setInterval(() => wallet.resume().catch(console.error), 3000);
 
 const server = createServer((request, response) => {

@@ -3,10 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { InviteText } from "../core/index.ts";
-import { amendmentId, endorsed, Link, type Amendment } from "../core/protocol/amendments.ts";
-import { sign } from "../core/protocol/signing.ts";
+import { amendmentId, type Amendment } from "../core/protocol/amendments.ts";
 import { repeated } from "./example.ts";
-import { GUARDIAN_SECRETS } from "./memory-mint.ts";
 import { SILENCE, Simulation, SOUND } from "./simulation.ts";
 
 test("it turns to new addresses, in every tab and in its backup", async (t) => {
@@ -25,7 +23,7 @@ test("it turns to new addresses, in every tab and in its backup", async (t) => {
     previous: amendmentId(first),
     changes: [{ kind: "moveReserve", value: "https://vault" }],
   };
-  world.mint.links.push(link(world, first), link(world, second));
+  world.mint.links.push(world.mint.link(first), world.mint.link(second));
   await world.run(phone.wallet.checkOvertaken());
   const { invite } = await phone.wallet.backup();
   assert.deepEqual(InviteText.parse(invite).gateways, ["https://second", "https://third"]);
@@ -42,12 +40,12 @@ test("it takes no link that is short of signers, forged or of another chain", as
   const phone = await world.member(100n);
   const changes = [{ kind: "windDown", value: { notice: "Goodbye", successor: null } } as const];
   const amendment = { previous: world.mint.federation.id, changes };
-  const forged = link(world, amendment);
+  const forged = world.mint.link(amendment);
   forged[forged.length - 10]! ^= 1;
   for (const bad of [
-    link(world, amendment, [0, 1]),
-    link(world, amendment, [0, 1, 1]),
-    link(world, { previous: repeated("09"), changes }),
+    world.mint.link(amendment, [0, 1]),
+    world.mint.link(amendment, [0, 1, 1]),
+    world.mint.link({ previous: repeated("09"), changes }),
     forged,
   ]) {
     world.mint.links[0] = bad;
@@ -56,17 +54,23 @@ test("it takes no link that is short of signers, forged or of another chain", as
   }
 
   // The second gateway has the true one.
-  world.mint.links[0] = link(world, amendment);
+  world.mint.links[0] = world.mint.link(amendment);
   phone.network = async (call) => (call.url === "first/amendments/1" ? forged : SOUND(call));
   await assert.rejects(world.run(phone.wallet.deposit(5n)), { code: 608 });
   assert.equal((await phone.wallet.overview()).windDown?.notice, "Goodbye");
 });
 
-function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): Uint8Array {
-  const digest = endorsed(mint.federation, amendment);
-  const endorsements = signers.map((guardian) => ({
-    guardian,
-    signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
-  }));
-  return Link.write({ amendment, endorsements });
-}
+test("a page on HTTPS says that its browser blocks a reserve without it", async (t) => {
+  const world = new Simulation(t);
+  Object.assign(globalThis, { location: new URL("https://wallet.example") });
+  t.after(() => Reflect.deleteProperty(globalThis, "location"));
+  const phone = await world.member();
+  assert.equal((await phone.wallet.overview()).blocked, undefined);
+  const changes = [{ kind: "moveReserve", value: "http://vault.example" } as const];
+  world.mint.links.push(world.mint.link({ previous: world.mint.federation.id, changes }));
+  await world.run(phone.wallet.checkOvertaken());
+  const message = /vault.example is not encrypted/;
+  assert.match((await phone.wallet.overview()).blocked!, message);
+  phone.network = () => SILENCE;
+  await assert.rejects(world.run(phone.wallet.reserveBalance()), { code: 721, message });
+});

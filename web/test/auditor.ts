@@ -148,7 +148,10 @@ export class Auditor {
       isTrue((operation.seenSpent ?? 0n) <= ours + others && lost <= others);
       if (status === "takenBack") isTrue(ours === amount - lost);
     } else if (kind !== "overtaken" && status !== "pending" && this.#inputs.get(name)!.length > 0) {
-      const isRefused = this.mint.isClosed && [203, 204].includes(operation.problem?.code ?? 0);
+      const code = operation.problem?.code ?? 0;
+      const isRefused = this.mint.isClosed
+        ? [203, 204].includes(code)
+        : this.mint.federation.hasRotated && kind === "change" && code === 205;
       isTrue(status === "done" ? ours === amount - lost : ours === 0n && (lost > 0n || isRefused));
       isTrue(lost <= others);
     }

@@ -65,3 +65,15 @@ test("a copy that receives its original's token does not count that money twice"
   const sum = operations.reduce((sum, it) => sum + wordingOf(it).change, 0n);
   assert.equal(sum, balance.spendable);
 });
+
+test("a wallet that was put back says that a restore brings back its change, and one does", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(1000n);
+  const backup = await world.copyOf(phone);
+  await world.run(phone.wallet.redeem(300n));
+  await world.run(backup.wallet.redeem(300n));
+  const failed = (await backup.wallet.history()).at(-1)!;
+  assert.match(failed.problem!.message, /restore brings back the change/);
+  await world.run(backup.wallet.restore());
+  assert.equal(await backup.spendable(), 700n);
+});

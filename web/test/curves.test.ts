@@ -18,7 +18,7 @@ const hex = (value: bigint) => value.toString(16).padStart(96, "0");
 function signed(denomination: number): Note {
   const serial = random32();
   const signature = G1.fromAffine(PLAIN_CURVE.hash(serial)).multiply(BigInt(1000 + denomination));
-  return { keyset: mint.keyset, denomination, serial, signature: signature.toHex(false) };
+  return { keyset: mint.keysets.active, denomination, serial, signature: signature.toHex(false) };
 }
 
 for (const [name, curve] of Object.entries({ plain: PLAIN_CURVE, wasm: await loadWasmCurve() })) {

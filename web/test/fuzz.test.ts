@@ -11,6 +11,7 @@ import { ANSWER_BYTES_MAX } from "../core/limits.ts";
 import { utf8 } from "../core/net/http.ts";
 import { decode, list, type Codec, type Value } from "../core/protocol/borsh.ts";
 import { pinnedBy } from "../core/protocol/federation.ts";
+import { verifyNotes } from "../core/protocol/notes.ts";
 import { Joiner, split } from "../core/protocol/parts.ts";
 import { readCheck, readFind } from "../core/protocol/readings.ts";
 import { Answer, Request } from "../core/protocol/request.ts";
@@ -18,7 +19,7 @@ import { Attested, AttestedDeposit, Receipt, Statement } from "../core/protocol/
 import { verifyDeposit, verifyReceipt, verifyRefusal } from "../core/protocol/statements.ts";
 import { InviteText, LockedTokenText, PayeeText, TokenText } from "../core/protocol/text.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
-import { openToken } from "../core/wallet/tokens.ts";
+import { readToken } from "../core/wallet/tokens.ts";
 import { exampleMint, vector } from "./example.ts";
 
 const INPUTS = Number(process.env.FUZZ_INPUTS ?? 500);
@@ -34,7 +35,7 @@ const mint = exampleMint();
 const secrets = new Secrets(`${"abandon ".repeat(11)}about`, mint.id);
 const read = <T>(codec: Codec<T>, name: string) => decode(codec, hexToBytes(vector(name)));
 
-const open = (text: string) => openToken(mint, secrets, text);
+const open = (text: string) => verifyNotes(mint, readToken(mint, secrets, text).notes);
 const locked = {
   ...LockedTokenText.parse(vector("text.locked")),
   payee: secrets.address("04".repeat(16)),

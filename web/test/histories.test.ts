@@ -26,6 +26,10 @@ for (let seed = FIRST!; seed <= (FIRST! + LAST!) / 2; seed++)
   test(`also at a mint that closes its keyset, in history ${seed}`, (t) =>
     new History(t, seed).live(seed % 4 < 2 ? "closes" : "overdrawn"));
 
+for (let seed = FIRST!; seed <= (FIRST! + LAST!) / 2; seed++)
+  test(`also at a mint that rotates its keys, in history ${seed}`, (t) =>
+    new History(t, seed).live(seed % 4 < 2 ? "rotates" : "changesFee"));
+
 class History {
   readonly #world: Simulation;
   readonly #auditor: Auditor;
@@ -40,13 +44,14 @@ class History {
   #backup: Device | undefined;
   #isCalm = false;
   #accounts = 0;
+  #rotate: (() => unknown) | undefined;
 
   constructor(t: TestContext, seed: number) {
     this.#world = new Simulation(t, { seed, noteFee: seed % 2 === 0 ? 0n : 1n });
     this.#auditor = new Auditor(this.#world.mint);
   }
 
-  async live(fate?: "closes" | "overdrawn"): Promise<void> {
+  async live(fate?: "closes" | "overdrawn" | "rotates" | "changesFee"): Promise<void> {
     const world = this.#world;
     const stranger = (this.#stranger = await world.member());
     stranger.network = (call) => {
@@ -62,7 +67,11 @@ class History {
     this.#secrets = new Secrets(words, world.mint.federation.id);
     await this.#adopt(first);
     for (let step = 0; step < STEPS; step++) {
-      if (fate && step === STEPS / 2) {
+      if (fate === "rotates" || fate === "changesFee") {
+        this.#rotate = () =>
+          world.mint.rotate(fate === "rotates" ? undefined : BigInt(world.below(2)));
+        if (step % 10 === 5) this.#rotate();
+      } else if (fate && step === STEPS / 2) {
         world.mint.isClosed = true;
         if (fate === "overdrawn") world.mint.left = BigInt(world.below(60));
       }
@@ -151,6 +160,7 @@ class History {
     await pay();
     await world.pass(world.below(3000));
     const twin = await world.copyOf(device);
+    this.#rotate?.();
     device.network = usual;
     const pending = (await twin.purse()).operations.filter((it) => it.status === "pending");
     const ended = Promise.all(pending.filter(isPayment).map((it) => twin.wallet.finish(it)));

@@ -8,9 +8,11 @@ import { JOBS, type Crew } from "../core/crew.ts";
 import { Code } from "../core/errors.ts";
 import { PAGE_NOTICES } from "../core/limits.ts";
 import { Balance, Paid, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
+import { endorsed, extend, Link, type Amendment } from "../core/protocol/amendments.ts";
 import { bytes32, decode, decodeJson, list, struct, u32, u64, u8 } from "../core/protocol/borsh.ts";
 import type { Codec, Hex } from "../core/protocol/borsh.ts";
 import { Federation } from "../core/protocol/federation.ts";
+import { keysetId } from "../core/protocol/keysets.ts";
 import { lock } from "../core/protocol/locks.ts";
 import { expand, hashToG1, toG1, worth } from "../core/protocol/notes.ts";
 import { Answer, inputsDigest, Issued, Request } from "../core/protocol/request.ts";
@@ -19,7 +21,7 @@ import { hash, publicKey, sign, Signature } from "../core/protocol/signing.ts";
 import { Attested, AttestedDeposit, Receipt, Statement } from "../core/protocol/statements.ts";
 import type { Record, RestoreNotice } from "../core/protocol/statements.ts";
 import { InviteText } from "../core/protocol/text.ts";
-import { exampleMint, repeated } from "./example.ts";
+import { exampleKeyset, exampleMint, MINT_SECRETS, repeated } from "./example.ts";
 
 export class MemoryMint {
   readonly federation: Federation;
@@ -44,6 +46,9 @@ export class MemoryMint {
   left: bigint | undefined;
   /** The notes of the requests that it has refused for that reason. */
   readonly unpaid = new Set<Hex>();
+  /** Keysets that are closed, with nothing outstanding. */
+  readonly drained = new Set<Hex>();
+  readonly #retired = new Set<Hex>();
   readonly #refusedTransfers = new Set<Hex>();
   readonly #balances = new Map<Hex, bigint>();
   #movements = 0n;
@@ -62,6 +67,38 @@ export class MemoryMint {
 
   balance(account: Hex): bigint {
     return this.#balances.get(account) ?? 0n;
+  }
+
+  link(amendment: Amendment, signers = [0, 1, 3]): Uint8Array {
+    const digest = endorsed(this.federation, amendment);
+    const endorsements = signers.map((guardian) => ({
+      guardian,
+      signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
+    }));
+    return Link.write({ amendment, endorsements });
+  }
+
+  /** Returns the id of the new keyset. */
+  announce(noteFee = this.federation.noteFee): Hex {
+    const keyset = exampleKeyset(this.federation.keysets.count);
+    this.#amend({ kind: "rotateKeys", value: { noteFee, noticeS: 3, overlapS: 0 } });
+    this.#amend({ kind: "announceKeyset", value: { keyset, noteFee } });
+    return keysetId(keyset);
+  }
+
+  rotate(noteFee?: bigint): Hex {
+    const value = this.announce(noteFee);
+    this.#retired.add(this.federation.keysets.active);
+    this.#amend({ kind: "activateKeyset", value });
+    this.#amend({ kind: "retireBefore", value });
+    return value;
+  }
+
+  #amend(change: Amendment["changes"][0]): void {
+    const { chain, id } = this.federation;
+    const link = this.link({ previous: chain.at(-1)?.id ?? id, changes: [change] });
+    this.links.push(link);
+    extend(this.federation, decode(Link, link));
   }
 
   answer(url: string, body: unknown): Uint8Array {
@@ -104,16 +141,20 @@ export class MemoryMint {
       inputs.kind === "deposit"
         ? [[inputs.value.fact.transfer], inputs.value.fact.amount, outputs.length + 1]
         : [notes.map(({ serial }) => serial), worth(notes), outputs.length];
-    const { noteFee } = this.federation;
+    const noteFee = this.federation.keysets.feeOf(keyset);
     const overpaid = total - worth(outputs) - (payout?.amount ?? 0n) - noteFee * BigInt(items);
     const isWhole = total > 0n && new Set(handedIn).size === handedIn.length;
     assert(isWhole && overpaid >= 0n && overpaid <= noteFee, "the wallet sent an invalid request");
 
     if (this.records.get(tag)?.acceptance.id !== id) {
       const isSpent = handedIn.some((it) => this.spent.has(it));
-      const isBarred = this.isClosed && outputs.length > 0;
-      if (isSpent || this.records.has(tag) || isBarred || worth(notes) > (this.left ?? total)) {
-        const closed = isBarred ? Code.keysetClosed : Code.overdraft;
+      const isClosed = this.isClosed || this.drained.has(keyset);
+      const isBarred = (isClosed || this.#retired.has(keyset)) && outputs.length > 0;
+      const overdraws =
+        worth(notes) > (this.left ?? total) || notes.some((it) => this.drained.has(it.keyset));
+      if (isSpent || this.records.has(tag) || isBarred || overdraws) {
+        const barred = isClosed ? Code.keysetClosed : Code.keysetRetired;
+        const closed = isBarred ? barred : Code.overdraft;
         const otherwise = this.records.has(tag) ? Code.tagUsed : closed;
         const fact = { id, conflict: isSpent ? Code.spent : otherwise };
         if (fact.conflict === Code.overdraft) handedIn.forEach((it) => this.unpaid.add(it));
@@ -228,10 +269,10 @@ const HASTY_JOBS: typeof JOBS = {
       return { denomination, secret, serial, hashed, factor, blinded };
     }),
   unblindAll: (outputs) =>
-    outputs.map(({ serial, denomination }) =>
+    outputs.map(({ serial, key }) =>
       toG1(
         bls12_381.G1.Point.fromAffine(hashToG1(serial))
-          .multiplyUnsafe(BigInt(1000 + denomination))
+          .multiplyUnsafe(MINT_SECRETS.get(key)!)
           .toAffine(),
       ),
     ),
@@ -248,6 +289,7 @@ const HASTY_JOBS: typeof JOBS = {
   readSpentBy: (_mint, _question, bytes) => positionIn(bytes),
   readFreeAt: (_mint, _question, bytes) =>
     answersIn(bytes).every(Boolean) ? null : positionIn(bytes),
+  verifyKeyed: JOBS.verifyKeyed,
   verifyReceipt: () => {},
 };
 
@@ -278,6 +320,6 @@ export function json(value: unknown): Uint8Array {
 
 const EXAMPLE = exampleMint();
 const RESERVE_SECRET = repeated("05");
-export const GUARDIAN_SECRETS = EXAMPLE.charter.guardians.map(({ identity }) =>
+const GUARDIAN_SECRETS = EXAMPLE.charter.guardians.map(({ identity }) =>
   ["01", "02", "03", "04"].map(repeated).find((it) => publicKey(it) === identity)!,
 );

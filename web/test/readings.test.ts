@@ -59,7 +59,7 @@ test("a position holds for every note that is spent, and for every tag that is f
   const record = {
     acceptance,
     inputsDigest: repeated("02"),
-    keyset: mint.keyset,
+    keyset: mint.keysets.active,
     denominations: [],
   };
   const finds = [reading(9n, null, record), ...[99n, 3n, 2n].map((at) => reading(at, null, null))];

@@ -104,6 +104,40 @@ test("Node's store is private, and a change that throws leaves nothing", async (
   assert.throws(() => new NodeStore(join(folder, "new", "data.mdb", "x")), { code: 704 });
 });
 
+test("transactions that share a flush see each other, and fail alone", async (t) => {
+  const store = storeIn(t);
+  const add = (more: number) =>
+    store.transact((get) => {
+      assert(more > 0);
+      const sum = ((get(["sum"])[0] as number | undefined) ?? 0) + more;
+      return { replacesAll: false, records: new Map([["sum", sum]]) };
+    });
+  const outcomes = await Promise.allSettled([add(1), add(-1), add(2)]);
+  assert.deepEqual(
+    outcomes.map(({ status }) => status),
+    ["fulfilled", "rejected", "fulfilled"],
+  );
+  assert.deepEqual(await store.look((get) => get(["sum"])), [3]);
+});
+
+test("a payment moves as many bytes after three rotations as before them", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(1000n);
+  const moved: number[] = [];
+  for (const rotations of [0, 3]) {
+    for (let i = 0; i < rotations; i++) world.mint.rotate();
+    const meter = new Meter(storeIn(t));
+    await storeWhole(meter, await phone.purse());
+    await world.run((await opened(meter, phone)).checkOvertaken());
+    const wallet = (await Wallet.open(meter, { ...phone.options(), isOffline: () => true }))!;
+    assert.equal(wallet.mint.keysets.count, 1 + rotations);
+    meter.bytes = 0;
+    await world.run(wallet.send(1n));
+    moved.push(meter.bytes);
+  }
+  assert(moved[1]! < 1.05 * moved[0]!, `${moved.join(" and ")} bytes`);
+});
+
 async function opened(store: RecordStore, device: Device): Promise<Wallet> {
   return (await Wallet.open(store, device.options()))!;
 }

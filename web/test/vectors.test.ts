@@ -42,7 +42,7 @@ const mint = exampleMint();
 const read = <T>(codec: Codec<T>, name: string) => decode(codec, hexToBytes(vector(name)));
 
 test("the federation's ids", () => {
-  assert.equal(mint.keyset, vector("federation.keyset_id"));
+  assert.equal(mint.keysets.active, vector("federation.keyset_id"));
   assert.equal(mint.id, vector("federation.id"));
   assert.equal(mint.fingerprint, vector("federation.fingerprint"));
 });
@@ -206,7 +206,7 @@ test("a locked note, its witness and its token", () => {
   const payee = { federation: mint.id, salt: "52".repeat(16), key: publicKey(repeated("51")) };
   assert.equal(PayeeText.format(payee), vector("text.payee"));
   const { secret: nonce, factor } = expand(repeated("53"));
-  const note = { keyset: mint.keyset, denomination: 3, nonce };
+  const note = { keyset: mint.keysets.active, denomination: 3, nonce };
   const { serial, tweak } = lock(payee, note);
   assert.equal(serial, vector("locked.serial"));
   assert.equal(blind(hashToG1(serial), factor), vector("locked.blinded"));

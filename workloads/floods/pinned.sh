@@ -1,20 +1,25 @@
 #!/bin/bash
-# Runs a workload of seven guardians as separate parts on this machine, with each guardian held to
+# Runs a workload as separate parts on this machine, with each guardian held to
 # two cores, so that a flood cannot hide in the cores of a large machine.
 #
 #   pinned.sh HARBORMINT_LAB WORKLOAD [FIRST_CORE] [FIRST_PORT]
 #
 # CORES sets another number of cores. Each of the workload's `workers` gets as many of its own.
+# CURVE is the HARBORMINT_CURVE of guardians and workers alone, and FOLDER a new folder for the results.
 set -u
 program=$1 workload=$2 core=${3:-0} port=${4:-7000}
-dir=$(mktemp -d)
+dir=${FOLDER:-$(mktemp -d)}
+mkdir -p "$dir"
 here=127.0.0.1
 run=("$program" bench "$workload" --seed $RANDOM --first-port "$port" --work-dir "$dir"
-  --guardian-hosts "$here,$here,$here,$here,$here,$here,$here"
   --gateway-hosts "$here,$here" --reserve-host "$here")
 cores=${CORES:-2} workers=$(sed -n 's/^workers = \([0-9]*\).*/\1/p' "$workload")
-machines=(guardian-{0..6})
-for ((number = 0; number < 7 * ${workers:-0}; number++)); do
+guardians=$(sed -n 's/^guardians = \([0-9]*\).*/\1/p' "$workload") machines=()
+for ((number = 0; number < guardians; number++)); do
+  machines+=("guardian-$number")
+  run+=(--guardian-hosts "$here")
+done
+for ((number = 0; number < guardians * ${workers:-0}; number++)); do
   machines+=("worker-$((number / workers))-$((number % workers))")
   run+=(--worker-hosts "$here")
 done
@@ -32,7 +37,7 @@ for number in "${!machines[@]}"; do
   parts=${machines[number]} pin=()
   first=$((core + cores * number)) rest=$((core + cores * pinned))
   if ((number < pinned)); then
-    pin=(taskset -c "$first-$((first + cores - 1))")
+    pin=(env ${CURVE:+"HARBORMINT_CURVE=$CURVE"} taskset -c "$first-$((first + cores - 1))")
   elif [ -n "$workers" ]; then
     pin=(taskset -c "$rest-$(($(nproc) - 1))")
   fi

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, path::Path, process::Stdio};
 use crate::{Outcome, cargo, root};
 
 /// What members and auditors run.
-const CLIENTS: [&str; 2] = ["crates/audit", "crates/wallet"];
+const CLIENTS: [&str; 3] = ["crates/audit", "crates/shop", "crates/wallet"];
 
 /// The servers, and the parts that only a guardian needs.
 const SERVERS: [&str; 6] = [

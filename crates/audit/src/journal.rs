@@ -38,6 +38,16 @@ pub struct Journal {
     pub(crate) traced: BTreeSet<RequestId>,
 }
 
+/// Every deposit into the mint's account, credited or not, in the order of their ids.
+pub async fn deposits(
+    federation: &Federation,
+    reserve: &HttpReserve,
+) -> Result<Vec<Credit>, Error> {
+    let mut journal = Journal::default();
+    journal.read_on(federation, reserve).await?;
+    Ok(Vec::from_iter(journal.deposited))
+}
+
 impl Journal {
     /// Reads on to the moment of a fresh balance, and holds that against the movements.
     pub async fn read_on(

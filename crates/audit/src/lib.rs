@@ -32,6 +32,7 @@ use crate::{
 };
 pub use divergence::{Divergence, Objection};
 pub use guardians::inventories;
+pub use journal::deposits;
 pub use reckoning::Reckoning;
 
 /// What an audit found.

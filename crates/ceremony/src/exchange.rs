@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, Spawner};
+use futures::FutureExt;
 use harbormint_protocol::{Digest, decode, encode, hash};
 use harbormint_transport::keys::{self, PeerKey};
 use rand_core::CryptoRng;
@@ -20,10 +21,14 @@ use tracing::{info, warn};
 use zeroize::Zeroizing;
 
 use crate::error::{Cheat, Error, Offence};
+use crate::terms::Terms;
 use crate::{Config, limits};
 
 /// One guardian's message to another in one round. Dealings are secret.
 pub type Message = Zeroizing<Vec<u8>>;
+
+/// The round of the message with which a guardian that gives up over the charter shows its [`Terms`].
+const TERMS: usize = u32::MAX as usize;
 
 /// Why an attempt ended early.
 pub enum Stop {
@@ -45,6 +50,7 @@ pub struct Exchange<E, S, R> {
     sender: S,
     receiver: R,
     charter: Digest,
+    terms: Terms,
     me: usize,
     /// The whole roster. Our messages to ourselves pass through our own entry.
     peers: Vec<Peer>,
@@ -121,6 +127,7 @@ where
             sender,
             receiver,
             charter: hash("harbormint/1/charter", &config.charter),
+            terms: Terms::of(&config.charter),
             me,
             peers,
             nonce,
@@ -185,6 +192,13 @@ where
     pub async fn accuse(&mut self, cheat: Cheat) -> Error {
         self.accusation = Some(cheat);
         self.say_farewell().await;
+        if cheat.offence == Offence::OtherCharter
+            && let Some(theirs) = self.other_terms(cheat.culprit)
+        {
+            let (other, terms) =
+                (&self.peers[cheat.culprit].label, self.terms.differences(&theirs));
+            warn!("guardian {other} differs from us in {terms}");
+        }
         Error::Cheated { culprit: self.peers[cheat.culprit].label.clone(), offence: cheat.offence }
     }
 
@@ -194,6 +208,14 @@ where
             self.tick();
             self.context.sleep_until(self.next_tick).await;
         }
+    }
+
+    /// The other side has given up too, and has shown its terms during our farewell.
+    fn other_terms(&mut self, culprit: usize) -> Option<Vec<u8>> {
+        let waiting = std::iter::from_fn(|| self.receiver.recv().now_or_never()?.ok());
+        let theirs = waiting.filter(|(key, _)| *key == self.peers[culprit].key);
+        let mut messages = theirs.filter_map(|(_, it)| decode::<Frame>(it.as_ref()).ok()?.message);
+        messages.find_map(|(round, terms)| (round == TERMS).then_some(terms))
     }
 
     async fn wait_for(
@@ -268,7 +290,10 @@ where
                     attempt: self.attempt,
                     nonces: nonces.clone(),
                     acknowledged: peer.progress.incoming.len(),
-                    message: peer.progress.message_due(now),
+                    message: match self.accusation.map(|it| it.offence) {
+                        Some(Offence::OtherCharter) => Some((TERMS, self.terms.to_bytes())),
+                        _ => peer.progress.message_due(now),
+                    },
                     accusation: self.accusation,
                 };
                 self.sender.send(Recipients::One(peer.key.clone()), encode(&frame), false);

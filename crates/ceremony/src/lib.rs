@@ -7,12 +7,16 @@
 //! Unlike the mint, the ceremony needs all n. It waits for a guardian who is missing, starts over
 //! when one restarts, and ends with an error that names one who cheats. It knows nothing of files
 //! or the ledger: saving the result is up to the caller.
+//!
+//! A running mint makes its later keys by [`rotation`].
 
 mod contribution;
 mod dkg;
 mod error;
 mod exchange;
 mod limits;
+pub mod rotation;
+mod terms;
 #[cfg(test)]
 mod tests;
 

@@ -21,7 +21,7 @@ pub struct Totals {
     pub deposited: u128,
     /// All payouts ever accepted, paid or not.
     pub redeemed: u128,
-    /// All fees ever paid.
+    /// The fees that have not been paid out.
     pub fees: u128,
     /// What the unspent notes are worth.
     pub outstanding: u128,

@@ -31,7 +31,9 @@ pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result
 }
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.
-pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) {
+///
+/// Returns whether t did.
+pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
     let ask = async |it: Guardian| timeout(patience, follow(federation, &it.url, proxy)).await;
     // One round may learn where the guardians are that did not answer.
     loop {
@@ -40,7 +42,7 @@ pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: 
         let answers = calls.filter(|it| ready(matches!(it, Ok(Ok(())))));
         let is_quorum = answers.take(federation.t()).count().await == federation.t();
         if is_quorum || federation.amendments().0.len() == known {
-            return;
+            return is_quorum;
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use commonware_macros::select;
@@ -18,6 +18,7 @@ use tracing::debug;
 use crate::{
     Config, Conviction, Error, Runtime,
     backlog::Backlog,
+    balance::Balance,
     caller::{Caller, tell_all},
     context::Context,
     doubt::{Doubt, resolve},
@@ -25,12 +26,13 @@ use crate::{
     evidence::{Evidence, Said},
     heads::Heads,
     limits::{
-        BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
-        RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
+        BATCH_GAP, BUSY_QUEUE_DELAY, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX,
+        EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP,
+        WRITE_QUERIES_MAX,
     },
     link::{Link, News},
     metrics::Metrics,
-    pace::Pace,
+    pace::{Pace, since},
     pending_requests::PendingRequests,
     poll::{self, Poll},
     receipts::Receipts,
@@ -61,6 +63,7 @@ struct EventLoop<E> {
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
     is_gateway: bool,
+    swept_at: SystemTime,
     sweep_at: SystemTime,
     events: mpsc::UnboundedSender<Event>,
     connected: watch::Sender<usize>,
@@ -69,7 +72,7 @@ struct EventLoop<E> {
 pub fn start(runtime: impl Runtime, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
-    let throttle = Arc::new(Mutex::new(Throttle::new(runtime.current())));
+    let throttle = Arc::new(Mutex::new(Throttle::default()));
     let ready = watch::Sender::new(Set::default());
     let started = Started {
         events: events.clone(),
@@ -114,7 +117,8 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             hold,
             linger: LINGER,
             sessions: Sessions::new(n),
-            pace: Pace::new(n, runtime.next_u32() as usize),
+            pace: Pace::new(n),
+            balance: Balance::new(n, runtime.next_u32() as usize),
             signers: Signers::new(n, t),
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::new(shown.map(|shown| *shown)),
@@ -133,6 +137,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             finishers: Vec::new(),
             lingering_max: calls_max,
             is_gateway: !hold.is_zero(),
+            swept_at: now,
             sweep_at: now,
             events,
             connected,
@@ -282,7 +287,6 @@ impl<E: Runtime> EventLoop<E> {
                     }
                 });
             } else if let Some(key) = poll::key_of(said.statement()) {
-                self.context.sessions.measured(said.guardian(), said.statement(), at);
                 self.update_poll(key, |poll, context| poll.hear(said, context));
             }
         }
@@ -312,6 +316,10 @@ impl<E: Runtime> EventLoop<E> {
             Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
             // Polls are renewed in any case, and to hurry would add to the guardian's load.
             Notice::AskAgain(Topic::Read(_) | Topic::Deposit(_)) => {}
+            Notice::Load { wait_ms } => {
+                let wait = Duration::from_millis(wait_ms.into());
+                self.context.sessions.measured(guardian, wait, self.context.now);
+            }
             // The link has noted it.
             Notice::Ready(_) => {}
         }
@@ -372,7 +380,7 @@ impl<E: Runtime> EventLoop<E> {
     fn sweep(&mut self) {
         let context = &mut self.context;
         self.sweep_at = context.now + SWEEP_INTERVAL;
-        context.signers.review();
+        context.review(since(std::mem::replace(&mut self.swept_at, context.now), context.now));
         let mut lingering = self.requests.sweep(context);
         self.polls.retain(|_, poll| {
             let goes_on = poll.advance(context);
@@ -388,11 +396,15 @@ impl<E: Runtime> EventLoop<E> {
         if self.is_gateway && waiting > 0 {
             context.sessions.measure(context.now);
         }
-        let mut throttle = self.throttle.lock();
-        throttle.expect(context.pace.latency());
-        throttle.observe(context.now, context.is_strained(), waiting);
+        let (queue_delay, mut throttle) = (context.queue_delay(), self.throttle.lock());
+        match waiting {
+            0 => throttle.forget_if_stale(context.now),
+            _ if context.is_busy() => throttle.observe(context.now, BUSY_QUEUE_DELAY),
+            _ => throttle.observe(context.now, queue_delay),
+        }
         let metrics = &context.metrics;
         let _ = metrics.limit.try_set(throttle.limit().unwrap_or(0));
+        let _ = metrics.queue_delay_ms.try_set(queue_delay.as_millis());
         let _ = metrics.connected.try_set(connected);
         let _ = metrics.banned.try_set(context.banned().len());
         let _ = metrics.waiting.try_set(waiting);

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::SystemTime};
 
 use harbormint_protocol::{
-    Certificate, Deposit, GuardianId, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
-    TransferId,
+    Certificate, Deposit, Federation, GuardianId, Nonce, NoticePage, Proof, Request, Serial,
+    Summary, Tag, TransferId,
 };
 
 use crate::{Answer, Error, Issued, Readings};
@@ -61,6 +61,13 @@ pub trait Mint: Send + Sync {
         &self,
         transfer: TransferId,
     ) -> impl Future<Output = Result<Certificate<Deposit>, Error>> + Send;
+
+    /// Has `federation` follow the amendments that are to be had this way. Returns whether there was an answer.
+    ///
+    /// Sessions carry none, so by default it learns nothing.
+    fn follow_amendments(&self, _federation: &Federation) -> impl Future<Output = bool> + Send {
+        async { true }
+    }
 
     /// Passes `proof` on to the guardians, who do not answer.
     fn accuse(&self, proof: Proof) -> impl Future<Output = Result<(), Error>> + Send;

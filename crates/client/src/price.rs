@@ -39,7 +39,9 @@ pub fn answer(query: &Query) -> Duration {
             bytes(ANSWER_BYTES + RECORD_BYTES * tags.len())
         }
         Query::List { .. } => bytes(ANSWER_BYTES + NOTICE_BYTES * PAGE_NOTICES),
-        Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready => bytes(ANSWER_BYTES),
+        Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready | Query::Load => {
+            bytes(ANSWER_BYTES)
+        }
         Query::Accuse(_) | Query::Show(_) | Query::ExplainPauses | Query::DivideShares => {
             Duration::ZERO
         }

@@ -6,7 +6,8 @@ use std::{
 };
 
 use harbormint_protocol::{
-    Attested, Proof, Receipt, Request, Serial, ShownReceipt, Statement, Tag,
+    Attested, Position, Proof, Receipt, Request, Serial, ShownReceipt, Statement, Tag, decode,
+    encode,
 };
 
 use crate::limits::{RECEIPT_BYTES_MAX, RECEIPT_KEYS_MAX};
@@ -27,7 +28,9 @@ pub struct Receipts {
 
 struct Kept {
     request: Arc<Request>,
-    receipt: Receipt,
+    position: Position,
+    /// Encoded, which takes one allocation where a copy takes t+1. Hardly any is needed again.
+    receipt: Vec<u8>,
     bytes: usize,
 }
 
@@ -43,10 +46,10 @@ impl Receipts {
     }
 
     pub fn insert(&mut self, request: &Arc<Request>, receipt: &Receipt) {
-        let bytes = borsh::object_length(&(request, receipt)).expect("they were decoded");
-        let kept = Arc::new(Kept { request: request.clone(), receipt: receipt.clone(), bytes });
-        if self.furthest.as_ref().is_none_or(|it| it.receipt.fact.position < receipt.fact.position)
-        {
+        let (position, receipt) = (receipt.fact.position, encode(receipt));
+        let bytes = borsh::object_length(request).expect("it was decoded") + receipt.len();
+        let kept = Arc::new(Kept { request: request.clone(), position, receipt, bytes });
+        if self.furthest.as_ref().is_none_or(|it| it.position < position) {
             self.furthest = Some(kept.clone());
         }
         self.keys += kept.keys().count();
@@ -72,9 +75,9 @@ impl Receipts {
 
     /// The receipt that a ledger which has lost history is likeliest to lack.
     pub fn furthest(&self) -> Option<ShownReceipt> {
-        let own = self.furthest.as_deref().map(|Kept { request, receipt, .. }| ShownReceipt {
-            receipt: receipt.clone(),
-            summary: Some(request.summary()),
+        let own = self.furthest.as_deref().map(|kept| ShownReceipt {
+            receipt: kept.receipt(),
+            summary: Some(kept.request.summary()),
         });
         self.given.clone().into_iter().chain(own).max_by_key(ShownReceipt::position)
     }
@@ -97,13 +100,17 @@ impl Receipts {
         }
         self.indexed = self.oldest_first.len();
         let mut known = absent.iter().filter_map(|key| self.by_key.get(key));
-        let kept = known.find(|kept| kept.receipt.fact.position <= position)?;
-        let (request, receipt) = (kept.request.clone(), kept.receipt.clone());
+        let kept = known.find(|kept| kept.position <= position)?;
+        let (request, receipt) = (kept.request.clone(), kept.receipt());
         Some(Proof::FalseAbsence { lie: read.clone(), request, receipt })
     }
 }
 
 impl Kept {
+    fn receipt(&self) -> Receipt {
+        decode(&self.receipt).expect("we encoded it")
+    }
+
     fn keys(&self) -> impl Iterator<Item = Key> {
         let serials = self.request.inputs.notes().iter().map(|note| Key::Serial(note.serial));
         serials.chain([Key::Tag(self.request.terms.tag)])

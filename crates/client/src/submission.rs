@@ -13,6 +13,7 @@ use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
 
 use crate::{
     Answer, Error, Route,
+    balance::UnderWay,
     caller::Caller,
     context::Context,
     doubt::Doubt,
@@ -27,6 +28,7 @@ pub struct Submission {
     route: Route,
     /// The guardian that was last handed the request, unless it has dropped it.
     holder: Option<GuardianId>,
+    under_way: Option<UnderWay>,
     handed_at: SystemTime,
     /// Until then it waits for busy guardians, rather than being handed to them or given up.
     held_until: SystemTime,
@@ -67,6 +69,7 @@ impl Submission {
             caller,
             route,
             holder: None,
+            under_way: None,
             handed_at: context.now,
             held_until: context.now + context.hold,
             held_at: None,
@@ -89,8 +92,10 @@ impl Submission {
         if context.federation.committee().includes_honest(self.paused.len()) {
             return Some(Error::Paused);
         }
-        // One lane may be full while the next is not, so all are tried that can be counted on.
-        if self.full.len() >= context.federation.t() {
+        // One lane may be full while the next is not, so all are tried that answer in time.
+        let may_have_room = context.sessions.connected().without(self.tried);
+        let is_trying = self.timeouts == 0 && (self.holder.is_some() || !may_have_room.is_empty());
+        if self.full.len() >= context.federation.t() && !is_trying {
             return Some(Error::PayoutsBacklogged);
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
@@ -102,7 +107,7 @@ impl Submission {
             }
         } else if is_put_off {
             return Some(Error::Busy { retry_after: self.retry_after });
-        } else if self.is_held() {
+        } else if self.is_held() && self.timeouts == 0 {
             return Some(Error::Busy { retry_after: RETRY_AFTER });
         }
         self.caller.lost_hope(context)
@@ -156,6 +161,7 @@ impl Submission {
         }
         self.tried.insert(guardian);
         (self.holder, self.handed_at) = (Some(guardian), context.now);
+        self.under_way = Some(context.balance.enter(guardian));
         context.sessions.send(guardian, Query::Submit(self.request.clone()));
         Some(guardian)
     }
@@ -163,6 +169,7 @@ impl Submission {
     /// `guardian` will not have the request ordered. Returns whether it was expected to.
     pub fn dropped_by(&mut self, guardian: GuardianId) -> bool {
         self.timed.take_if(|(first, _)| *first == guardian);
+        self.under_way.take_if(|_| self.holder == Some(guardian));
         self.holder.take_if(|holder| *holder == guardian).is_some()
     }
 
@@ -250,10 +257,17 @@ impl Submission {
         if warm.len() >= context.federation.t() {
             candidates = candidates.narrowed(warm);
         }
+        // Each lane has its own room for payouts, so all must fill alike.
+        if self.request.terms.payout.is_some() {
+            return context.balance.next_in_turn(candidates);
+        }
         // Whoever takes a request also verifies and signs it, and its whole lane waits for that.
         candidates = candidates.narrowed(candidates.without(context.signers.late()));
         let candidates = signers.map_or(candidates, |signers| candidates.narrowed(signers));
-        context.pace.choose(candidates, preferred, context.now)
+        let candidates = candidates.narrowed(context.pace.fit(context.now));
+        let chosen = context.balance.choose(candidates, preferred)?;
+        context.pace.tried(chosen, context.now);
+        Some(chosen)
     }
 
     /// Held requests leave oldest first, and not all at once.

@@ -2,9 +2,10 @@
 //! `cargo run --release -p harbormint-crypto --example requests`
 //!
 //! A request has 5 notes, 6 witnesses and 8 outputs, over 20 denominations of which the small ones
-//! are the most used. `HARBORMINT_CURVE` picks the back end.
+//! are the most used. `HARBORMINT_CURVE` picks the back end. The last lines are the mean for a
+//! guardian's whole job, on one thread and on all at once. Two threads of a core share its multipliers.
 
-use std::{hint::black_box, time::Instant};
+use std::{hint::black_box, thread, time::Instant};
 
 use harbormint_crypto::{
     bls::{self, Blinding, Combiner, Divisor, EncodedPoint, PublicKey, SecretKey},
@@ -18,6 +19,7 @@ const OUTPUTS: usize = 8;
 const DENOMINATIONS: usize = 20;
 const JOB_SIZES: [usize; 6] = [1, 4, 10, 20, 100, 300];
 const REQUESTS: usize = 300;
+const FULL_JOB: usize = 150;
 const SIGNERS: [u8; 5] = [2, 3, 4, 5, 6];
 
 #[global_allocator]
@@ -47,6 +49,7 @@ fn main() {
     println!("{:<28}{}", "requests in a job", JOB_SIZES.map(|size| format!("{size:>8}")).concat());
     verifying(&drawn, &mut rng);
     issuing(&drawn, &mut rng);
+    whole_jobs(&drawn[..OUTPUTS * FULL_JOB]);
 }
 
 fn verifying(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
@@ -66,11 +69,7 @@ fn verifying(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
         );
     });
 
-    let witness = |(_, message): &(_, [u8; 32])| {
-        let key = SigningKey::from_seed(*message);
-        Signed { key: key.public(), message: *message, signature: key.sign(message) }
-    };
-    let witnesses: Vec<_> = drawn.iter().map(witness).collect();
+    let witnesses: Vec<_> = drawn.iter().map(|it| witness(it.1)).collect();
     time("witnesses", |size| assert!(ed25519::all_valid(&witnesses[..(NOTES + 1) * size], rng)));
 }
 
@@ -97,6 +96,45 @@ fn issuing(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
             black_box(items.iter().map(|item| item.2.encode()).collect::<Vec<_>>());
         });
     }
+}
+
+/// Witnesses, notes with hints, and checking and signing, again and again for three seconds.
+fn whole_jobs(drawn: &[(&Denomination, [u8; 32])]) {
+    let spent = &drawn[..NOTES * FULL_JOB];
+    let signatures = Vec::from_iter(spent.iter().map(|(key, it)| key.whole.sign_message(it)));
+    let notes = spent.iter().zip(&signatures).map(|((key, serial), it)| (&key.public, serial, it));
+    let (notes, groups) = (Vec::from_iter(notes), vec![0; spent.len()]);
+    let witnesses = Vec::from_iter(drawn[..(NOTES + 1) * FULL_JOB].iter().map(|it| witness(it.1)));
+    // Any member of G1 costs as much as a blinded message.
+    let outputs = drawn.iter().map(|(key, _)| Some(&key.shares[0])).zip(signatures.iter().cycle());
+    let outputs = Vec::from_iter(outputs);
+    let requests_per_us = || {
+        let (mut rng, mut hints) = (ChaCha20Rng::seed_from_u64(0), vec![None; notes.len()]);
+        let (start, mut requests) = (Instant::now(), 0);
+        while start.elapsed().as_secs() < 3 {
+            assert!(ed25519::all_valid(&witnesses, &mut rng));
+            assert!(bls::find_invalid_groups(&notes, &groups, &mut hints, &mut rng).is_empty());
+            black_box(bls::check_and_sign(&outputs));
+            requests += FULL_JOB;
+        }
+        requests as f64 / start.elapsed().as_micros() as f64
+    };
+    for threads in [1, thread::available_parallelism().map_or(1, usize::from)] {
+        let total: f64 = thread::scope(|scope| {
+            let all = Vec::from_iter((0..threads).map(|_| scope.spawn(requests_per_us)));
+            all.into_iter().map(|it| it.join().expect("every check passes")).sum()
+        });
+        println!(
+            "{:<28}{:>8.1}",
+            format!("whole jobs, threads: {threads}"),
+            threads as f64 / total
+        );
+    }
+}
+
+fn witness(message: [u8; 32]) -> Signed {
+    let key = SigningKey::from_seed(message);
+    Signed { key: key.public(), message, signature: key.sign(&message) }
 }
 
 fn time(name: &str, mut job: impl FnMut(usize)) {

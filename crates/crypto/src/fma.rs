@@ -54,6 +54,20 @@ pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
 }
 
+/// Lets the instructions be inlined in `work`.
+#[target_feature(enable = "avx2,fma")]
+pub fn run<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+/// Bit i of `lanes` as the sign of lane i. The other bits mean nothing.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+pub fn signs(lanes: u8) -> __m256d {
+    let shifts = _mm256_setr_epi64x(63, 62, 61, 60);
+    _mm256_castsi256_pd(_mm256_sllv_epi64(_mm256_set1_epi64x(lanes.into()), shifts))
+}
+
 #[inline]
 #[target_feature(enable = "avx2,fma")]
 pub fn splat(number: f64) -> __m256d {

@@ -5,6 +5,9 @@
 //! A batch check gives the same verdicts as the single check, or guardians that cut their
 //! batches differently would disagree.
 
+pub mod agreement;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 pub mod bls;
 #[doc(hidden)]
 pub mod byte_array;
@@ -12,6 +15,8 @@ mod committee;
 pub mod ed25519;
 #[cfg(target_arch = "x86_64")]
 mod fma;
+pub mod hashes;
+mod instructions;
 pub mod tweak;
 
 pub use committee::{Committee, GUARDIANS_MAX, GUARDIANS_MIN};

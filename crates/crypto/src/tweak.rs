@@ -54,7 +54,7 @@ impl TweakedKey {
     /// The secret of `base`, tweaked.
     pub fn new(base: &SigningKey, tweak: &[u8; 32]) -> Self {
         let expanded = sha512(&[base.seed()]);
-        let scalar = Zeroizing::new(Scalar::from_bytes_mod_order(clamp_integer(half(&expanded))));
+        let scalar = secret_scalar(base);
         // Several tweaks of one key sign the same message. If they shared a prefix they would share
         // a nonce, and whoever knows the tweaks could solve two signatures for the base's secret.
         let prefix = half(&sha512(&[&expanded[32..], tweak]));
@@ -80,7 +80,12 @@ impl TweakedKey {
     }
 }
 
-fn sha512(parts: &[&[u8]]) -> Zeroizing<[u8; 64]> {
+/// The discrete logarithm of `key`'s public half.
+pub(crate) fn secret_scalar(key: &SigningKey) -> Zeroizing<Scalar> {
+    Zeroizing::new(Scalar::from_bytes_mod_order(clamp_integer(half(&sha512(&[key.seed()])))))
+}
+
+pub(crate) fn sha512(parts: &[&[u8]]) -> Zeroizing<[u8; 64]> {
     Zeroizing::new(parts.iter().fold(Sha512::new(), Digest::chain_update).finalize().into())
 }
 

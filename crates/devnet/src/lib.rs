@@ -8,6 +8,7 @@ mod founding;
 mod layout;
 mod ports;
 mod process;
+mod shop;
 
 use std::{
     collections::BTreeMap,
@@ -29,6 +30,7 @@ pub use self::{
     layout::Layout,
     ports::{GATEWAYS_MAX, Ports, hold},
     process::Launch,
+    shop::{LocalShop, ShopApi},
 };
 
 /// A federation's folder, its ports and those of its processes that are running.
@@ -336,7 +338,8 @@ macro_rules! arguments {
 }
 use arguments;
 
-fn poll(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+/// Waits until `is_done`, and fails if that takes far too long.
+pub fn poll(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
     let start = Instant::now();
     while !is_done()? {
         ensure!(start.elapsed() < PATIENCE, "gave up after {} s", PATIENCE.as_secs());

@@ -33,7 +33,8 @@ const RESERVE_OFFSET: usize = 1;
 const GATEWAYS_OFFSET: usize = 2;
 const GUARDIANS_OFFSET: usize = GATEWAYS_OFFSET + GATEWAYS_MAX;
 const WEB_WALLET_OFFSET: usize = GUARDIANS_OFFSET + 3 * GUARDIANS_MAX;
-const _: () = assert!(WEB_WALLET_OFFSET < BLOCK_PORTS as usize);
+const SHOP_OFFSET: usize = WEB_WALLET_OFFSET + 1;
+const _: () = assert!(SHOP_OFFSET < BLOCK_PORTS as usize);
 
 impl Ports {
     /// Takes a block in which nothing listens.
@@ -103,6 +104,11 @@ impl Ports {
     /// Where the web wallet is served. A browser keeps the money under this address, so it is fixed.
     pub fn web_wallet(&self) -> SocketAddr {
         self.nth(WEB_WALLET_OFFSET)
+    }
+
+    /// Where a shop listens.
+    pub fn shop(&self) -> SocketAddr {
+        self.nth(SHOP_OFFSET)
     }
 
     /// Takes the block that [`Self::assign`] gave to `charter`.

@@ -12,7 +12,8 @@ use crate::Size;
 pub enum Error {
     #[error(
         "{file} is of version {found}, and this program knows only version {known}: run the \
-         program that wrote this data folder, which has not been changed"
+         program that wrote this data folder, which has not been changed{}",
+        if *found == 0 { ", or see `harbormint recover convert`" } else { "" }
     )]
     Version { file: String, found: u16, known: u16 },
     #[error(

@@ -6,15 +6,66 @@ use std::{
     sync::Arc,
 };
 
-use harbormint_client::amendments::follow;
+use harbormint_client::{
+    Error,
+    amendments::{follow, follow_guardians},
+};
 use harbormint_protocol::{Chain, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{
+    sync::{Notify, watch},
     task::spawn_blocking,
-    time::{interval, timeout},
+    time::{Instant, interval, sleep_until, timeout},
 };
 
-use crate::{limits::AMENDMENTS_INTERVAL, receipt_file};
+use crate::{
+    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_PATIENCE},
+    receipt_file,
+};
+
+/// Asks all guardians for amendments when a member names a keyset that the gateway does not know.
+/// The member may be ahead, and a sound request must never be rejected.
+pub struct CatchUp {
+    wanted: Arc<Notify>,
+    last: watch::Receiver<Option<Round>>,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    began: Instant,
+    had_quorum: bool,
+}
+
+impl CatchUp {
+    pub fn start(federation: Arc<Federation>) -> Self {
+        let (wanted, (rounds, last)) = (Arc::new(Notify::new()), watch::channel(None));
+        let catch_up = Self { wanted: wanted.clone(), last };
+        tokio::spawn(async move {
+            loop {
+                wanted.notified().await;
+                let (began, proxy) = (Instant::now(), Proxy::default());
+                let had_quorum = follow_guardians(&federation, &proxy, CATCH_UP_PATIENCE).await;
+                rounds.send_replace(Some(Round { began, had_quorum }));
+                sleep_until(began + CATCH_UP_GAP).await;
+            }
+        });
+        catch_up
+    }
+
+    /// Returns once a call's keysets `are_known`, or t guardians have since shown all that there are.
+    pub async fn unless(&self, are_known: impl Fn() -> bool) -> Result<(), Error> {
+        if are_known() {
+            return Ok(());
+        }
+        let (asked, mut last) = (Instant::now(), self.last.clone());
+        self.wanted.notify_one();
+        let round = last.wait_for(|it| it.is_some_and(|it| it.began >= asked) || are_known());
+        let had_quorum = round.await.is_ok_and(|it| it.is_some_and(|it| it.had_quorum));
+        let why =
+            "this gateway does not know the keyset, and cannot ask enough guardians for new ones";
+        (had_quorum || are_known()).then_some(()).ok_or_else(|| Error::Unknown(why.into()))
+    }
+}
 
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.
 pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>) {
@@ -29,8 +80,11 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
     for guardian in (0..federation.n()).cycle() {
         turns.tick().await;
         let (url, proxy) = (federation.roster().swap_remove(guardian).url, Proxy::default());
-        // Another guardian is asked next, so no failure matters.
-        let _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
+        // Another guardian is asked next, also if this one hangs, so no failure matters.
+        let follower = federation.clone();
+        tokio::spawn(async move {
+            _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&follower, &url, &proxy)).await;
+        });
         let chain = federation.amendments();
         if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
             saved = chain.0.len();

@@ -8,7 +8,7 @@ use std::{
 };
 
 use harbormint_protocol::GuardianId;
-use serde::{Deserialize, Serialize};
+use harbormint_transport::http;
 
 use crate::{
     RateLimit,
@@ -16,8 +16,9 @@ use crate::{
 };
 
 /// Serve the members' HTTP API.
-#[derive(Clone, Debug, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, clap::Args)]
+#[command(mut_arg("tls_certificate", |it| it.env("HARBORMINT_GATEWAY_TLS_CERTIFICATE")))]
+#[command(mut_arg("tls_key", |it| it.env("HARBORMINT_GATEWAY_TLS_KEY")))]
 pub struct Config {
     /// The federation file.
     #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
@@ -29,7 +30,6 @@ pub struct Config {
 
     /// Reach a guardian at another address than the federation file's. May be repeated.
     #[arg(long = "guardian", value_name = "NUMBER=HOST:PORT")]
-    #[serde(default)]
     pub guardians: Vec<GuardianAddress>,
 
     /// Keep the newest receipt in this file, one for each gateway. Shown after a restart, it halts
@@ -37,58 +37,32 @@ pub struct Config {
     /// `gateway-IP-PORT.receipt`, beside the federation file. A gateway that may not write there does
     /// not start, unless this is `none`.
     #[arg(long, env = "HARBORMINT_GATEWAY_RECEIPT_FILE", value_name = "FILE")]
-    #[serde(default)]
     pub receipt_file: Option<PathBuf>,
 
     /// Prove the key in this file to the guardians, so that their operators can list this gateway.
     /// The file is made if it is missing, and the log shows the public key. The default is no key.
     #[arg(long, env = "HARBORMINT_GATEWAY_KEY_FILE", value_name = "FILE")]
-    #[serde(default)]
     pub key_file: Option<PathBuf>,
 
     /// Threads for combining shares. The default is one for each core.
     #[arg(long, env = "HARBORMINT_GATEWAY_THREADS")]
-    #[serde(default)]
     pub threads: Option<NonZeroUsize>,
 
-    /// Calls a second from one IPv4 address or IPv6 /64. Behind a proxy use 0, for no limit.
+    /// Calls a second from one IPv4 address or IPv6 /64. With 0 there is no limit.
     #[arg(long, env = "HARBORMINT_GATEWAY_RATE_LIMIT", value_name = "CALLS", default_value_t = RATE_CALLS_PER_S)]
-    #[serde(default = "default_rate_limit")]
     pub rate_limit: u32,
 
     /// Calls that such a client may make at once, after a rest.
     #[arg(long, env = "HARBORMINT_GATEWAY_RATE_BURST", value_name = "CALLS", default_value_t = RATE_BURST_CALLS)]
-    #[serde(default = "default_rate_burst")]
     pub rate_burst: NonZeroU32,
 
-    /// Serve HTTPS only, with this certificate chain in PEM. It is read once, at the start.
-    // Gain: the network cannot read members' calls, and a web wallet served over HTTPS can call at
-    // all. That gain has no figure. Off, since it needs a certificate, and a connection takes more
-    // memory: a gateway holds about 3,000 in HTTP/2 over TLS, and 16,384 in plain HTTP/1.1. Turn it
-    // on for any public gateway that has no proxy with TLS. See journal/bug-46-http2-burst.md.
-    #[arg(
-        long,
-        env = "HARBORMINT_GATEWAY_TLS_CERTIFICATE",
-        value_name = "FILE",
-        requires = "tls_key"
-    )]
-    #[serde(default)]
-    pub tls_certificate: Option<PathBuf>,
-
-    /// The certificate's private key, in PEM.
-    #[arg(
-        long,
-        env = "HARBORMINT_GATEWAY_TLS_KEY",
-        value_name = "FILE",
-        requires = "tls_certificate"
-    )]
-    #[serde(default)]
-    pub tls_key: Option<PathBuf>,
+    /// TLS, proxies and metrics.
+    #[command(flatten)]
+    pub http: http::Options,
 }
 
 /// Where one guardian is reached.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GuardianAddress {
     /// Its place in the roster, from 0.
     pub guardian: GuardianId,
@@ -117,12 +91,4 @@ impl FromStr for GuardianAddress {
         let (number, address) = parts.ok_or("expected NUMBER=HOST:PORT")?;
         Ok(Self { guardian: GuardianId(number), address: address.into() })
     }
-}
-
-fn default_rate_limit() -> u32 {
-    RATE_CALLS_PER_S
-}
-
-fn default_rate_burst() -> NonZeroU32 {
-    RATE_BURST_CALLS
 }

@@ -20,7 +20,8 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 pub const HELD_BYTES_MAX: usize = 256 << 20;
 
 /// Each guardian's time that members may reserve for requests. Accepted ones give theirs back, so
-/// the burst need cover only the requests that pile up during a leader's death.
+/// the burst need cover only those under way. It is for each core of the screen, and so for 2,000
+/// requests on two of the gateway's cores.
 pub const REQUESTS_BUDGET: Size =
     Size { per_second: Duration::from_millis(250), burst: Duration::from_secs(2) };
 
@@ -32,7 +33,7 @@ pub const QUESTIONS_BUDGET: Size =
 /// for something that does not exist, which costs the guardians nothing.
 pub const QUESTION_WORK_MAX: Duration = Duration::from_millis(400);
 
-/// Questions of one kind that may wait for the guardians. The client has 4,096 slots, and is slow to
+/// Questions of one kind that may wait for the guardians. The client has 8,192 slots, and is slow to
 /// free one whose caller has left.
 pub const QUESTIONS_WAITING_MAX: usize = 3_072;
 
@@ -92,3 +93,9 @@ pub const RECEIPT_RETRY_GAP: Duration = Duration::from_secs(10);
 
 /// How often a guardian is asked for new amendments.
 pub const AMENDMENTS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// All are asked for a keyset that the gateway does not know, but at most this often,
+pub const CATCH_UP_GAP: Duration = Duration::from_millis(250);
+
+/// and each has this long to answer.
+pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);

@@ -59,9 +59,11 @@ pub struct Payer {
 impl Budgets {
     pub fn start(context: impl Runtime, screen_cores: NonZeroUsize) -> Self {
         let per_second = SCREEN_TIME_PER_CORE * screen_cores.get() as u32;
+        let requests =
+            Size { burst: REQUESTS_BUDGET.burst * screen_cores.get() as u32, ..REQUESTS_BUDGET };
         Self {
             screen: Budget::start(context.child("screen"), Size { per_second, burst: per_second }),
-            requests: Budget::start(context.child("requests"), REQUESTS_BUDGET),
+            requests: Budget::start(context.child("requests"), requests),
             questions: ["collects", "deposits", "questions"].map(|name| {
                 let budget = Budget::start(context.child(name), QUESTIONS_BUDGET);
                 (budget, Quota::new(QUESTIONS_WAITING_MAX))

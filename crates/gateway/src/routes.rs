@@ -44,6 +44,7 @@ use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::{
+    amendments::CatchUp,
     backlog::Backlog,
     limits::{self, BODY_TIMEOUT},
     payer::{Kind, Payer},
@@ -57,6 +58,7 @@ const LATENCY_BUCKETS_S: [f64; 12] =
 struct Desk {
     quorum: Quorum,
     screen: Screen,
+    catch_up: CatchUp,
     backlog: Backlog,
     rewarded: Rewarded,
     limiter: Option<Limiter>,
@@ -79,6 +81,7 @@ pub fn site(
 ) -> io::Result<Site> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
     let desk = Desk {
+        catch_up: CatchUp::start(quorum.federation().clone()),
         quorum,
         screen,
         backlog: Backlog::new(),
@@ -94,15 +97,14 @@ pub fn site(
     };
     let is_ready =
         registry.gauge("mint_ready", "1 while a quorum of guardians says that it is ready");
-    let (registry, is_ready) = (Arc::new(registry), Arc::new(is_ready));
-    let metrics = async move |State(desk): State<Arc<Desk>>| {
-        is_ready.set((desk.quorum.ready() >= desk.quorum.federation().t()).into());
+    let quorum = desk.quorum.clone();
+    let metrics = move || {
+        is_ready.set((quorum.ready() >= quorum.federation().t()).into());
         registry.encode()
     };
     let mut router = Router::new()
         .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))
         .route("/amendments/{number}", get(amendment))
-        .route("/metrics", get(metrics))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
     use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Recall, Submit};
@@ -116,7 +118,7 @@ pub fn site(
     }
     // Nothing here depends on who asks, so any web page may.
     let router = router.layer(CorsLayer::permissive().vary([])).with_state(Arc::new(desk));
-    Ok(Site { router, turned_out })
+    Ok(Site::new(router, turned_out).with_metrics(metrics))
 }
 
 fn turned_out(effect: CallProgress) -> Response {
@@ -182,6 +184,7 @@ impl Desk {
             Endpoint::Submit => {
                 quorum.admit(attempt)?;
                 let request: Arc<harbormint_protocol::Request> = parse(body)?;
+                self.catch_up.unless(|| request.has_known_keysets(quorum.federation())).await?;
                 request.check_shape(quorum.federation())?;
                 let redeems = request.terms.payout.is_some();
                 let submit = self.submit(payer, request, first.map_or(Route::Any, Route::Prefer));
@@ -190,6 +193,8 @@ impl Desk {
             Endpoint::Collect => {
                 quorum.admit(attempt)?;
                 let summary: Summary = parse(body)?;
+                let is_known = || quorum.federation().keyset(summary.terms.keyset).is_some();
+                self.catch_up.unless(is_known).await?;
                 let price = price::PAGE + price::shares(&summary.terms);
                 encoded(payer.ask(Kind::Collect, price, quorum.collect(summary)).await)
             }

@@ -8,7 +8,6 @@ use harbormint_runtime as runtime;
 use harbormint_transport::{
     descriptors_max,
     http::{self, Entrance},
-    tls::Tls,
 };
 
 use crate::{
@@ -28,7 +27,7 @@ pub fn serve(config: Config) -> io::Result<()> {
 /// [`serve`], showing `tap` all that passes between the gateway and the guardians.
 pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     let federation = Arc::new(read_federation(&config)?);
-    let (tls, rate, receipt_file) = (read_tls(&config)?, config.rate(), config.receipt_file());
+    let (rate, receipt_file) = (config.rate(), config.receipt_file());
     let mut client = harbormint_client::Config::new(federation.clone());
     client.tap = tap;
     if let Some(file) = &config.key_file {
@@ -45,10 +44,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     }
 
     runtime::without_disk(network_threads(client.workers), |context| async move {
-        let listener = http::listen(config.listen).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
-        })?;
-        run(context, Entrance { listener, tls }, client, rate, receipt_file).await
+        run(context, config.http.open(config.listen)?, client, rate, receipt_file).await
     })?
 }
 
@@ -98,7 +94,7 @@ async fn run(
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
     let site = routes::site(context, quorum, screen, rate.map(Limiter::new))?;
-    match http::serve(entrance, site, capacity, |address, http| {
+    match http::serve(entrance, site, capacity, move |address, http| {
         Arc::new(budgets.payer(address, http))
     })
     .await {}
@@ -112,18 +108,10 @@ fn read_federation(config: &Config) -> io::Result<Federation> {
     })
 }
 
-fn read_tls(config: &Config) -> io::Result<Option<Tls>> {
-    match (&config.tls_certificate, &config.tls_key) {
-        (Some(certificate), Some(key)) => Tls::read(certificate, key).map(Some),
-        (None, None) => Ok(None),
-        _ => Err(io::Error::other("TLS needs both a certificate and a key")),
-    }
-}
-
-/// Sockets and bookkeeping take nearly as much time as shares do. But idle threads are woken to look
+/// Sockets and bookkeeping take most of its time, and all of it in refusing calls. But idle threads are woken to look
 /// for work, so more of them make each call dearer.
 fn network_threads(workers: NonZeroUsize) -> usize {
-    workers.get().div_ceil(2).clamp(2, 4)
+    (workers.get() * 5 / 8).clamp(2, 16)
 }
 
 fn connections_max() -> usize {

@@ -1,152 +1,207 @@
-//! Puts a finalized block through the ledger, and tells those who wait.
+//! Puts a finalized block through the ledger.
+//!
+//! Only deciding must go one request after another. So a block is cut into *stretches*, whose keys
+//! are looked up in the segments side by side, and another task [announces](crate::announce) the decisions.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc, vec};
 
-use harbormint_ledger::{Decision, Ordered, ReadSet, keys};
-use harbormint_ordering::{Batch, Block};
-use harbormint_protocol::{GuardianId, Notice, Statement, price};
+use commonware_runtime::Handle;
+use harbormint_ledger::{Ordered, ReadSet, keys};
+use harbormint_ordering::{Anchor, Batch, Block, Event, Evidence};
+use harbormint_protocol::GuardianId;
+use harbormint_store::SegmentCount;
+use tokio::sync::mpsc;
 
 use crate::{
     Error, Runtime,
+    announce::Decided,
     checked::Checked,
     entries::vouched,
     guardian::Guardian,
-    limits::{APPLY_ENTRIES_TARGET, FOLLOW_INTERVAL},
+    limits::{FOLLOW_INTERVAL, STRETCH_BYTES_TARGET, STRETCHES_AHEAD_MAX},
     metrics::Stage,
-    serve::sign::{Awaited, Drafts},
 };
 
 /// Batches that are applied at one go.
 ///
 /// Each go waits for the lock and perhaps the disk. On a busy machine that takes longer than the
 /// work on a small batch, so a block's batches go together.
-#[derive(Default)]
 struct Stretch {
+    batches: Vec<Batch<Checked>>,
     entries: Vec<Ordered>,
-    drafts: Drafts,
+    /// What so many segments hold under their keys. It lacks all that is newer.
+    sealed: (ReadSet, SegmentCount),
 }
 
-pub(crate) async fn block<E: Runtime>(
-    guardian: &Arc<Guardian<E>>,
-    block: &Block<Checked>,
-) -> Result<(), Error> {
-    let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
-    let era = guardian.eras.number_at(block.anchor.height()) as u32;
-    let era_start = guardian.eras.start_at(block.anchor.height());
-    if guardian.monitor.read(|status| status.mark.position) < era_start {
-        let mut state = guardian.state.write().await;
-        state.books.skip_to(era_start, era);
-        guardian.show_books(&state.books);
+/// An [`Event`] on which work has begun.
+pub(crate) enum Step {
+    Block(BegunBlock),
+    Replayed,
+    Evidence(Evidence),
+}
+
+pub(crate) struct BegunBlock {
+    pub anchor: Anchor,
+    /// Of its batches, none of which is empty.
+    pub bytes: u64,
+    pub stretches: Stretches,
+}
+
+/// A block's batches on their way to the ledger.
+pub(crate) struct Stretches {
+    height: u64,
+    /// Those whose look-ups have begun, oldest first.
+    begun: VecDeque<Handle<Result<Stretch, Error>>>,
+    rest: vec::IntoIter<Batch<Checked>>,
+}
+
+impl Step {
+    pub fn begin<E: Runtime>(guardian: &Arc<Guardian<E>>, event: Event<Checked>) -> Self {
+        match event {
+            Event::Block(Block { anchor, batches }) => Self::Block(BegunBlock {
+                bytes: batches.iter().map(|batch| batch.payload.len() as u64).sum(),
+                stretches: Stretches::begin(guardian, anchor.height(), batches),
+                anchor,
+            }),
+            Event::Replayed => Self::Replayed,
+            Event::Evidence(evidence) => Self::Evidence(evidence),
+        }
     }
-    let (mut awaited, mut batches) = (Vec::new(), block.batches.iter().peekable());
-    while batches.peek().is_some() {
-        let mut stretch = Stretch::default();
-        while stretch.entries.len() < APPLY_ENTRIES_TARGET
-            && let Some(batch) = batches.next()
+}
+
+impl Stretches {
+    /// Begins the look-ups. Earlier blocks need not have been applied yet.
+    fn begin<E: Runtime>(
+        guardian: &Arc<Guardian<E>>,
+        height: u64,
+        batches: Vec<Batch<Checked>>,
+    ) -> Self {
+        // A batch that must still be decoded may need a keyset that an earlier block announces.
+        let are_decoded = batches.iter().all(|batch| batch.checked.is_some());
+        let mut stretches = Self { height, begun: VecDeque::new(), rest: batches.into_iter() };
+        if are_decoded {
+            stretches.begin_more(guardian);
+        }
+        stretches
+    }
+
+    pub async fn apply<E: Runtime>(
+        mut self,
+        guardian: &Arc<Guardian<E>>,
+        announcer: &mpsc::Sender<Decided>,
+    ) -> Result<(), Error> {
+        let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
+        let height = self.height;
+        let era = guardian.eras.number_at(height) as u32;
+        let era_start = guardian.eras.start_at(height);
+        if guardian.monitor.read(|status| status.mark.position) < era_start {
+            let mut state = guardian.state.write().await;
+            state.books.skip_to(era_start, era);
+            guardian.show_books(&state.books);
+        }
+        self.begin_more(guardian);
+        while let Some(stretch) = self.begun.pop_front() {
+            self.begin_more(guardian);
+            let decided =
+                stretch.await.or(Err(Error::Stopped))??.decide(guardian, height, era).await?;
+            announcer.send(decided).await.or(Err(Error::Stopped))?;
+        }
+        guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
+        Ok(())
+    }
+
+    fn begin_more<E: Runtime>(&mut self, guardian: &Arc<Guardian<E>>) {
+        while self.begun.len() < STRETCHES_AHEAD_MAX
+            && let Some(batches) = next_stretch(&mut self.rest)
         {
-            if stretch.add(guardian, batch).is_none() {
-                let height = block.anchor.height();
+            let work = Stretch::prepare(guardian.clone(), self.height, batches);
+            self.begun.push_back(guardian.context.child("look_up").spawn(|_| work));
+        }
+    }
+}
+
+/// Takes the batches of the next stretch, if there are any.
+fn next_stretch(batches: &mut impl Iterator<Item = Batch<Checked>>) -> Option<Vec<Batch<Checked>>> {
+    let (mut stretch, mut bytes) = (Vec::new(), 0);
+    while bytes < STRETCH_BYTES_TARGET
+        && let Some(batch) = batches.next()
+    {
+        bytes += batch.payload.len();
+        stretch.push(batch);
+    }
+    (!stretch.is_empty()).then_some(stretch)
+}
+
+impl Stretch {
+    async fn prepare<E: Runtime>(
+        guardian: Arc<Guardian<E>>,
+        height: u64,
+        batches: Vec<Batch<Checked>>,
+    ) -> Result<Self, Error> {
+        let mut entries = Vec::new();
+        for batch in &batches {
+            let in_lane = |entry| (GuardianId(batch.author), entry);
+            let decode = || vouched(&guardian.federation, &batch.payload);
+            if let Some(checked) = &batch.checked {
+                guardian.metrics.observe(Stage::Order, checked.since, guardian.context.current());
+                entries.extend(checked.entries.iter().cloned().map(in_lane));
+            } else if let Some(decoded) = guardian.metrics.charge(Stage::Apply, decode) {
+                entries.extend(decoded.into_iter().map(in_lane));
+            } else {
+                // Every guardian leaves out all of it.
                 tracing::error!(height, "skipping a malformed batch: more than f guardians cheat");
                 guardian.metrics.void_batches.inc();
             }
         }
-        let decisions = decide(guardian, era, &stretch.entries).await?;
-        awaited.extend(announce(guardian, decisions, &stretch.drafts));
+        Ok(Self { sealed: look_up_sealed(&guardian, &entries).await?, entries, batches })
     }
-    guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
-    guardian.signer.release(block.anchor.height(), awaited).await;
-    Ok(())
-}
 
-impl Stretch {
-    /// `None` if the batch is malformed. Every guardian then leaves out all of it.
-    fn add<E: Runtime>(&mut self, guardian: &Guardian<E>, batch: &Batch<Checked>) -> Option<()> {
-        let in_lane = |entry| (GuardianId(batch.author), entry);
-        if let Some(checked) = &batch.checked {
-            guardian.metrics.observe(Stage::Order, checked.since, guardian.context.current());
-            self.entries.extend(checked.entries.iter().cloned().map(in_lane));
-            self.drafts.take_over(&checked.drafts);
-        } else {
-            let decode = || vouched(&guardian.federation, &batch.payload);
-            self.entries
-                .extend(guardian.metrics.charge(Stage::Apply, decode)?.into_iter().map(in_lane));
+    async fn decide<E: Runtime>(
+        self,
+        guardian: &Guardian<E>,
+        height: u64,
+        era: u32,
+    ) -> Result<Decided, Error> {
+        let Self { mut batches, entries, mut sealed } = self;
+        loop {
+            let (mut read_set, segments) = sealed;
+            let mut state = guardian.state.write().await;
+            if !state.store.lookup_unsealed(segments, read_set.absent()) {
+                drop(state);
+                sealed = look_up_sealed(guardian, &entries).await?;
+                continue;
+            }
+            return guardian.metrics.charge(Stage::Apply, || {
+                let applied = state.books.apply(&guardian.federation, era, read_set, &entries)?;
+                for (key, value) in &applied.inserts {
+                    state.store.insert(*key, value);
+                }
+                guardian.show_books(&state.books);
+                // The books count their redemptions now, so these must not.
+                batches
+                    .iter_mut()
+                    .flat_map(|it| &mut it.checked)
+                    .for_each(|it| it.unapplied = None);
+                Ok(Decided { height, decisions: applied.decisions, batches })
+            });
         }
-        Some(())
     }
-}
-
-async fn decide<E: Runtime>(
-    guardian: &Guardian<E>,
-    era: u32,
-    entries: &[Ordered],
-) -> Result<Vec<Decision>, Error> {
-    // Only this task writes to the state, so the read set is still true when the lock is taken.
-    let read_set = read_set(guardian, entries).await?;
-    let mut state = guardian.state.write().await;
-    guardian.metrics.charge(Stage::Apply, || {
-        let applied = state.books.apply(&guardian.federation, era, read_set, entries)?;
-        for (key, value) in &applied.inserts {
-            state.store.insert(*key, value);
-        }
-        guardian.show_books(&state.books);
-        Ok(applied.decisions)
-    })
 }
 
 /// Waits for the repair of a damaged segment, since no block can be skipped.
-async fn read_set<E: Runtime>(
+async fn look_up_sealed<E: Runtime>(
     guardian: &Guardian<E>,
     entries: &[Ordered],
-) -> Result<ReadSet, Error> {
+) -> Result<(ReadSet, SegmentCount), Error> {
+    let keys = keys(entries);
     loop {
-        match guardian.read_set(keys(entries)).await {
-            Ok((read_set, _)) => return Ok(read_set),
+        let lookup = guardian.state.read().await.store.lookup_sealed(&keys);
+        match lookup.await {
+            Ok((values, segments)) => return Ok((ReadSet::new(keys, values), segments)),
             Err(harbormint_store::Error::Damaged(_)) => {
                 guardian.context.sleep(FOLLOW_INTERVAL).await
             }
             Err(error) => return Err(error.into()),
         }
     }
-}
-
-/// Sends the refusals, and returns what is to be signed. Nothing is signed that nobody waits for.
-fn announce<E: Runtime>(
-    guardian: &Guardian<E>,
-    decisions: Vec<Decision>,
-    drafts: &Drafts,
-) -> Vec<Awaited> {
-    let refused = decisions.iter().filter(|d| matches!(d, Decision::Refused(_))).count();
-    let deferred = decisions.iter().filter(|d| matches!(d, Decision::Deferred { .. })).count();
-    guardian.metrics.count("refused", refused);
-    guardian.metrics.count("deferred", deferred);
-    guardian.metrics.count("accepted", decisions.len() - refused - deferred);
-
-    let mut awaited = Vec::new();
-    let mut watches = guardian.watches.lock();
-    for decision in decisions {
-        // A copy in another's full lane ends no watch, or a cheat could end them at will.
-        if matches!(decision, Decision::Deferred { lane, .. } if lane != guardian.me) {
-            continue;
-        }
-        let watch = watches.take(decision.id());
-        match decision {
-            Decision::Accepted(accepted) => {
-                let reward = accepted.verified().map(|it| price::reward(it.request()));
-                let watchers = watch.accepted(reward.unwrap_or_default());
-                if let Some(first) = watchers.first() {
-                    guardian.give_weight(first, accepted.acceptance());
-                    awaited.push(Awaited::new(accepted, watchers, drafts));
-                }
-            }
-            Decision::Deferred { id, .. } => {
-                watch.refused().iter().for_each(|it| it.notify(Notice::NoPayoutRoom(id)));
-            }
-            Decision::Refused(refusal) => {
-                for watcher in watch.refused() {
-                    watcher.state(vec![Statement::Refused(refusal)]);
-                }
-            }
-        }
-    }
-    awaited
 }

@@ -18,7 +18,7 @@ use harbormint_transport::{
 use tracing::info;
 
 use crate::{
-    Error, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
+    Error, Memory, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
 };
 
 /// The donor paces its own answers, and a chunk is hashed only if it was asked for.
@@ -50,6 +50,10 @@ pub struct Channels<S, R> {
     pub receipts: (S, R),
 }
 
+fn tariffs(guardians: usize, memory: Memory) -> [Tariff; ordering::limits::CHANNEL_COUNT] {
+    ordering::tariffs(guardians, memory.lane_window_bytes(guardians))
+}
+
 /// Each guardian's key, and where to dial it.
 pub(crate) fn addresses(
     federation: &Federation,
@@ -65,11 +69,13 @@ pub(crate) fn addresses(
 /// Dials each guardian that an amendment moves at its new address.
 fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>, mut oracle: peers::Oracle) {
     let (federation, overrides) = (setup.federation.clone(), setup.peers.clone());
-    let mut ledger = setup.monitor.ballots.ledger.subscribe();
+    let ledger = setup.monitor.ballots.ledger.clone();
+    let mut followed = ledger.get();
     context.child("moves").spawn(|_| async move {
         let mut known = addresses(&federation, overrides.as_deref());
-        while ledger.changed().await.is_ok() {
-            federation.follow(&ledger.borrow_and_update().chain.0);
+        loop {
+            followed = ledger.until(|it| !std::sync::Arc::ptr_eq(it, &followed)).await;
+            federation.follow(&followed.chain.0);
             let before = std::mem::replace(&mut known, addresses(&federation, overrides.as_deref()));
             for (identity, address) in known.iter().filter(|it| !before.contains(it)) {
                 if let Err(error) = peers::readdress(&mut oracle, identity, address) {
@@ -109,7 +115,7 @@ pub fn connect<E: Runtime, R>(
         (Outbox::new(sender, &others, tariff), receiver)
     };
     let channels = Channels {
-        ordering: ordering::tariffs(setup.federation.n()).map(|tariff| {
+        ordering: tariffs(setup.federation.n(), setup.memory).map(|tariff| {
             let carries_batches = tariff.message_bytes_max == ordering::MESSAGE_BYTES_MAX;
             register(tariff, if carries_batches { Class::Bulk } else { Class::Votes })
         }),
@@ -123,12 +129,17 @@ pub fn connect<E: Runtime, R>(
 
 impl<S, R: Receiver<PublicKey = PeerKey>> Channels<S, R> {
     /// Puts every channel behind one policer.
-    pub(crate) fn guard(self, context: &impl Runtime, roster: &[PeerKey]) -> Channels<S, Inbox> {
+    pub(crate) fn guard(
+        self,
+        context: &impl Runtime,
+        roster: &[PeerKey],
+        memory: Memory,
+    ) -> Channels<S, Inbox> {
         let policer = Policer::new(context.child("policer"), roster.to_vec());
         let guard = |(sender, receiver), tariff| {
             (sender, policer.guard(context.child("policer"), tariff, receiver))
         };
-        let mut tariffs = ordering::tariffs(roster.len()).into_iter();
+        let mut tariffs = tariffs(roster.len(), memory).into_iter();
         Channels {
             ordering: self.ordering.map(|it| guard(it, tariffs.next().expect("one for each"))),
             checkpoints: guard(self.checkpoints, wire::TARIFF),

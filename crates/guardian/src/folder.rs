@@ -4,9 +4,9 @@ use commonware_runtime::Storage;
 use harbormint_disk::{Error as FileError, Folder, Partition};
 use harbormint_protocol::{Federation, GuardianKeys, encode, hash};
 
-use crate::{Certified, Error, Runtime, checkpoint::shelf};
+use crate::{Certified, Error, Runtime, checkpoint::store};
 
-/// Makes the data folder of a guardian that has never voted. `opening` is for benchmarks.
+/// Makes the data folder of a guardian that has never voted. Its ledger begins at `opening`, if given.
 ///
 /// It passes the gate like any other, so it cannot reopen a mint that has had a ledger.
 pub async fn initialize_folder<E: Runtime>(
@@ -16,7 +16,7 @@ pub async fn initialize_folder<E: Runtime>(
 ) -> Result<(), Error> {
     claim(&context, &Folder::default(), federation, async {}).await?;
     if let Some(opening) = opening {
-        shelf::write(&context, opening).await?;
+        store::write(&context, opening).await?;
     }
     Ok(harbormint_ordering::initialize(context).await?)
 }

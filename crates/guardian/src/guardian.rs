@@ -1,6 +1,6 @@
 //! What the steps of the pipeline share.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -15,15 +15,18 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
     Conviction, Monitor, Runtime,
+    amend::Keyring,
     cpu_pool::CpuPool,
     lag::Lag,
+    lane_waits::LaneWaits,
     limits::RESERVE_TIMEOUT,
     lock::WriterFirst,
     lost_history::LostHistory,
     metrics::Metrics,
+    pacer::Pacer,
     payouts::PayoutRoom,
     pin::{self, claims::Claim},
-    serve::{admit::Reserved, reply::Outbox, sign::Signer, watches::Watches, workers::WorkerDoor},
+    serve::{reply::Outbox, sign::Signer, watches::Watches, workers::WorkerDoor},
     spread::Admitted,
     state::State,
     unapplied::Unapplied,
@@ -33,6 +36,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub context: E,
     pub federation: Arc<Federation>,
     pub keys: Arc<GuardianKeys>,
+    pub keyring: Arc<Keyring>,
     pub me: GuardianId,
     pub eras: Eras,
     /// Only the task in `follow.rs` writes to it.
@@ -44,18 +48,21 @@ pub(crate) struct Guardian<E: Runtime> {
     pub lost_history: LostHistory,
     pub pool: Arc<CpuPool<E>>,
     pub workers: Pool,
+    /// How many of their cores are this machine's.
+    pub own_cores: usize,
+    pub lane_waits: LaneWaits,
     pub worker_door: WorkerDoor<E>,
     pub signer: Arc<Signer<E>>,
     /// Calls to the reserve on behalf of clients, each of which takes a connection.
     pub reserve_calls: Semaphore,
-    pub shared_batches: mpsc::Sender<Reserved>,
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied: Unapplied,
+    pub pacer: Mutex<Pacer>,
     pub payout_room: PayoutRoom,
     pub pin: pin::Signals,
     pub claims: mpsc::Sender<Claim>,
     /// Bounded by there being one conviction for each guardian and offence.
-    pub docket: mpsc::UnboundedSender<Conviction>,
+    pub evidence_pool: mpsc::UnboundedSender<Conviction>,
     pub monitor: Monitor,
     pub metrics: Arc<Metrics>,
 }
@@ -66,6 +73,12 @@ impl<E: Runtime> Guardian<E> {
         if self.rewarded.is_first(acceptance.position.0) {
             session.resources().add_weight();
         }
+    }
+
+    /// How long work waits for a core: first for its lane's quota, and then in the workers' queue.
+    pub fn wait_for_cores(&self) -> Duration {
+        let now = self.context.current();
+        self.lane_waits.longest(now) + self.workers.longest_wait(now)
     }
 
     /// The reserve's answer to `call`, if it comes in time.

@@ -25,22 +25,24 @@
 //! gateway or a wallet does.
 
 mod amend;
+mod announce;
 mod apply;
 mod channels;
 mod checked;
 pub mod checkpoint;
 mod cpu_pool;
 mod demand;
-mod docket;
 mod entries;
 pub mod era;
 mod error;
+mod evidence_pool;
 #[cfg(test)]
 mod fixtures;
 mod folder;
 mod follow;
 mod guardian;
 mod lag;
+mod lane_waits;
 mod lifecycle;
 mod limits;
 mod lock;
@@ -48,6 +50,7 @@ mod lost_history;
 mod memory;
 mod metrics;
 mod misconduct;
+mod pacer;
 mod payouts;
 mod pin;
 mod process;
@@ -63,8 +66,8 @@ mod validate;
 
 pub use channels::{Channels, connect};
 pub use checkpoint::{Certified, Checkpoint};
-pub use docket::Conviction;
 pub use error::Error;
+pub use evidence_pool::Conviction;
 pub use folder::initialize_folder;
 pub use harbormint_checkpoint::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 pub use harbormint_disk::Folder;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbormint_ordering::LANE_WINDOW_BYTES;
+use harbormint_ordering::BLOCK_LANE_BYTES_MAX;
 use harbormint_protocol::limits::{
     EPOCH_BATCH_BYTES_MAX, FRAME_QUERIES_MAX, GUARDIANS_MAX, OUTPUTS_MAX, SEGMENT_ENTRIES_MAX,
 };
@@ -16,6 +16,10 @@ pub const MEMORY_DEFAULT_PERCENT: u64 = 75;
 pub const MEMORY_MB_MIN: u64 = 384;
 /// All but the index gets this and an eighth of the setting, but no more than three quarters of it.
 pub const MEMORY_REST_BYTES: u64 = 640_000_000;
+/// Of that rest, this much is for the program, the ledger's newest entries, a seal and the least lanes.
+pub const MEMORY_FIXED_BYTES: u64 = 304_000_000;
+/// Each core in use takes this much more, since the allocator gives each thread pages of its own.
+pub const MEMORY_PER_CORE_BYTES: u64 = 20_000_000;
 /// What a connection takes that is not counted, half of it in a buffer that the runtime fixes.
 pub const SESSION_UNCOUNTED_BYTES: usize = 128 << 10;
 
@@ -29,6 +33,8 @@ pub const SEATS_KEPT_PARTS: usize = 4;
 pub const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
 pub const OWN_DESCRIPTORS: usize = 384;
+/// With a lower limit on open files, clients could take those, so a guardian does not start.
+pub const DESCRIPTORS_MIN: usize = 512;
 /// Sessions that have been thrown out and are not yet closed.
 pub const SESSIONS_CLOSING_MAX: usize = 64;
 /// How long a session stays open to say why it is ending.
@@ -63,9 +69,9 @@ pub const BULLETIN_GAP: Duration = Duration::from_millis(4);
 /// Notices in one frame.
 pub const FRAME_NOTICES_MAX: usize = 4096;
 /// Slow jobs of one kind that wait for one session: the questions of two full frames.
-pub const CHORES_QUEUED_MAX: usize = 2 * FRAME_QUERIES_MAX;
+pub const BACKGROUND_JOBS_QUEUED_MAX: usize = 2 * FRAME_QUERIES_MAX;
 /// Slow jobs that run for one session.
-pub const CHORES_RUNNING_MAX: usize = 16;
+pub const BACKGROUND_JOBS_RUNNING_MAX: usize = 16;
 /// Deposits that are looked up at once, each over a connection to the reserve.
 pub const RESERVE_CALLS_MAX: usize = 32;
 /// A question about a deposit is dropped when it has waited this long. Its client has asked again.
@@ -111,6 +117,18 @@ pub const READINESS_MISSES_MAX: u32 = 10;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// and how many they keep.
 pub const SAMPLES_MAX: usize = 600;
+/// They also keep a day by the minute,
+pub const MINUTES_MAX: usize = 24 * 60;
+/// of which it takes this much to say when the disk will be full.
+pub const FORECAST_MINUTES_MIN: usize = 30;
+/// With fewer days to go, `status` warns.
+pub const DISK_DAYS_MIN: u64 = 14;
+/// While somebody looks, guardians are asked for their versions this often.
+pub const VERSIONS_AGE_MAX: Duration = Duration::from_secs(5);
+/// A look waits so long for their answers,
+pub const VERSIONS_WAIT_MAX: Duration = Duration::from_millis(300);
+/// and takes none that is longer.
+pub const VERSION_BYTES_MAX: usize = 64;
 /// How often the reserve is asked for the mint's balance.
 pub const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause between calls that ask it about credited deposits, while a full call's worth waits.
@@ -146,31 +164,33 @@ pub const WATCHERS_MAX: usize = 32;
 
 // Admission.
 
-/// Requests of one session that wait to be verified.
+/// Requests of one session that wait to be paid for.
 pub const ADMIT_QUEUE_REQUESTS_MAX: usize = 1024;
 /// Bytes of such requests.
 pub const ADMIT_QUEUE_BYTES_MAX: usize = 3 << 20;
-/// A request that has waited this long to be verified is turned away.
+/// A request that has waited this long to be paid for is turned away.
 pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
-/// No request is admitted while work waits this long for a core.
-pub const POOL_WAIT_MAX: Duration = Duration::from_millis(200);
+/// No request is admitted while work waits this long for a core. Gateways hold back long before.
+pub const POOL_WAIT_MAX: Duration = Duration::from_millis(400);
 /// Nor while a batch of our lane has waited this long to be applied, which outlasts a change of leader,
 pub const UNAPPLIED_AGE_MAX: Duration = Duration::from_secs(1);
 /// unless less than this waits in all.
 pub const UNAPPLIED_BYTES_FREE: usize = 2 << 20;
+/// What f lanes can add to the wait for a core that gateways are told. It is half of what those tolerate.
+pub const LANE_WAIT_EXCESS_MAX: Duration = Duration::from_millis(50);
 /// What a client is told when it is turned away.
 pub const RETRY_AFTER_MS: u32 = 100;
+/// A session's last earnings buy no place in a shared batch. They pay for three times as many requests in its own.
+pub const UNPOOLED_EARNINGS: Duration = OWN_BATCH_RESERVATION_TARGET;
 /// A session's own batch takes requests until their reservations come to this. All may be forged.
 pub const OWN_BATCH_RESERVATION_TARGET: Duration = Duration::from_millis(16);
-/// Requests of all sessions that wait for a shared batch.
-pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 
 // Batches.
 
 /// The least time between two of a stranger's verification batches. Each pays for its pairings.
 pub const VERIFY_GAP: Duration = Duration::from_millis(10);
 /// Between two waves: enough for a peer to verify a batch and for its report to arrive.
-pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
+pub const ATTESTER_PATIENCE: Duration = Duration::from_millis(150);
 /// The part of that which is for verifying. A spare whose own verdicts take longer waits longer.
 pub const VERDICT_TIME_ALLOWED: Duration = Duration::from_millis(40);
 /// One request in so many shows whether we are asked to sign a lane,
@@ -179,18 +199,40 @@ pub const DEMAND_SAMPLE_STEP: usize = 8;
 pub const DEMAND_MEMORY_BATCHES: f64 = 8.0;
 /// if they have at least this many entries each.
 pub const DEMAND_BATCH_ENTRIES_MIN: f64 = 6.0;
-/// Admitted entries that wait for a place in the lane.
-pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
+/// For each so many bytes of the lane's window, one admitted entry may wait for a place in it.
+pub const LANE_QUEUE_ENTRY_BYTES: usize = 4 << 10;
+/// The windows of all lanes together get one part in this many of the memory that is not the index's.
+pub const LANE_WINDOWS_MEMORY_PARTS: u64 = 12;
 /// The least time between two batches in this guardian's lane.
 pub const LANE_GAP: Duration = Duration::from_millis(5);
-/// A lane carries no hints for this long after its links were full.
-pub const HINTS_PAUSE: Duration = Duration::from_secs(10);
+/// A lane is paced, and carries no hints, until its links have had no queue for this long.
+pub const FULL_LINKS_MEMORY: Duration = Duration::from_secs(10);
+/// After a step in the load, links seem full for up to so long while TCP's window grows.
+pub const SLOW_START_MAX: Duration = Duration::from_secs(2);
+/// Its batches are then this far apart,
+pub const PACED_LANE_GAP: Duration = Duration::from_millis(15);
+/// and it goes this many times as fast as it has of late.
+pub const PACE_GAIN: f64 = 1.25;
+/// That doubles in each such time without a queue.
+pub const PACE_DOUBLING: Duration = Duration::from_secs(2);
+/// A slower lane is paced as if it had this rate. Its batches are only two packets long.
+pub const PACE_BYTES_PER_S_MIN: f64 = 200e3;
+/// A faster lane is not paced.
+pub const PACE_BYTES_PER_S_MAX: f64 = harbormint_ordering::limits::FAST_LANE_BYTES_PER_S;
+/// Behind full links, what a batch takes beyond this to be applied counts as a wait for them.
+pub const ORDERING_TIME_ALLOWED: Duration = Duration::from_millis(600);
 /// With slower verdicts than this, it is the cores that are short.
 pub const IDLE_TURNAROUND_MAX: Duration = Duration::from_millis(75);
+/// Nor is a lane paced while verifying and signing take more than one part in this many of the cores,
+pub const PACED_CORES_BUSY_PARTS: u32 = 4;
+/// over this long.
+pub const CORES_BUSY_PERIOD: Duration = Duration::from_secs(1);
 /// Entries go into a lane batch until it is this long.
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
-/// Batches are applied together until they have this many entries. Reads wait meanwhile.
-pub const APPLY_ENTRIES_TARGET: usize = 1024;
+/// Batches are applied together until they are this long. Reads wait meanwhile.
+pub const STRETCH_BYTES_TARGET: usize = 1 << 20;
+/// Such stretches that are looked up ahead of the ledger, and again those that wait to be announced.
+pub const STRETCHES_AHEAD_MAX: usize = 6;
 /// Outputs that may wait to be signed ahead of the decision, for each core. The lanes share them equally.
 pub const DRAFT_OUTPUTS_PER_CORE: usize = 4096;
 /// A job counts as at least this many, for what it costs besides.
@@ -280,6 +322,8 @@ pub const CHECKPOINT_QUEUE_BYTES_MAX: usize = 2 << 20;
 pub const TRANSFER_QUEUE_BYTES_MAX: usize = 16 << 20;
 /// A checkpoint this many changes ahead is fetched. The blocks would take about as long.
 pub const JUMP_POSITIONS_MIN: u64 = 200_000;
+/// It must also be this many blocks ahead, which is 4 s. At any rate a jump ends about half as far behind.
+pub const JUMP_BLOCKS_MIN: u64 = 128;
 /// A nearer one is reached through the blocks, unless no block comes for this long,
 pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
 /// or it is this many epochs ahead and not reached in that time. Repeated requests change nothing.
@@ -309,7 +353,10 @@ const _: () = {
     // The largest record, with its key and its part of a page's slack. A memo is left out,
     // since its request also spends a note, whose entry is counted here as just as large.
     let entry_bytes = 160 + OUTPUTS_MAX as u64;
-    let block_bytes = (GUARDIANS_MAX * LANE_WINDOW_BYTES) as u64;
+    let block_bytes = (GUARDIANS_MAX * BLOCK_LANE_BYTES_MAX) as u64;
     let tail_bytes = SEGMENT_ENTRIES_MAX * entry_bytes + EPOCH_BATCH_BYTES_MAX + block_bytes;
     assert!(tail_bytes <= FILE_BYTES_MAX as u64);
 };
+
+/// How long a guardian waits for the repair of its key shares, before it asks other helpers.
+pub(crate) const REPAIR_PATIENCE_S: u64 = 20;

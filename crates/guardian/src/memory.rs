@@ -1,13 +1,17 @@
 //! How much memory a guardian may use, and how it is shared out.
 
-use std::{convert::Infallible, fs, path::Path, sync::Arc};
+use std::{convert::Infallible, fs, num::NonZeroUsize, path::Path, sync::Arc};
 
+use harbormint_ordering::limits::{BLOCK_LANE_BYTES_MAX, LANE_WINDOW_BYTES_MAX};
 use harbormint_store::Files;
 
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{MEMORY_DEFAULT_PERCENT, MEMORY_MB_MIN, MEMORY_REST_BYTES, SAMPLE_INTERVAL},
+    limits::{
+        LANE_WINDOWS_MEMORY_PARTS, MEMORY_DEFAULT_PERCENT, MEMORY_FIXED_BYTES, MEMORY_MB_MIN,
+        MEMORY_PER_CORE_BYTES, MEMORY_REST_BYTES, SAMPLE_INTERVAL,
+    },
     metrics::show,
 };
 
@@ -38,9 +42,27 @@ impl Memory {
         Ok(Self { index_bytes: bytes - rest_bytes, rest_bytes })
     }
 
+    /// How much of it this process has yet to take.
+    pub fn spare_bytes(&self) -> u64 {
+        let used = field_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
+        (self.index_bytes + self.rest_bytes).saturating_sub(used)
+    }
+
     /// The bound of a queue that may have one part in `parts` of the rest, and has no use for more than `most`.
     pub fn part(&self, parts: u64, most: usize) -> usize {
         (self.rest_bytes / parts).min(most as u64) as usize
+    }
+
+    /// How many cores there is room for, and two at least.
+    pub fn cores_max(&self) -> NonZeroUsize {
+        let cores = self.rest_bytes.saturating_sub(MEMORY_FIXED_BYTES) / MEMORY_PER_CORE_BYTES;
+        NonZeroUsize::new(cores.max(2) as usize).expect("it is not zero")
+    }
+
+    /// How far each of so many lanes may run ahead of finality.
+    pub fn lane_window_bytes(&self, lanes: usize) -> usize {
+        let parts = LANE_WINDOWS_MEMORY_PARTS * lanes as u64;
+        self.part(parts, LANE_WINDOW_BYTES_MAX).max(BLOCK_LANE_BYTES_MAX)
     }
 }
 
@@ -117,6 +139,12 @@ mod tests {
         assert_eq!(limit(old, &[("memory/docker/1f/memory.limit_in_bytes", "400")]), Some(400));
         assert_eq!(limit(old, &[("memory/memory.limit_in_bytes", "300")]), Some(300));
         assert_eq!(limit(old, &[("memory/other/memory.limit_in_bytes", "200")]), None);
+    }
+
+    #[test]
+    fn only_a_small_setting_leaves_cores_unused() {
+        let cores = |mb| Memory::of(Some(mb)).unwrap().cores_max().get();
+        assert_eq!([MEMORY_MB_MIN, 512, 2048, 8192].map(cores), [2, 4, 29, 68]);
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub(crate) enum Stage {
     Sign,
     Reply,
     /// Shares that are asked for again, and accusations.
-    Chore,
+    Background,
 }
 
 type Label = [(&'static str, &'static str); 1];
@@ -204,7 +204,7 @@ impl Stage {
             Self::Apply => "apply",
             Self::Sign => "sign",
             Self::Reply => "reply",
-            Self::Chore => "chore",
+            Self::Background => "chore",
         };
         [("stage", name)]
     }

@@ -1,11 +1,12 @@
 //! Every kind of proof against a guardian. Its encoding is a proof file.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_ceremony::rotation::FalseDealing;
 use harbormint_ordering::{Evidence, Verdict, roster};
 use harbormint_protocol::{Federation, GuardianId, Proof};
 use rand_core::CryptoRng;
 
-use crate::{checkpoint::FalseCheckpoint, entries::is_valid};
+use crate::{checkpoint::FalseCheckpoint, entries::is_invalid};
 
 /// Signed bytes that no honest guardian would have signed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,20 +17,24 @@ pub enum Misconduct {
     Ordering(Evidence),
     /// A signature on a state that is not the ledger's.
     Checkpoint(Box<FalseCheckpoint>),
+    /// False key shares, in a rotation.
+    Dealing(FalseDealing),
 }
 
 impl Misconduct {
-    /// The guardian that this convicts, if it holds. It needs nothing but the federation file.
+    /// The guardian that this convicts, if it holds. It needs nothing but the federation file,
+    /// and the amendments that announce the keysets in it.
     pub fn culprit(&self, federation: &Federation, rng: &mut impl CryptoRng) -> Option<GuardianId> {
         let evidence = match self {
             Self::Statement(proof) => return proof.culprit(federation),
             Self::Checkpoint(proof) => return proof.culprit(federation),
+            Self::Dealing(proof) => return proof.culprit(federation),
             Self::Ordering(evidence) => evidence,
         };
         match evidence.verify(&federation.id().0, &roster(federation).ok()?)? {
             Verdict::Guilty(guardian) => Some(GuardianId(guardian)),
             Verdict::GuiltyIfInvalid { author, payload } => {
-                (!is_valid(federation, &payload, rng)).then_some(GuardianId(author))
+                is_invalid(federation, &payload, rng).then_some(GuardianId(author))
             }
         }
     }
@@ -44,6 +49,7 @@ impl Misconduct {
             }
             Self::Ordering(Evidence::InvalidBatch { .. }) => "invalid_batch",
             Self::Checkpoint(_) => FalseCheckpoint::OFFENCE,
+            Self::Dealing(_) => "false_dealing",
         }
     }
 
@@ -62,6 +68,7 @@ impl Misconduct {
             }
             Self::Ordering(Evidence::InvalidBatch { .. }) => "signed a batch that is not valid",
             Self::Checkpoint(_) => "signed a checkpoint that more than f guardians contradict",
+            Self::Dealing(_) => "dealt false key shares",
         }
     }
 }

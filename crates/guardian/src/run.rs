@@ -28,26 +28,26 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Memory, Monitor, RunFile, WorkerList, amend,
+    Channels, Checkpoint, Error, Memory, Monitor, RunFile, WorkerList, amend, announce,
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
-        notary,
+        certifier,
         offers::Offers,
-        shelf::{self, Shelf},
+        store::{self, CheckpointStore},
     },
     connect,
     cpu_pool::CpuPool,
-    docket,
     era::{gossip::Gossip, handover::EraFile},
-    folder,
+    evidence_pool, folder,
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
+    lane_waits::LaneWaits,
     lifecycle::{lineage::Lineage, rows},
     limits::{
-        CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
-        SHARED_QUEUE_REQUESTS_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
+        CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRY_BYTES, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
+        STRETCHES_AHEAD_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
     },
     lock::WriterFirst,
     lost_history::{self, LostHistory},
@@ -55,9 +55,7 @@ use crate::{
     metrics::Metrics,
     payouts::{self, PayoutRoom},
     pin, quarantine, readiness,
-    serve::{
-        admit, resources::Commons, session, sign::Signer, watches::Watches, workers::WorkerDoor,
-    },
+    serve::{resources::Commons, session, sign::Signer, watches::Watches, workers::WorkerDoor},
     spread,
     state::State,
     status::Instruments,
@@ -140,7 +138,7 @@ pub async fn run_on<E: Runtime>(
     let me = federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
     let roster = roster(&federation)?;
     // Before anything that may take long, since the network is up.
-    let mut channels = channels.guard(&context, &roster);
+    let mut channels = channels.guard(&context, &roster, setup.memory);
     let upgraded = channels.hear_quorum(&context, federation.t());
     folder::claim(&context, &setup.folder, &federation, upgraded).await?;
     folder::occupy(&context, &setup.folder, &keys).await?;
@@ -157,10 +155,10 @@ pub async fn run_on<E: Runtime>(
     let store = Store::open(context.child("salt"), files.clone(), &empty, index_bytes).await?;
     let metrics = Arc::new(Metrics::new(&context));
     let gauges = Arc::new(readiness::Gauges::new(&context));
-    let (shared_batches, staked) = mpsc::channel(SHARED_QUEUE_REQUESTS_MAX);
-    let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
+    let lane_window_bytes = setup.memory.lane_window_bytes(federation.n());
+    let (lane, admitted) = mpsc::channel(lane_window_bytes / LANE_QUEUE_ENTRY_BYTES);
     let (claims, claimed) = mpsc::channel(CLAIMS_QUEUED_MAX);
-    let (docket, convictions) = mpsc::unbounded_channel();
+    let (evidence_pool, convictions) = mpsc::unbounded_channel();
     let watches = Watches::new(context.current(), setup.memory.part(16, WATCHES_BYTES_MAX));
     let (watches, lag) = (Arc::new(Mutex::new(watches)), Lag::default());
     let shares = Keys::new(federation.clone(), keys.shares.clone());
@@ -179,6 +177,7 @@ pub async fn run_on<E: Runtime>(
     let guardian = Arc::new(Guardian {
         context: context.child("pipeline"),
         federation: federation.clone(),
+        keyring: Arc::new(amend::Keyring::new(federation.clone(), me, keys.clone())),
         keys,
         me,
         eras: era_file.eras.clone(),
@@ -196,18 +195,20 @@ pub async fn run_on<E: Runtime>(
         workers,
         signer: Arc::new(signer),
         reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
-        shared_batches,
+        lane_waits: LaneWaits::new(federation.n(), federation.f()),
+        own_cores: setup.cores.get(),
         lane,
+        pacer: Mutex::new(crate::pacer::Pacer::new()),
         unapplied: Unapplied::default(),
         payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
         pin: pin::Signals::default(),
         claims,
-        docket,
+        evidence_pool,
         monitor,
         metrics,
     });
 
-    let kept = shelf::load(&context, &quarantine, &federation).await?;
+    let kept = store::load(&context, &quarantine, &federation).await?;
     kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));
     let newest = kept.back().map(|newest| newest.checkpoint.anchor.clone());
     let config = ordering::Config {
@@ -216,20 +217,23 @@ pub async fn run_on<E: Runtime>(
         signer: keys::signer(&guardian.keys.identity),
         roster: roster.clone(),
         anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
-        replay_from: shelf::fallback(&kept, &files).await?,
+        replay_from: store::fallback(&kept, &files).await?,
         timing: setup.timing,
         window: checkpoint::window(federation.charter().epochs),
         quarantine: quarantine.clone(),
-        undelivered_bytes_max: setup.memory.part(8, ordering::limits::UNDELIVERED_BYTES_MAX),
+        undelivered_bytes_max: setup.memory.part(16, ordering::limits::UNDELIVERED_BYTES_MAX),
+        lane_window_bytes,
     };
     let validator = Validator(Arc::new(Validation {
         context: context.child("validate"),
         federation: federation.clone(),
+        amendments: guardian.monitor.ballots.ledger.clone(),
         workers: guardian.workers.clone(),
         signer: guardian.signer.clone(),
         pool: guardian.pool.clone(),
         lag: guardian.lag.clone(),
         metrics: guardian.metrics.clone(),
+        lane_waits: guardian.lane_waits.clone(),
         lanes: (0..federation.n()).map(|_| LaneQuota::new()).collect(),
     }));
     let (ordering, events) =
@@ -251,7 +255,7 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
-    let shelf = Shelf {
+    let checkpoints = CheckpointStore {
         kept,
         files: files.clone(),
         ordering: ordering.clone(),
@@ -259,7 +263,7 @@ pub async fn run_on<E: Runtime>(
         lineage: Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?),
         quarantine: quarantine.clone(),
     };
-    let shelf = Arc::new(AsyncMutex::new(shelf));
+    let checkpoints = Arc::new(AsyncMutex::new(checkpoints));
     guardian.resume_halt(&quarantine).await?;
     let rng = context.child("nonces");
     let (show_eras, shown_eras) = mpsc::channel(1);
@@ -268,15 +272,17 @@ pub async fn run_on<E: Runtime>(
     let gossip =
         Gossip { guardian: guardian.clone(), ordering: ordering.clone(), later: show_eras };
     let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
-    let (desk, notary) =
-        notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
-    let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
+    let (desk, certifier) =
+        certifier::open(guardian.clone(), roster, checkpoints.clone(), channels.checkpoints).await;
+    let catch_up =
+        CatchUp { guardian: guardian.clone(), desk, checkpoints, fetcher: fetcher.clone() };
     let commons = Commons::start(
         front.child("commons"),
         setup.free_time_per_second,
         &setup.gateways,
         setup.memory,
     );
+    let (announcer, decided) = mpsc::channel(STRETCHES_AHEAD_MAX);
     let (go_live, live) = watch::channel(false);
     let (hear_rows, rows) = watch::channel(None);
     let witnesses = Witnesses { run_file: setup.run_file.clone(), answered_height, rows };
@@ -285,15 +291,14 @@ pub async fn run_on<E: Runtime>(
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
+    let follow = follow::run(catch_up, events, ordering.clone(), announcer, witnesses, go_live);
     first_failure([
-        spawn(
-            &context,
-            "follow",
-            follow::run(catch_up, events, ordering.clone(), witnesses, go_live),
-        ),
+        // It sets the ledger's pace, so it waits for no other task, and keeps its caches.
+        context.child("follow").dedicated().spawn(|_| own_failure(follow)),
+        spawn(&context, "announce", announce::run(guardian.clone(), decided)),
         spawn(&context, "rows", rows),
         spawn(&context, "eras", eras),
-        spawn(&context, "notary", notary),
+        spawn(&context, "certifier", certifier),
         spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
         spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),
         spawn(
@@ -321,12 +326,11 @@ pub async fn run_on<E: Runtime>(
         spawn(&context, "remind", amend::remind_reserve(guardian.clone(), reserve.clone())),
         spawn(&context, "claims", pin::claims::run(guardian.clone(), reserve.clone(), claimed)),
         spawn(&context, "repay", pin::repay::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "inquiries", inquiries),
         spawn(&context, "compare", lost_history::reserve::run(guardian.clone(), reserve.clone())),
         spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),
-        spawn(&context, "docket", docket::run(guardian, quarantine, convictions)),
+        spawn(&context, "evidence_pool", evidence_pool::run(guardian, quarantine, convictions)),
     ])
     .await
 }
@@ -336,13 +340,17 @@ fn spawn(
     name: &'static str,
     task: impl Future<Output = Result<Infallible, Error>> + Send + 'static,
 ) -> Task {
-    context.child(name).spawn(|_| async move {
-        match task.await {
-            // It only saw another task end. That one has the reason.
-            Err(Error::Stopped) => std::future::pending().await,
-            failure => failure,
-        }
-    })
+    context.child(name).spawn(|_| own_failure(task))
+}
+
+async fn own_failure(
+    task: impl Future<Output = Result<Infallible, Error>>,
+) -> Result<Infallible, Error> {
+    match task.await {
+        // It only saw another task end. That one has the reason.
+        Err(Error::Stopped) => std::future::pending().await,
+        failure => failure,
+    }
 }
 
 async fn first_failure(tasks: impl IntoIterator<Item = Task>) -> Result<Infallible, Error> {

@@ -39,7 +39,7 @@ impl<E: Runtime> Guardian<E> {
             (state.store.glance(keys), read(&state.books))
         };
         let mut cold = BTreeMap::new();
-        for pages in pages.chunk_by(usize::eq) {
+        for pages in pages().chunk_by(usize::eq) {
             cold.insert(keys[pages[0]], pages.len() as u32);
         }
         let known = keys.iter().copied().zip(values).filter(|(key, _)| !cold.contains_key(key));
@@ -65,8 +65,13 @@ impl<E: Runtime> Guardian<E> {
         Ok((ReadSet::new(keys, values.await?), read))
     }
 
-    /// Tells operators what the books now say. A closed keyset is logged once in each run.
+    /// Tells the other tasks and operators what the books now say. A closed keyset is logged once in each run.
     pub fn show_books(&self, books: &Books) {
+        if !self.monitor.ballots.ledger.are(books.amendments())
+            && let Some(keys) = self.keyring.follow(books.amendments())
+        {
+            self.workers.set_keys(keys);
+        }
         let closed = books.supply().closed();
         for keyset in closed {
             if self.monitor.read(|status| !status.closed.contains(keyset)) {

@@ -13,7 +13,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_ledger::{Books, Settled};
 use harbormint_ordering::Heard;
 use harbormint_protocol::{
-    Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Pin, Position, RequestId,
+    Ballot, Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Pin, Position, RequestId,
 };
 use harbormint_transport::peers::Links;
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ pub struct Status {
     pub credits: u64,
     /// All payouts ever accepted.
     pub redeemed: u128,
-    /// All fees ever paid.
+    /// The fees that have not been paid out.
     pub fees: u128,
     /// What the unspent notes of each keyset are worth.
     pub outstanding: BTreeMap<KeysetId, u128>,
@@ -254,8 +254,13 @@ impl Monitor {
         self.instruments.lock().clone()
     }
 
+    /// Has the guardian order an operator's ballot, which must be verified.
+    pub fn hand_in(&self, ballot: Ballot) {
+        self.ballots.hand_in(ballot);
+    }
+
     pub(crate) fn show_books(&self, books: &Books) {
-        self.ballots.show(books.amendments());
+        self.ballots.ledger.set(books.amendments());
         self.update(|status| {
             status.mark = books.mark();
             status.deposited = books.deposited();

@@ -1,6 +1,6 @@
 //! `harbormint audit`.
 
-use std::{process::ExitCode, time::Duration};
+use std::{collections::BTreeMap, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
@@ -10,6 +10,8 @@ use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::fetch_federation;
+use serde::Serialize;
+use serde_json::json;
 
 /// Check that the reserve covers all that a mint owes. Anyone can.
 ///
@@ -22,6 +24,10 @@ pub struct Command {
     /// How long to wait for the federation file, for each guardian, and for payouts under way.
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
     timeout: u32,
+
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
 }
 
 const NO_VERDICT: u8 = 3;
@@ -35,11 +41,17 @@ impl Command {
     pub fn run(self) -> ExitCode {
         match self.investigate() {
             Ok((federation, findings)) => {
-                describe(&federation, &findings);
+                match self.json {
+                    true => println!("{}", as_json(&federation, &findings)),
+                    false => describe(&federation, &findings),
+                }
                 if findings.is_backed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
             }
             Err(error) => {
-                eprintln!("No verdict: {error}");
+                match self.json {
+                    true => println!("{}", json!({ "backed": null, "error": error.to_string() })),
+                    false => eprintln!("No verdict: {error}"),
+                }
                 ExitCode::from(NO_VERDICT)
             }
         }
@@ -56,6 +68,50 @@ impl Command {
             Ok((federation, findings))
         })
     }
+}
+
+/// `docs/audit.md` describes it. A `serde_json::Value` could not hold the largest amounts.
+fn as_json(federation: &Federation, findings: &Findings) -> String {
+    #[derive(Serialize)]
+    struct Report {
+        #[serde(flatten)]
+        facts: serde_json::Value,
+        shortfall: u128,
+        current: BTreeMap<&'static str, u128>,
+        checkpoint: Option<BTreeMap<&'static str, u128>>,
+    }
+    let figures = |it: &Reckoning| {
+        BTreeMap::from([
+            ("position", it.totals.position.0.into()),
+            ("outstanding", it.totals.outstanding),
+            ("uncredited", it.uncredited),
+            ("unpaid", it.unpaid),
+            ("paid_since", it.paid_since),
+            ("owed", it.owed()),
+            ("held", it.held),
+            ("fees", it.totals.fees),
+            ("never_deposited", it.never_deposited),
+            ("never_redeemed", it.never_redeemed),
+            ("vanished", it.vanished),
+        ])
+    };
+    let report = Report {
+        facts: json!({
+            "mint": federation.charter().name,
+            "backed": findings.is_backed(),
+            "movements": findings.movements,
+            "reports": findings.reports,
+            "overdrawn": findings.is_overdrawn,
+            "halted": findings.is_halted,
+            "payouts_unmatched": findings.is_unmatched,
+            "reserve_went_back": findings.divergence.is_some(),
+            "more_may_be_missing": findings.is_lower_bound,
+        }),
+        shortfall: findings.shortfall(),
+        current: figures(&findings.current),
+        checkpoint: findings.checkpoint.as_ref().map(|it| figures(&it.reckoning)),
+    };
+    serde_json::to_string(&report).expect("it is JSON")
 }
 
 fn describe(federation: &Federation, findings: &Findings) {

@@ -11,14 +11,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::try_join_all;
 use harbormint_client::{self as client, Answer, Config, Quorum};
-use harbormint_devnet::{Layout, Local, Node, Ports, draft::Draft};
-use harbormint_protocol::{Address, Amount, GuardianId, Invite, Token};
+use harbormint_devnet::{Layout, Local, LocalShop, Node, Ports, draft::Draft};
+use harbormint_protocol::{Address, Amount, GuardianId, Invite, PaymentRequest, Token};
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
-    Destination, Failure, Network, Progress, Route, Seed, Wallet, Written, fetch_federation,
+    Delivery, Destination, Failure, Network, Progress, Route, Seed, Wallet, Written,
+    fetch_federation,
 };
+use serde_json::json;
 
 /// Start seven guardians on this machine, and show what the mint does.
 #[derive(Args)]
@@ -50,6 +52,7 @@ fn tell(folder: &Path) -> Result<()> {
         let token = story.pay_offline().await?;
         story.reissue(&token).await?;
         story.race(Quorum::start(context, direct)).await?;
+        story.sell().await?;
         let dead = story.lose_two_guardians().await?;
         story.redeem().await?;
         story.audit(dead).await
@@ -166,6 +169,48 @@ impl Story {
                 .await?,
         )?;
         Ok(())
+    }
+
+    async fn sell(&mut self) -> Result<()> {
+        chapter("A shop sells Alice a coffee for 35");
+        let mut shop = LocalShop::new(&self.local)?;
+        shop.restart()?;
+        let (api, proxy) = (&shop.api, Proxy::default());
+        let order =
+            api.post("/v1/orders", None, &json!({ "id": "A-1", "amount": 35, "memo": "Coffee" }))?;
+        let request: PaymentRequest = order["request"].as_str().unwrap_or_default().parse()?;
+        done(format!(
+            "Its program makes an order through the JSON API, and shows her {}",
+            abridged(&request)
+        ));
+
+        self.alice.make_change(&self.network, Amount(35)).await?;
+        let (payment, token) = saved(self.alice.pay_by_token(&request, &proxy)?)?;
+        let delivery =
+            self.alice.deliver(&self.network, (&proxy, PATIENCE), payment.number).await?;
+        let is_paid =
+            matches!(delivery, Delivery::Paid(_)) && api.get("/v1/orders/A-1")?["status"] == "paid";
+        check(
+            is_paid,
+            "Her wallet posts a token. The shop reissues it, and only then is the order paid.",
+        )?;
+
+        api.post(
+            "/pay",
+            None,
+            &json!({ "request": order["request"], "token": token.to_string() }),
+        )?;
+        check(
+            api.get("/v1/balance")?["spendable"] == 35,
+            "Posted again, the token pays nothing more.",
+        )?;
+
+        let refund = api.post("/v1/orders/A-1/refunds", Some("cold"), &json!({}))?;
+        let id = refund["id"].as_str().unwrap_or_default();
+        let refund = api.get(&format!("/v1/orders/A-1/refunds/{id}?wait=60"))?;
+        let token = refund["token"].as_str().unwrap_or_default().parse()?;
+        finished(self.alice.receive(&self.network, &token).await?)?;
+        check(spendable(&self.alice)? == 700, "The coffee is cold, and the shop refunds it.")
     }
 
     async fn lose_two_guardians(&mut self) -> Result<[Node; 2]> {

@@ -15,6 +15,7 @@ use harbormint_protocol::{
     Amount, Invite, NoteFee,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX},
 };
+use harbormint_transport::http;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::web_wallet;
@@ -112,7 +113,9 @@ fn start(local: &mut Local) -> Result<()> {
 async fn watch(mut local: Local) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    web_wallet::spawn(local.ports().web_wallet()).context("cannot serve the web wallet")?;
+    let listener =
+        http::listen(local.ports().web_wallet()).context("cannot serve the web wallet")?;
+    tokio::spawn(web_wallet::serve(listener.into()));
     describe(&local);
     loop {
         tokio::select! {
@@ -139,7 +142,7 @@ fn describe(local: &Local) {
         println!("  {:<12} {}   process {pid}", node.to_string(), local.url(node));
     }
     let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
-    println!("\nEach guardian's address shows its dashboard.");
+    println!("\n`harbormint status --link ADDRESS` prints a link to a guardian's dashboard.");
     println!("The mint is open. Ctrl-C stops it. To become a member:\n");
     println!("  harbormint wallet join {invite}\n");
     println!("Or open the web wallet:\n");

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -38,6 +38,20 @@ pub fn create_secret(path: &Path, contents: &[u8]) -> Result<()> {
 /// Creates or replaces a file that only its owner can read.
 pub fn replace_secret(path: &Path, contents: &[u8]) -> Result<()> {
     replace(path, contents, 0o600).with_context(|| cannot("write", path))
+}
+
+/// Replaces a file's contents, and keeps its owner and mode. A link is followed.
+pub fn rewrite(path: &Path, contents: &[u8]) -> Result<()> {
+    let rewrite = || {
+        let path = path.canonicalize()?;
+        let (old, new) = (fs::metadata(&path)?, draft(&path, contents, 0o600)?);
+        fchown(&new, Some(old.uid()), Some(old.gid()))?;
+        new.as_file().set_permissions(old.permissions())?;
+        new.as_file().sync_all()?;
+        new.persist(&path)?;
+        sync_folder(&path)
+    };
+    rewrite().with_context(|| cannot("write", path))
 }
 
 /// Creates or replaces a file that anyone may read.

@@ -2,16 +2,17 @@
 
 mod amend;
 mod audit;
+mod config_file;
 mod demo;
 mod dev;
 mod files;
-mod guardian;
 mod operator;
 mod pages;
 mod proof;
 mod recover;
 mod reserve;
 mod setup;
+mod shop;
 mod show_receipt;
 mod status;
 mod unit;
@@ -50,21 +51,24 @@ enum Command {
     Demo(demo::Command),
     Dev(dev::Command),
     Wallet(wallet::Command),
+    Shop(Box<shop::Command>),
     Audit(audit::Command),
     #[command(subcommand)]
     Setup(setup::Command),
-    Guardian(guardian::Command),
+    Guardian(Box<harbormint_guardian::Config>),
     Worker(worker::Command),
     Status(status::Command),
     Amend(amend::Command),
     Recover(recover::Command),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
+    WebWallet(web_wallet::Command),
     #[command(subcommand)]
     Proof(proof::Command),
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages(false);
     allocator::keep_freed_memory();
     run().unwrap_or_else(|error| {
         process::report(&error);
@@ -73,22 +77,33 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<ExitCode> {
-    let program = guardian::with_defaults_from_file(Options::command())?;
+    let program = config_file::apply(Options::command())?;
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
     process::prepare(tethered);
     match command {
         Command::Demo(command) => command.run()?,
         Command::Dev(command) => command.run()?,
         Command::Wallet(command) => return Ok(command.run()),
+        Command::Shop(command) => command.run()?,
         Command::Audit(command) => return Ok(command.run()),
         Command::Setup(command) => command.run()?,
-        Command::Guardian(command) => command.run()?,
+        Command::Guardian(config) => {
+            let memory = harbormint_guardian::Memory::of(config.memory_mb)?;
+            allocator::give_back_freed_memory(move || memory.spare_bytes());
+            let bytes = memory.index_bytes + memory.rest_bytes;
+            allocator::allow_huge_pages(bytes >= allocator::HUGE_PAGES_MEMORY_BYTES_MIN);
+            match harbormint_guardian::serve(harbormint_guardian::Config {
+                version: VERSION,
+                ..*config
+            })? {}
+        }
         Command::Worker(command) => command.run()?,
         Command::Status(command) => return command.run(),
         Command::Amend(command) => command.run()?,
         Command::Recover(command) => command.run()?,
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
+        Command::WebWallet(command) => command.run()?,
         Command::Proof(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -47,6 +47,9 @@ pub fn prepare(tethered: bool) {
         process::abort();
     }));
 
+    if process::id() == 1 {
+        thread::spawn(end_on_signals);
+    }
     if tethered {
         thread::spawn(|| {
             // An error means the same as the end of input: nobody is there any more.
@@ -70,6 +73,19 @@ fn soon(end: fn()) {
         thread::sleep(LAST_WORDS_TIME_MAX);
         end();
     });
+}
+
+/// The kernel gives a container's first process only the signals that it handles.
+fn end_on_signals() -> io::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let received = tokio::select! {
+            _ = terminate.recv() => Signal::TERM,
+            _ = interrupt.recv() => Signal::INT,
+        };
+        process::exit(128 + received.as_raw())
+    })
 }
 
 /// Makes a write beyond `ulimit -f` fail, where it would kill us. The handler outlives its runtime.

@@ -7,11 +7,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use harbormint_client::amendments::follow;
 use harbormint_guardian::Misconduct;
-use harbormint_protocol::{Federation, GuardianId, decode, encode};
+use harbormint_protocol::{Chain, Federation, GuardianId, decode, encode};
+use harbormint_transport::proxy::Proxy;
 use serde::Deserialize;
+use tokio::time::timeout;
 
-use crate::{files, pages, show_receipt};
+use crate::{files, operator::PATIENCE, pages, show_receipt};
+
+const AMENDMENTS_FILE: &str = "amendments";
 
 /// Fetch and check proofs that a guardian has cheated, or show one that the ledger has lost history.
 #[derive(Subcommand)]
@@ -24,11 +29,16 @@ pub enum Command {
         /// The federation file.
         #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
         federation: PathBuf,
+
+        /// The mint's amendments, for a proof about rotated keys [default: the file `amendments` beside the proof]
+        #[arg(long, value_name = "FILE")]
+        amendments: Option<PathBuf>,
     },
     /// Save each proof that a guardian or gateway holds as a file, after checking it.
     Fetch {
         /// The guardian's or gateway's HTTP address.
-        url: String,
+        #[arg(value_parser = pages::parse_url)]
+        url: reqwest::Url,
 
         /// The federation file.
         #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
@@ -59,8 +69,20 @@ struct Listed {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Verify { file, federation } => verify(&file, &read_federation(&federation)?),
-            Self::Fetch { url, federation, to } => fetch(&url, &read_federation(&federation)?, &to),
+            Self::Verify { file, federation, amendments } => {
+                let federation = read_federation(&federation)?;
+                let beside = Some(file.with_file_name(AMENDMENTS_FILE)).filter(|it| it.is_file());
+                if let Some(path) = amendments.or(beside) {
+                    let chain = decode::<Chain>(&files::read(&path)?);
+                    let chain =
+                        chain.with_context(|| format!("{} holds no amendments", path.display()))?;
+                    federation.follow(&chain.0);
+                }
+                verify(&file, &federation)
+            }
+            Self::Fetch { url, federation, to } => {
+                fetch(url.as_str(), &read_federation(&federation)?, &to)
+            }
             Self::Show { file, federation } => {
                 show_receipt::run(&files::read(&file)?, read_federation(&federation)?)
             }
@@ -80,6 +102,9 @@ fn verify(file: &Path, federation: &Federation) -> Result<()> {
 fn fetch(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
     let listed: Vec<Listed> = pages::get(url, "/proofs", None)
         .with_context(|| format!("cannot get the proofs from {url}"))?;
+    if !listed.is_empty() {
+        save_amendments(url, federation, folder)?;
+    }
     let mut false_ones = 0;
     for Listed { proof } in &listed {
         // A guardian lists whole proof files. A gateway knows only of lies to clients.
@@ -100,6 +125,21 @@ fn fetch(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
     }
     ensure!(false_ones == 0, "{false_ones} of the {} proofs at {url} do not hold", listed.len());
     Ok(())
+}
+
+/// A proof about a later keyset holds only for those who know that keyset.
+fn save_amendments(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // If this fails, so do the proofs that needed it.
+    let _ = runtime
+        .block_on(async { timeout(PATIENCE, follow(federation, url, &Proxy::default())).await });
+    let (chain, file) = (federation.amendments(), folder.join(AMENDMENTS_FILE));
+    if chain.0.is_empty() {
+        return Ok(());
+    }
+    fs::create_dir_all(folder)
+        .and_then(|()| fs::write(&file, encode(&*chain)))
+        .with_context(|| format!("cannot write {}", file.display()))
 }
 
 fn verdict(federation: &Federation, culprit: GuardianId, misconduct: &Misconduct) -> String {

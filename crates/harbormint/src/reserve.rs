@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use harbormint_protocol::{Address, Amount, Nonce, hash};
 use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust};
 use harbormint_reserve_server::{Config, identity, read_key, serve};
+use harbormint_transport::http;
 
 use crate::files;
 
@@ -25,8 +26,11 @@ pub struct Command {
     #[arg(long, env = "HARBORMINT_LISTEN", default_value = "0.0.0.0:7410")]
     listen: SocketAddr,
 
+    #[command(flatten)]
+    http: http::Options,
+
     /// The federation file of a mint to hold an account for. May be repeated.
-    #[arg(long = "mint", value_name = "FILE", required_unless_present = "print_identity")]
+    #[arg(long = "mint", value_name = "FILE")]
     mints: Vec<PathBuf>,
 
     /// What the payer of each transfer is charged on top. Payouts are free.
@@ -82,9 +86,12 @@ impl Command {
             println!("{}", identity(&folder)?.public());
             return Ok(());
         }
+        if self.mints.is_empty() {
+            tracing::warn!("a new mint stays closed until its federation file is given as --mint");
+        }
         let mints = self.mints.iter().map(|file| files::read_json(file)).collect::<Result<_>>()?;
         let terms = Terms { faucet: self.faucet, transfer_fee: Amount(self.transfer_fee) };
-        serve(Config { folder, listen: self.listen, mints, terms })
+        serve(Config { folder, listen: self.listen, http: self.http, mints, terms })
             .context("the reserve has stopped")
     }
 }

@@ -7,49 +7,56 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use harbormint_guardian::{
     Totals,
     dashboard::{
-        Backing, Charge, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample, Verdict, Worker,
+        Backing, Charge, Headroom, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample,
+        Verdict, Worker, local_passwords,
     },
 };
 use harbormint_protocol::GuardianId;
 use harbormint_runtime::{LinkReport, Transport};
+use reqwest::Url;
 
 use crate::{
     files,
     pages::{self, Refused},
+    setup::roster::NAME_CHARS_MAX,
 };
 
 /// Show how a guardian and its peers are doing. It exits with 1 if it or the mint does not serve.
 #[derive(Args)]
 pub struct Command {
     /// The guardian's HTTP address.
-    #[arg(default_value = "http://localhost:7402")]
-    url: String,
+    #[arg(default_value = "http://localhost:7402", value_parser = pages::parse_url)]
+    url: Url,
 
     /// A file with the dashboard's password, if it has one.
-    // Off, like the guardian's `--dashboard-password-file`, which says what it gains. Give it if
-    // the guardian has one. See journal/dashboard.md.
     #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
 
     /// Print JSON.
-    // Gain: output that a program can read (not measured). Off, since people read text. Turn it on
-    // in scripts. It has no journal entry.
     #[arg(long)]
     json: bool,
+
+    /// Only print a link that opens the dashboard in a browser. It holds the password.
+    #[arg(long, conflicts_with = "json")]
+    link: bool,
 }
 
 const CHART_SAMPLES: usize = 40;
-const NAME_CHARS_MAX: usize = 32;
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let overview = self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
+        let (overview, password) =
+            self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
         let mut out = io::stdout().lock();
+        if self.link {
+            writeln!(out, "{}", link_to(self.url, &password))?;
+            return Ok(ExitCode::SUCCESS);
+        }
         if self.json {
             writeln!(out, "{}", serde_json::to_string(&overview)?)?;
         } else {
@@ -59,17 +66,35 @@ impl Command {
         Ok(if overview.health == Health::Failing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 
-    fn fetch(&self) -> Result<Overview> {
-        let password = self.password_file.as_deref().map(files::read).transpose()?;
-        let password = password.as_deref().map(|it| str::from_utf8(it.trim_ascii_end()));
-        pages::get(&self.url, OVERVIEW_PATH, password.transpose()?).map_err(|error| {
-            match error.downcast_ref() {
-                Some(Refused(401)) => anyhow!("give its password with --password-file"),
-                Some(Refused(403)) => anyhow!("it has no password, so ask at localhost"),
-                _ => error,
+    /// Also returns the password that opened it.
+    fn fetch(&self) -> Result<(Overview, String)> {
+        let mut passwords = match &self.password_file {
+            Some(file) => vec![str::from_utf8(files::read(file)?.trim_ascii_end())?.into()],
+            None if pages::is_local(&self.url) => {
+                self.url.port_or_known_default().map(local_passwords).unwrap_or_default()
             }
-        })
+            None => Vec::new(),
+        };
+        // This tells a guardian that wants a password from one that does not answer.
+        passwords.push(String::new());
+        for password in passwords {
+            match pages::get(self.url.as_str(), OVERVIEW_PATH, Some(&password)) {
+                Err(error) if matches!(error.downcast_ref(), Some(Refused(401, _))) => {}
+                answer => return Ok((answer?, password)),
+            }
+        }
+        bail!(
+            "give its password with --password-file. If it has none, ask at localhost, as root or \
+             as the guardian's user"
+        )
     }
+}
+
+fn link_to(mut url: Url, password: &str) -> Url {
+    // These fail only for a URL with no host.
+    _ = url.set_username("operator");
+    _ = url.set_password(Some(&password.replace('%', "%25")));
+    url
 }
 
 fn describe(overview: &Overview) -> Vec<String> {
@@ -84,8 +109,9 @@ fn describe(overview: &Overview) -> Vec<String> {
         lines.push(format!("  proof: {} {deed}.", name(overview, *guardian)));
     }
 
-    lines.extend(overview.headroom.warnings().iter().map(|it| format!("  warning: {it}.")));
+    lines.extend(overview.warnings.iter().map(|it| format!("  warning: {it}.")));
 
+    lines.extend(overview.amendments.iter().map(|it| format!("  pending: {it}")));
     lines.extend(overview.workers_advice.iter().map(|it| format!("  warning: {it}")));
 
     let outstanding = Totals::from(status).outstanding;
@@ -98,10 +124,12 @@ fn describe(overview: &Overview) -> Vec<String> {
         ("turned away", chart("a second", |sample| Some(sample.turned_away_per_s))),
         ("time to order", chart("ms", |sample| sample.order_mean_ms)),
         ("workers", overview.workers.iter().map(worker).collect::<Vec<_>>().join("; ")),
+        ("disk", disk(overview)),
+        ("memory", memory(overview.headroom)),
         ("ledger", format!("position {}, block {}", status.mark.position, status.height)),
         ("epoch", format!("{}, certified up to {}", status.epoch, status.certified_epoch)),
         ("fingerprint", overview.fingerprint.to_string()),
-        ("version", overview.version.clone()),
+        ("version", versions(overview)),
     ];
     lines.push(String::new());
     lines.extend(facts.map(|(label, fact)| format!("  {label:<14} {fact}")));
@@ -162,6 +190,30 @@ fn roster(Overview { guardians, status, .. }: &Overview) -> impl Iterator<Item =
         let mark = if peer.muted { "MUTED" } else { leads };
         let mark = if status.convicted.contains(&id) { "CONVICTED" } else { mark };
         format!("  {id:>2}  {state:<10}  {lag:<20}  {mark:<9}  {}", short(&peer.name))
+    })
+}
+
+fn disk(Overview { headroom, disk_days_left, .. }: &Overview) -> String {
+    let forecast = disk_days_left.map(|days| format!(", full in {days} days at this rate"));
+    let [free, all] = [headroom.disk_free_bytes, headroom.disk_bytes].map(gigabytes);
+    format!("{free} of {all} free{}", forecast.unwrap_or_default())
+}
+
+fn memory(Headroom { memory_used_percent, memory_bytes, .. }: Headroom) -> String {
+    let used = memory_used_percent.map(|used| format!("{used}% of {}", gigabytes(memory_bytes)));
+    used.unwrap_or("not known".into())
+}
+
+fn gigabytes(bytes: Option<u64>) -> String {
+    bytes.map_or("? GB".into(), |bytes| format!("{:.1} GB", bytes as f64 / 1e9))
+}
+
+/// This guardian's, and those of the others that differ.
+fn versions(Overview { version, guardians, .. }: &Overview) -> String {
+    let others =
+        guardians.iter().enumerate().filter(|(_, it)| it.version.as_ref() != Some(version));
+    others.fold(version.clone(), |text, (number, peer)| {
+        format!("{text}; no. {number}: {}", peer.version.as_deref().unwrap_or("not known"))
     })
 }
 

@@ -2,32 +2,78 @@
 //!
 //! Whoever serves a wallet can take its money. So no gateway does, since members do not trust one.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, time::Duration};
 
+use anyhow::Result;
 use axum::{
     Router,
-    http::header::{CACHE_CONTROL, CONTENT_TYPE, X_FRAME_OPTIONS},
+    http::{
+        HeaderMap, StatusCode,
+        header::{
+            CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH, REFERRER_POLICY,
+            X_CONTENT_TYPE_OPTIONS, X_FRAME_OPTIONS,
+        },
+    },
     routing::get,
 };
-use harbormint_transport::http;
+use clap::Args;
+use harbormint_protocol::hash;
+use harbormint_transport::{
+    descriptors_max,
+    http::{self, Entrance},
+};
 
-/// Serves the wallet for as long as the current Tokio runtime lasts.
-pub fn spawn(address: SocketAddr) -> io::Result<()> {
-    let router = FILES.into_iter().fold(Router::new(), |router, (path, kind, bytes)| {
-        let headers =
-            [(CONTENT_TYPE, kind), (CACHE_CONTROL, "no-cache"), (X_FRAME_OPTIONS, "DENY")];
-        router.route(path, get(async move || (headers, bytes)))
+/// Serve the wallet that members open on their phones. Whoever serves it can take their money.
+#[derive(Args)]
+pub struct Command {
+    /// Where members connect. Browsers need HTTPS, from here or from a proxy, except at localhost.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+
+    #[command(flatten)]
+    http: http::Options,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let entrance = self.http.open(self.listen)?;
+            tracing::info!(address = %self.listen, tls = entrance.tls.is_some(), "serving the web wallet");
+            match serve(entrance).await {}
+        })
+    }
+}
+
+pub async fn serve(entrance: Entrance) -> Infallible {
+    let ready = Router::new().route("/ready", get(async || "ready\n"));
+    let router = FILES.into_iter().fold(ready, |router, (path, kind, bytes)| {
+        let headers = [
+            (CONTENT_TYPE, kind),
+            (CACHE_CONTROL, "no-cache"),
+            (REFERRER_POLICY, "no-referrer"),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (X_FRAME_OPTIONS, "DENY"),
+        ];
+        let tag = format!("\"{}\"", hash("harbormint/1/web-wallet-file", bytes));
+        let file = async move |asked: HeaderMap| {
+            let (status, body) = match asked.get(IF_NONE_MATCH) {
+                Some(held) if *held == tag => (StatusCode::NOT_MODIFIED, &[][..]),
+                _ => (StatusCode::OK, bytes),
+            };
+            (status, headers, [(ETAG, tag)], body)
+        };
+        router.route(path, get(file))
     });
-    tokio::spawn(http::serve(http::listen(address)?, router, CAPACITY, |_, _| ()));
-    Ok(())
+    let connections = CAPACITY.connections.min(descriptors_max() / 4 * 3);
+    http::serve(entrance, router, http::Capacity { connections, ..CAPACITY }, |_, _| ()).await
 }
 
 const CAPACITY: http::Capacity =
-    http::Capacity { connections: 256, bytes: 16 << 20, time_per_second: Duration::from_secs(1) };
+    http::Capacity { connections: 2048, bytes: 256 << 20, time_per_second: Duration::from_secs(1) };
 
 macro_rules! built {
     ($name:literal) => {
-        include_bytes!(concat!("../../../web/dist/", $name))
+        include_bytes!(concat!("../web-wallet/", $name))
     };
 }
 

@@ -4,15 +4,16 @@
 //! |---|---|---|
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
+//! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
 //!
 //! Carrying takes a position, so the gate's witnesses keep it from being lost and carried anew.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Chain, Digest, Federation, GuardianId, Link,
-};
+use harbormint_protocol::{Amendment, AmendmentStep, Ballot, Chain, Federation, GuardianId, Link};
+
+use crate::Rotations;
 
 /// The amendments in force, and those on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +24,8 @@ pub struct Amendments {
     pub carried: Option<Link>,
     /// Each operator's newest.
     pub ballots: BTreeMap<GuardianId, Ballot>,
+    /// The making of keysets.
+    pub rotations: Rotations,
 }
 
 impl Amendments {
@@ -43,13 +46,19 @@ impl Amendments {
         pending.into_values().collect()
     }
 
-    /// Returns the id of the amendment that `step` has carried, if any.
+    /// Whether the checkpoints have room for another keyset.
+    pub fn may_rotate(&self, federation: &Federation) -> bool {
+        self.chain.announced().count() < federation.rotations_max()
+    }
+
+    /// Returns the amendment that `step` has carried, if any.
     pub(crate) fn apply(
         this: &mut Arc<Self>,
         federation: &Federation,
+        lane: GuardianId,
         step: &AmendmentStep,
-    ) -> Option<Digest> {
-        // A step that changes nothing costs no copy.
+    ) -> Option<Amendment> {
+        // A ballot or endorsement that changes nothing costs no copy.
         match step {
             AmendmentStep::Ballot(ballot) => {
                 this.is_news(ballot).then_some(())?;
@@ -66,16 +75,30 @@ impl Amendments {
                     link.endorsements.len() >= federation.t()
                 }));
             }
+            AmendmentStep::Rotation(step) => {
+                Arc::make_mut(this).rotations.apply(lane, step, federation.t())
+            }
         }
         Arc::make_mut(this).carry(federation)
     }
 
-    fn carry(&mut self, federation: &Federation) -> Option<Digest> {
+    fn carry(&mut self, federation: &Federation) -> Option<Amendment> {
         self.carried.is_none().then_some(())?;
-        let mut pending = self.pending(federation).into_iter();
-        let amendment = pending.find(|(_, in_favour)| in_favour.len() >= federation.t())?.0.clone();
-        let id = amendment.id();
-        self.carried = Some(Link { amendment, endorsements: Vec::new() });
-        Some(id)
+        let approved = self.pending(federation).into_iter().find(|(amendment, in_favour)| {
+            in_favour.len() >= federation.t()
+                && (amendment.rotation().is_none() || self.may_rotate(federation))
+        });
+        let amendment = match approved {
+            Some((amendment, _)) => amendment.clone(),
+            None => {
+                let changes = vec![self.rotations.advance(federation.t())?];
+                Amendment { previous: self.chain.head(federation.id()), changes }
+            }
+        };
+        if let Some(terms) = amendment.rotation() {
+            self.rotations.begin(terms, amendment.id());
+        }
+        self.carried = Some(Link { amendment: amendment.clone(), endorsements: Vec::new() });
+        Some(amendment)
     }
 }

@@ -30,7 +30,8 @@ pub enum Decision {
     /// It never will be. It spent nothing, but it may have closed a keyset.
     Refused(Refusal),
     /// It is a redemption, and its lane has no room for another unpaid payout. Or it is a deposit that
-    /// its lane has not shown to be pinned. Nothing has changed, and it may be ordered again, in any lane.
+    /// its lane has not shown to be pinned, or its keyset is not active yet.
+    /// Nothing has changed, and it may be ordered again, in any lane.
     Deferred {
         /// The request.
         id: RequestId,
@@ -50,7 +51,7 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
             }
             VerifiedEntry::Paid(_) | VerifiedEntry::Amendment(_) => {}
             VerifiedEntry::Request(verified) => {
-                keys.push(verified.request().terms.tag.ledger_key());
+                keys.push(verified.tag_key());
                 keys.extend(verified.input_keys());
                 keys.extend(redemption_key(verified));
             }
@@ -90,7 +91,9 @@ impl Books {
                 // Logs from before the pin hold these. Now a cheat could settle an unpinned payout by one.
                 VerifiedEntry::Paid(_) if pin != Pin::default() => {}
                 VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id, era)),
-                VerifiedEntry::Amendment(step) => self.amend(federation, step, era),
+                VerifiedEntry::Amendment(step) => {
+                    self.amend(federation, (*lane, step), era, &mut applied.inserts)
+                }
                 VerifiedEntry::Excerpt(excerpt) => {
                     let paid = self.pinned.heed(*lane, excerpt, &read_set);
                     paid.iter().for_each(|id| self.settle(*id, era));
@@ -119,7 +122,7 @@ impl Books {
         inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) -> Result<Decision, Imbalance> {
         let (id, request) = (verified.id(), verified.request());
-        let status = read_set.judge(id, &request.terms.tag, verified.input_keys());
+        let status = read_set.judge(id, &verified.tag_key(), verified.input_keys());
         let mut status = self.supply().judge(status, id, request);
         // Promise 4: no keyset pays out more than it took in. Closing it makes the refusal final.
         if status == RequestStatus::Open && self.close_overdrawn(request, era) {
@@ -134,7 +137,10 @@ impl Books {
             {
                 return Ok(Decision::Deferred { id, lane });
             }
-            RequestStatus::Open if !self.pinned.admits(lane, &request.inputs) => {
+            RequestStatus::Open
+                if !self.pinned.admits(lane, &request.inputs)
+                    || self.supply().is_early(&request.terms) =>
+            {
                 return Ok(Decision::Deferred { id, lane });
             }
             RequestStatus::Open => {
@@ -142,7 +148,7 @@ impl Books {
                 // Through the read set, so that the very next entry sees these notes as spent.
                 inserts.extend(verified.input_keys().iter().map(|key| read_set.spend(*key)));
                 let record = record(acceptance, verified);
-                inserts.push(read_set.file(&request.terms.tag, &record, request.inputs.memo()));
+                inserts.push(read_set.file(verified.tag_key(), &record, request.inputs.memo()));
                 let unfiled = redemption_key(verified).filter(|key| !read_set.holds(key));
                 inserts.extend(unfiled.map(|key| read_set.file_redemption(key, acceptance)));
                 acceptance

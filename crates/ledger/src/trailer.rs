@@ -20,7 +20,9 @@ pub enum Section {
     RestoreNotices = 0,
     /// The pin on the reserve's journal.
     Pin = 1,
-    /// The amendments, and the operators' ballots.
+    /// The keysets that are only announced, and those that are retired.
+    Keysets = 2,
+    /// The amendments, the operators' ballots, and the guardians' steps in rotations.
     Amendments = 3,
 }
 

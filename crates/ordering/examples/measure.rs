@@ -28,7 +28,7 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use futures::executor::block_on;
 use harbormint_ordering::{
-    Anchor, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, Vouchers, initialize,
+    Anchor, Attesters, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, initialize,
     start, tariffs,
 };
 use harbormint_runtime as runtime;
@@ -52,7 +52,7 @@ impl Validator for Lenient {
         &self,
         _: u8,
         _: Bytes,
-        _: Vouchers,
+        _: Attesters,
     ) -> impl Future<Output = Option<Self::Checked>> + 'static {
         std::future::ready(Some(None))
     }
@@ -111,6 +111,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
     let config = Config {
         quarantine: Default::default(),
         undelivered_bytes_max: harbormint_ordering::limits::UNDELIVERED_BYTES_MAX,
+        lane_window_bytes: harbormint_ordering::limits::LANE_WINDOW_BYTES_MAX,
         namespace: [0; 32],
         restart: None,
         signer: signers[me].clone(),
@@ -130,7 +131,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
         oracle.track(0, Map::<PublicKey, Address>::from_iter_dedup(peers));
         let policer = Policer::new(context.child("policer"), config.roster.clone());
         let channels = std::array::from_fn(|it| {
-            let tariff = tariffs(GUARDIANS)[it];
+            let tariff = tariffs(GUARDIANS, harbormint_ordering::limits::LANE_WINDOW_BYTES_MAX)[it];
             let (sender, receiver) = network.register(it as u64, tariff.quota);
             (sender, policer.guard(context.child("policer"), tariff, receiver))
         });

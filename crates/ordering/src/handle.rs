@@ -5,7 +5,10 @@ use std::{sync::Arc, time::SystemTime};
 use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, watch};
 
-use crate::{Anchor, AppendError, Error, Evidence, FinalBlock, limits::PAYLOAD_BYTES_MAX};
+use crate::{
+    Anchor, AppendError, Error, Evidence, FinalBlock, limits::PAYLOAD_BYTES_MAX,
+    replica::Undelivered,
+};
 
 /// Feeds and steers ordering. `C` is the validator's [`Checked`](crate::Validator::Checked).
 #[derive(Clone)]
@@ -136,6 +139,8 @@ pub struct Status {
     /// Our lane is as far ahead of a quorum as the links carry in a fraction of a second. The caller
     /// should turn work away. This changes many times a second under overload.
     pub is_congested: bool,
+    /// How long its batches have lately queued for the links. It fades within seconds.
+    pub backlog: std::time::Duration,
     /// Nothing has waited to be ordered for a while, here or at any peer, so there are no views.
     pub is_quiet: bool,
     /// The blocks that have not been pruned.
@@ -179,14 +184,14 @@ pub enum Role {
 
 /// The bounded stream of what ordering has decided. Ordering goes on while its reader stalls.
 pub struct Events<C> {
-    pub(crate) queue: mpsc::Receiver<Event<C>>,
+    pub(crate) queue: mpsc::Receiver<Undelivered<C>>,
     pub(crate) failure: watch::Receiver<Error>,
 }
 
 impl<C> Events<C> {
     /// The next event, or why there will be no more. Cancelling the wait loses nothing.
     pub async fn recv(&mut self) -> Result<Event<C>, Error> {
-        if let Some(event) = self.queue.recv().await {
+        if let Some((event, _room)) = self.queue.recv().await {
             return Ok(event);
         }
         // The queue can close a moment before the reason is known.

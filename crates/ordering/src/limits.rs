@@ -15,8 +15,8 @@ pub const MESSAGE_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (64 << 10);
 
 /// A batch counts as at least this much, so that one budget bounds both bytes and batches.
 pub(crate) const BATCH_WEIGHT_BYTES_MIN: usize = 16 << 10;
-/// How far a lane may run ahead of finality, and the most of one lane that a block may order.
-pub const LANE_WINDOW_BYTES: usize = 8 << 20;
+/// The most of one lane that a block may order.
+pub const BLOCK_LANE_BYTES_MAX: usize = 8 << 20;
 /// The views in a leader's term: days' worth, so in practice it leads until it fails.
 pub(crate) const TERM_VIEWS: u32 = 1 << 24;
 /// How far votes may run ahead of the current view. Recovery from a lost disk counts on the
@@ -24,11 +24,15 @@ pub(crate) const TERM_VIEWS: u32 = 1 << 24;
 pub(crate) const OPTIMISTIC_VIEWS: u64 = 12;
 
 /// A lane of which this much waits is proposed only as far as a quorum has validated it.
-pub const LANE_CROWDED_BYTES: usize = LANE_WINDOW_BYTES / 2;
-/// What is held of a lane unasked. Twice the window, since we may lag behind its author.
-pub(crate) const LANE_PUSHED_BYTES_MAX: usize = 2 * LANE_WINDOW_BYTES;
-/// What is held of a lane before we fetch only what we cannot do without.
-pub(crate) const LANE_HELD_BYTES_MAX: usize = 4 * LANE_WINDOW_BYTES;
+pub const LANE_CROWDED_BYTES: usize = BLOCK_LANE_BYTES_MAX / 2;
+/// The largest [`Config::lane_window_bytes`](crate::Config) that is of use. It carries about 70,000 requests a second.
+pub const LANE_WINDOW_BYTES_MAX: usize = 64 << 20;
+/// A busy lane's window is twice what about so many blocks have ordered, so a full one doubles.
+pub(crate) const LANE_WINDOW_BLOCKS: usize = 16;
+/// How many windows of a lane are held unasked. Two, since we may lag behind its author.
+pub(crate) const LANE_PUSHED_WINDOWS_MAX: usize = 2;
+/// How many are held before we fetch only what we cannot do without.
+pub(crate) const LANE_HELD_WINDOWS_MAX: usize = 4;
 /// A leader is not blamed if it fetches and checks a lane only this fast: 50 Mbit/s.
 pub(crate) const LANE_SLOW_BYTES_PER_S: usize = 6 << 20;
 /// Blocks kept from each peer that no certificate vouches for yet.
@@ -52,10 +56,12 @@ pub(crate) const ENGINE_BACKLOG_MESSAGES_MAX: usize = 6;
 pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 /// Unanswered requests to one peer. It queues twice as many.
 pub(crate) const PEER_REQUESTS_MAX: usize = 48;
+/// What they may bring, going by its last answers. That is 100 MB a second at a round trip of 80 ms.
+pub(crate) const PEER_ASKED_BYTES_MAX: usize = 8 << 20;
 /// Batches in one answer.
 pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
 /// Answers to one request for a stretch of a lane. Any two in a row weigh more than a payload may.
-pub(crate) const STRETCH_ANSWERS_MAX: usize = 2 * LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX;
+pub(crate) const STRETCH_ANSWERS_MAX: usize = 2 * BLOCK_LANE_BYTES_MAX / PAYLOAD_BYTES_MAX;
 /// Blocks in one answer. With 31 guardians they just fit in a message.
 pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
 /// How fast one peer is served.
@@ -66,10 +72,9 @@ pub(crate) const OWED_ANSWERS_MAX: usize = 4 * PEER_REQUESTS_MAX;
 pub(crate) const CONTROL_BYTES_MAX: usize = 4 << 10;
 /// The largest vote: a proposal, a signer and a signature.
 pub(crate) const VOTE_BYTES_MAX: usize = 160;
-/// What may wait from one peer, or for it, on the bulk channel: every answer, and a lane's window.
-pub(crate) const BULK_QUEUE_BYTES_MAX: usize =
-    PEER_REQUESTS_MAX * MESSAGE_BYTES_MAX + LANE_WINDOW_BYTES;
-/// The same on each other channel.
+/// Answers that may wait for one peer's link. Our pushes wait behind them.
+pub(crate) const UNSENT_ANSWER_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
+/// What may wait from one peer, or for it, on each channel but that for bulk data.
 pub(crate) const SMALL_QUEUE_BYTES_MAX: usize = 1 << 20;
 /// Messages that wait between two tasks.
 pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
@@ -95,6 +100,12 @@ pub(crate) const EVENTS_MAX: usize = 16;
 pub(crate) const BACKLOG_NOISE: Duration = Duration::from_millis(60);
 /// The queueing delay at which an overloaded lane is held.
 pub(crate) const BACKLOG_TARGET: Duration = Duration::from_millis(120);
+/// For how long a link with room may carry next to nothing. BBR does so every 10 s, for 200 ms and
+/// two round trips, and any TCP when a retransmission times out.
+pub(crate) const LINK_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Seven lanes reach this at about 15,000 requests a second. Beyond it, busy processors and lost
+/// packets delay acknowledgements many times a second, on links that have room.
+pub const FAST_LANE_BYTES_PER_S: f64 = 4e6;
 /// What a lane may have under way on any link, so that its rate can still be measured.
 pub(crate) const LANE_FLIGHT_BYTES_MIN: u64 = 24 << 10;
 /// What a batch may take to be ordered, beyond its hops and fsyncs, while some peer's link is full.
@@ -103,8 +114,8 @@ pub(crate) const COMMIT_TARGET: Duration = Duration::from_millis(600);
 pub(crate) const FLOW_MEMORY: Duration = Duration::from_secs(1);
 /// A path's shortest round trip is remembered for one to two times this long.
 pub(crate) const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(2);
-/// Pushes that are timed for each peer: as many as a lane's window holds.
-pub(crate) const UNACKNOWLEDGED_PUSHES_MAX: usize = LANE_WINDOW_BYTES / BATCH_WEIGHT_BYTES_MIN;
+/// Pushes that are timed for each peer: as many as one block can order.
+pub(crate) const UNACKNOWLEDGED_PUSHES_MAX: usize = BLOCK_LANE_BYTES_MAX / BATCH_WEIGHT_BYTES_MIN;
 
 /// The least time between two reports of batches that we have checked, on average.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver as _, Recipients, Sender};
 use commonware_runtime::Spawner;
 use harbormint_crypto::Committee;
 use harbormint_protocol::{Era, FederationId};
+use harbormint_runtime::SendWindow;
 use harbormint_transport::policer;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -68,14 +70,17 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
         Self { roster, bulk, control, owed }
     }
 
-    /// Sends a batch of our own to all.
-    pub fn push(&mut self, batch: SignedBatch) {
-        self.bulk.send(Recipients::All, encode(&Bulk::Push(batch)), false);
+    /// Sends a batch of our own to every peer that `has_room` for it.
+    pub fn push(&mut self, batch: SignedBatch, has_room: impl Fn(u8) -> bool) {
+        let keys = self.roster.guardians().zip(&self.roster.keys);
+        let keys = keys.filter(|(peer, _)| *peer != self.roster.me && has_room(*peer));
+        let recipients = Recipients::Some(keys.map(|(_, key)| key.clone()).collect());
+        self.bulk.send(recipients, encode(&Bulk::Push(batch)), false);
     }
 
-    /// Sends an answer, and returns its size.
-    pub fn answer(&mut self, to: u8, message: &Bulk) -> usize {
-        let bytes = encode(message);
+    /// Sends an answer once there is room in `window`, and returns its size.
+    pub async fn answer(&mut self, to: u8, message: &Bulk, window: &SendWindow) -> usize {
+        let bytes = window.admit(encode(message).into()).await;
         let size = bytes.len();
         self.bulk.send(self.recipients(Some(to)), bytes, false);
         size
@@ -161,7 +166,7 @@ impl Checker {
     async fn check_bulk(self, mut channel: policer::Inbox, checked: mpsc::Sender<(u8, Bulk)>) {
         while let Ok((key, bytes)) = channel.recv().await {
             let Some(peer) = self.roster.peer(&key) else { continue };
-            match self.decode_bulk(peer, bytes.as_ref()) {
+            match self.decode_bulk(peer, &bytes.into()) {
                 Some(message) if self.is_authentic(&message) => {
                     drop(checked.send((peer, message)).await);
                 }
@@ -172,12 +177,12 @@ impl Checker {
         }
     }
 
-    fn decode_bulk(&self, peer: u8, bytes: &[u8]) -> Option<Bulk> {
+    fn decode_bulk(&self, peer: u8, bytes: &Bytes) -> Option<Bulk> {
         if !Bulk::is_push(bytes) {
             self.owed[usize::from(peer)].try_acquire().ok()?.forget();
         }
         let whole = |cut: &Cut| cut.tips.len() == self.roster.size();
-        borsh::from_slice(bytes).ok().filter(|message| match message {
+        Bulk::decode(bytes).filter(|message| match message {
             Bulk::Push(batch) => batch.signed.header.author == peer,
             Bulk::Batches(all) => all.len() <= ANSWER_BATCHES_MAX,
             Bulk::Blocks(all) => all.len() <= ANSWER_BLOCKS_MAX && all.iter().all(whole),

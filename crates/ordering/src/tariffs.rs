@@ -1,7 +1,7 @@
 //! What a peer may send on each of ordering's channels.
 //!
 //! Votes and certificates have no price. The engine verifies a true one once, however often it
-//! comes, and a false one mutes its sender. `docs/security.md` has the costs that these rest on.
+//! comes, and a false one mutes its sender. `docs/message-costs.md` has what these rest on.
 
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use harbormint_transport::policer::Tariff;
 
 use crate::{
     limits::{
-        ANSWER_BATCHES_MAX, BULK_QUEUE_BYTES_MAX, CHANNEL_COUNT, CONTROL_BYTES_MAX,
-        MESSAGE_BYTES_MAX, SMALL_QUEUE_BYTES_MAX, VOTE_BYTES_MAX, certificate_bytes_max,
+        ANSWER_BATCHES_MAX, CHANNEL_COUNT, CONTROL_BYTES_MAX, MESSAGE_BYTES_MAX,
+        SMALL_QUEUE_BYTES_MAX, UNSENT_ANSWER_BYTES_MAX, VOTE_BYTES_MAX, certificate_bytes_max,
     },
     wire::{Bulk, Control},
 };
@@ -29,7 +29,9 @@ const SIGNED_CONTROL_PRICE: Duration = Duration::from_millis(5);
 const RESOLVER_PRICE: Duration = Duration::from_millis(2);
 
 /// The tariffs for votes, certificates, missed certificates, bulk data and the rest, in that order.
-pub fn tariffs(guardians: usize) -> [Tariff; CHANNEL_COUNT] {
+///
+/// No more waits on the bulk channel than [a lane's window](crate::Config::lane_window_bytes) and a few answers.
+pub fn tariffs(guardians: usize, lane_window_bytes: usize) -> [Tariff; CHANNEL_COUNT] {
     let small = |message_bytes_max, price| Tariff {
         quota: Quota::per_second(NZU32!(2048)).allow_burst(NZU32!(256)),
         message_bytes_max,
@@ -39,7 +41,7 @@ pub fn tariffs(guardians: usize) -> [Tariff; CHANNEL_COUNT] {
     let bulk = Tariff {
         quota: Quota::per_second(NZU32!(4096)).allow_burst(NZU32!(128)),
         message_bytes_max: MESSAGE_BYTES_MAX,
-        queue_bytes_max: BULK_QUEUE_BYTES_MAX,
+        queue_bytes_max: lane_window_bytes + UNSENT_ANSWER_BYTES_MAX,
         price: bulk_price,
     };
     [

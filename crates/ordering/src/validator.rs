@@ -19,13 +19,13 @@ pub trait Validator: Clone + Send + Sync + 'static {
     /// Returns `None` if no honest guardian would have put `payload` in its lane.
     ///
     /// A validator that cannot answer, say while shutting down, must stay pending instead. It may
-    /// skip its checks once `vouchers` are enough, and should not start them before its
-    /// [turn](Vouchers::turn).
+    /// skip its checks once `attesters` are enough, and should not start them before its
+    /// [turn](Attesters::turn).
     fn validate(
         &self,
         author: u8,
         payload: Bytes,
-        vouchers: Vouchers,
+        attesters: Attesters,
     ) -> impl Future<Output = Option<Self::Checked>> + Send + 'static;
 }
 
@@ -34,7 +34,7 @@ pub trait Validator: Clone + Send + Sync + 'static {
 /// The word of t settles it, since t could sign whatever they like anyway. So it is enough that t−1
 /// others check it. Among f+1 one would be honest too, but only while no more than f cheat.
 #[derive(Clone, Debug)]
-pub struct Vouchers {
+pub struct Attesters {
     tally: watch::Sender<Tally>,
     /// How many must check the batch, besides its author.
     checkers: usize,
@@ -56,7 +56,7 @@ struct Tally {
     is_urgent: bool,
 }
 
-impl Vouchers {
+impl Attesters {
     /// Only `author` so far, with these working guardians `ahead` of us in the line to check.
     pub(crate) fn new(author: u8, checkers: usize, ahead: impl IntoIterator<Item = u8>) -> Self {
         let ahead = ahead.into_iter().fold(0, |all, peer| all | 1 << peer);
@@ -166,36 +166,36 @@ mod tests {
 
     #[test]
     fn f_cheats_are_not_enough_however_often_they_vouch() {
-        let vouchers = Vouchers::new(0, 2, []);
-        assert_eq!([0, 30, 0, 30].map(|peer| vouchers.add(peer)), [false, true, false, false]);
-        assert!((0..31).all(|peer| vouchers.pass(peer)));
-        assert!(!vouchers.are_enough() && vouchers.enough().now_or_never().is_none());
-        vouchers.add(5);
-        assert!(vouchers.are_enough() && vouchers.enough().now_or_never().is_some());
+        let attesters = Attesters::new(0, 2, []);
+        assert_eq!([0, 30, 0, 30].map(|peer| attesters.add(peer)), [false, true, false, false]);
+        assert!((0..31).all(|peer| attesters.pass(peer)));
+        assert!(!attesters.are_enough() && attesters.enough().now_or_never().is_none());
+        attesters.add(5);
+        assert!(attesters.are_enough() && attesters.enough().now_or_never().is_some());
     }
 
     #[test]
     fn each_wave_has_as_many_guardians_as_must_check() {
-        let waves = [0, 1, 2, 3, 4, 5].map(|ahead| Vouchers::new(0, 2, 1..=ahead).wave());
+        let waves = [0, 1, 2, 3, 4, 5].map(|ahead| Attesters::new(0, 2, 1..=ahead).wave());
         assert_eq!(waves, [0, 0, 1, 1, 2, 2]);
     }
 
     #[test]
     fn an_urgent_batch_is_not_deferred() {
-        let vouchers = Vouchers::new(0, 2, [1, 2]);
-        vouchers.defer();
-        assert_eq!(vouchers.wave(), 2);
-        vouchers.hurry();
-        vouchers.defer();
-        assert_eq!(vouchers.wave(), 0);
+        let attesters = Attesters::new(0, 2, [1, 2]);
+        attesters.defer();
+        assert_eq!(attesters.wave(), 2);
+        attesters.hurry();
+        attesters.defer();
+        assert_eq!(attesters.wave(), 0);
     }
 
     #[test]
     fn only_those_who_pass_a_batch_without_vouching_leave_the_line() {
-        let vouchers = Vouchers::new(0, 2, [1, 2]);
-        assert!(vouchers.add(1) && vouchers.pass(1) && vouchers.pass(5));
-        assert_eq!(vouchers.wave(), 1);
-        assert!(vouchers.pass(2) && !vouchers.pass(2));
-        assert_eq!(vouchers.wave(), 0);
+        let attesters = Attesters::new(0, 2, [1, 2]);
+        assert!(attesters.add(1) && attesters.pass(1) && attesters.pass(5));
+        assert_eq!(attesters.wave(), 1);
+        assert!(attesters.pass(2) && !attesters.pass(2));
+        assert_eq!(attesters.wave(), 0);
     }
 }

@@ -3,8 +3,9 @@
 //! Any message may be lost. Whoever lacks something asks for it again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
-use crate::{Cut, Digest, Milestone, SignedBatch, Tip};
+use crate::{Cut, Digest, Milestone, SignedBatch, SignedHeader, Tip};
 
 /// A large message, on the fourth channel. It yields to all others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +19,17 @@ pub enum Bulk {
 }
 
 impl Bulk {
+    /// A push keeps its payload where it is. An answer's batches are copied, since one may outlast the rest.
+    pub(crate) fn decode(bytes: &Bytes) -> Option<Self> {
+        if !Self::is_push(bytes) {
+            return borsh::from_slice(bytes).ok();
+        }
+        let mut rest = &bytes[1..];
+        let (signed, len) = <(SignedHeader, u32)>::deserialize(&mut rest).ok()?;
+        let push = || Self::Push(SignedBatch { signed, payload: bytes.slice_ref(rest) });
+        (rest.len() == len as usize).then(push)
+    }
+
     /// Whether `bytes` claim to be a [`Bulk::Push`], without decoding a megabyte to find out.
     pub(crate) fn is_push(bytes: &[u8]) -> bool {
         bytes.first() == Some(&0)
@@ -72,7 +84,7 @@ pub enum Control {
     Dispute(Vec<u8>),
     /// How far the sender's disk goes, to be shown back to it in [`Control::Signed`].
     Milestone(Milestone),
-    /// Like [`Control::GetBatches`], but for as many answers in a row as a lane's window takes.
+    /// Like [`Control::GetBatches`], but for as many answers in a row as a block's part of a lane takes.
     GetStretch {
         /// Whose lane.
         author: u8,
@@ -102,6 +114,8 @@ pub struct Report {
     pub complaint: Option<u64>,
     /// The peers that have fallen silent towards it, with a bit for each.
     pub missing: u32,
+    /// The lanes whose pushes it would drop, with a bit for each. It is catching up.
+    pub full: u32,
     /// What a view usually costs it, which is mostly fsyncs.
     pub view_ms: u16,
     /// How long its pushes queue on their way to a quorum.

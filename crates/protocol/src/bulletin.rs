@@ -173,5 +173,5 @@ impl Header {
 
 fn tree(statements: &[Statement]) -> Option<Tree> {
     let fits = (1..=BULLETIN_STATEMENTS_MAX).contains(&statements.len());
-    fits.then(|| Tree::new(statements.iter().map(Statement::leaf).collect()))
+    fits.then(|| Tree::new(Statement::leaves(statements)))
 }

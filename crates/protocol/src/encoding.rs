@@ -1,7 +1,7 @@
 //! Bytes and hashes: Borsh, which gives every value exactly one encoding, and BLAKE3.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::byte_array;
+use harbormint_crypto::{byte_array, hashes};
 
 use crate::Rejection;
 
@@ -32,6 +32,13 @@ pub fn hash(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
     let mut hasher = blake3::Hasher::new();
     (domain, value).serialize(&mut hasher).expect("hashing cannot fail");
     Digest(hasher.finalize().into())
+}
+
+/// The [`hash`] of each pair of a domain and a value. Many at once take a fraction of the time.
+pub(crate) fn hash_each<'a, T: BorshSerialize>(
+    preimages: impl Iterator<Item = (&'a str, T)>,
+) -> Vec<Digest> {
+    hashes::hash_each(preimages).into_iter().map(Digest).collect()
 }
 
 impl Digest {

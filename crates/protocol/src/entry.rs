@@ -1,6 +1,6 @@
 //! What guardians put in order. A batch in a lane is an encoded `Vec<Entry>`.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::Hint;
@@ -13,7 +13,7 @@ use crate::{AdoptionStep, AmendmentStep, Excerpt, Paid, Request, RequestId, Veri
 #[repr(u8)]
 pub enum Entry {
     /// A member's request.
-    Request(Arc<Request>) = 0,
+    Request(#[borsh(deserialize_with = "read_shared")] Arc<Request>) = 0,
     /// The reserve's word that payouts are made. It counts only in a ledger that has no pin yet.
     Paid(Paid) = 1,
     /// A step of an amendment.
@@ -24,7 +24,12 @@ pub enum Entry {
     Adoption(Arc<AdoptionStep>) = 6,
     /// A member's request, with the hints that the lane's author computed in verifying it. They save
     /// other verifiers time, and have no bearing on whether it is valid.
-    Hinted(Arc<Request>, Arc<[Hint]>) = 8,
+    Hinted(#[borsh(deserialize_with = "read_shared")] Arc<Request>, Arc<[Hint]>) = 8,
+}
+
+/// Borsh would allocate twice.
+fn read_shared(reader: &mut impl io::Read) -> io::Result<Arc<Request>> {
+    Request::deserialize_reader(reader).map(Arc::new)
 }
 
 impl Entry {

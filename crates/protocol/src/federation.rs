@@ -1,7 +1,6 @@
 //! The federation file: who the guardians are and which keys they hold. A wallet trusts nothing else.
 
 use std::{
-    collections::BTreeSet,
     fmt, mem,
     sync::{Arc, PoisonError, RwLock},
 };
@@ -11,10 +10,11 @@ use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Chain, Digest, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
+    Account, Chain, Change, Digest, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
+    keysets::Keysets,
     limits::{
-        EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
-        SEGMENT_ENTRIES_MAX,
+        DENOMINATIONS, EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX,
+        NOTE_FEE_MAX, ROTATIONS_BYTES_MAX, SEGMENT_ENTRIES_MAX,
     },
     unit::{self, CODE_LEN_MAX, DECIMALS_MAX},
 };
@@ -28,7 +28,7 @@ use crate::{
 pub struct Federation {
     id: FederationId,
     file: File,
-    keysets: Vec<Keyset>,
+    keysets: Keysets,
     amendments: RwLock<Arc<Chain>>,
 }
 
@@ -54,7 +54,7 @@ pub struct Charter {
     pub reserve: ReserveInfo,
     /// When epochs end.
     pub epochs: EpochRules,
-    /// What each new note costs.
+    /// What each new note of the founding keyset costs.
     pub note_fee: NoteFee,
     /// What amounts are counted in. Without one, they are plain whole numbers.
     #[borsh(serialize_with = "unit::encode_if_some")]
@@ -204,11 +204,31 @@ impl Federation {
         let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
         let mut head = chain.head(self.id);
         for link in links {
-            if link.amendment.previous == head && link.verify(self) {
+            if link.amendment.previous == head && link.verify(self) && self.add_keyset(link) {
                 head = link.amendment.id();
                 Arc::make_mut(&mut chain).0.push(link.clone());
             }
         }
+    }
+
+    /// Adds the keyset that `link` announces. Returns false if it names one that cannot be used.
+    fn add_keyset(&self, link: &Link) -> bool {
+        match &link.amendment.changes[..] {
+            [Change::AnnounceKeyset(spec, fee)] => self.keysets.add(spec, *fee, self.n()).is_ok(),
+            [Change::ActivateKeyset(id) | Change::RetireBefore(id)] => self.keyset(*id).is_some(),
+            _ => true,
+        }
+    }
+
+    /// Whether an amendment could announce these keys: they are valid points, and all new.
+    pub fn could_add(&self, spec: &KeysetSpec) -> bool {
+        self.keysets.check(spec, NoteFee::default(), self.n()).is_ok()
+    }
+
+    /// How many keysets amendments may announce before no more rotations are carried.
+    pub fn rotations_max(&self) -> usize {
+        let (n, t) = (self.n(), self.t());
+        ROTATIONS_BYTES_MAX / (DENOMINATIONS * (t * (96 * t + 32 * n) + 96 * (n + 1)))
     }
 
     /// The guardians, at the addresses that they have now.
@@ -276,12 +296,24 @@ impl Federation {
 
     /// The keyset with this name, if there is one.
     pub fn keyset(&self, id: KeysetId) -> Option<&Keyset> {
-        self.keysets.iter().find(|keyset| keyset.id() == id)
+        self.keysets.get(id)
+    }
+
+    /// Every keyset, oldest first.
+    pub fn keysets(&self) -> impl Iterator<Item = &Keyset> {
+        self.keysets.iter()
+    }
+
+    /// The keysets that are or have been active, oldest first.
+    pub fn activated_keysets(&self) -> Vec<&Keyset> {
+        let chain = self.amendments();
+        let later = chain.activated().filter_map(|id| self.keyset(id));
+        self.keysets().take(self.file.keysets.len()).chain(later).collect()
     }
 
     /// The keyset in which wallets ask for new notes.
     pub fn active_keyset(&self) -> &Keyset {
-        self.keysets.last().expect("a federation has a keyset")
+        self.activated_keysets().pop().expect("a federation has a keyset")
     }
 
     /// The mint's account at the reserve. No single key controls it.
@@ -391,14 +423,9 @@ impl TryFrom<File> for Federation {
     fn try_from(file: File) -> Result<Self, FederationError> {
         let Charter { name, guardians, reserve, epochs, note_fee, unit } = &file.charter;
         file.charter.check()?;
-        let keysets: Option<Vec<_>> =
-            file.keysets.iter().map(|spec| Keyset::decode(spec, guardians.len())).collect();
-        let keysets = keysets.filter(|all| !all.is_empty()).ok_or(FederationError::Keyset)?;
-        let mut denominations = file.keysets.iter().flat_map(|spec| &spec.denominations);
-        let mut mint_keys = BTreeSet::new();
-        if !denominations.all(|keys| mint_keys.insert(keys.mint)) {
-            return Err(FederationError::RepeatedKey);
-        }
+        file.keysets.first().ok_or(FederationError::Keyset)?;
+        let keysets = Keysets::default();
+        file.keysets.iter().try_for_each(|spec| keysets.add(spec, *note_fee, guardians.len()))?;
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
         let constitution = (name, roster, reserve.identity, epochs, note_fee, &file.keysets[..1]);
@@ -412,8 +439,10 @@ impl TryFrom<File> for Federation {
 
 impl Clone for Federation {
     fn clone(&self) -> Self {
+        // The lock keeps the keysets and the chain in step.
+        let chain = self.amendments.read().unwrap_or_else(PoisonError::into_inner);
         let (file, keysets) = (self.file.clone(), self.keysets.clone());
-        Self { id: self.id, file, keysets, amendments: RwLock::new(self.amendments()) }
+        Self { id: self.id, file, keysets, amendments: RwLock::new(chain.clone()) }
     }
 }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Overflow};
 
-/// The price of one entry in the spent set. It is zero unless the charter says otherwise.
+/// The price of one entry in the spent set. Each keyset has its own.
 ///
 /// A note pays when it is *made*, and a deposit when it is credited. So spending is free, and no
 /// note is too small to be redeemed for all that it says.

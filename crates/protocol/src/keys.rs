@@ -109,27 +109,27 @@ impl Dealt {
         describe(&mut charter);
         charter.check()?;
 
-        let mut spec = KeysetSpec { suite: Suite::Bls12381G1, denominations: Vec::new() };
-        let mut mint_keys = Vec::new();
-        let mut held: Vec<Vec<SecretKey>> = (0..n).map(|_| Vec::new()).collect();
-        for _ in Denomination::all() {
-            let (whole, shares) = bls::deal(n, charter.t(), rng);
-            spec.denominations.push(DenominationKeys {
-                mint: whole.public().encode(),
-                shares: shares.iter().map(|share| share.public().encode()).collect(),
-            });
-            mint_keys.push(whole);
-            held.iter_mut().zip(shares).for_each(|(held, share)| held.push(share));
-        }
-        let keyset = spec.id();
-        let keys = |(identity, held)| GuardianKeys { identity, shares: [(keyset, held)].into() };
-        let guardians = identities.into_iter().zip(held).map(keys).collect();
+        let keys = |identity| GuardianKeys { identity, shares: BTreeMap::new() };
+        let mut guardians = Vec::from_iter(identities.into_iter().map(keys));
+        let (spec, mint_keys) = deal_keyset(&mut guardians, charter.t(), rng);
         Ok(Self {
             federation: Federation::new(charter, vec![spec])?,
             guardians,
             reserve,
             mint_keys,
         })
+    }
+
+    /// Deals a further keyset into the file. Returns the one that was active, with its whole keys.
+    pub fn add_keyset(
+        &mut self,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(KeysetId, Vec<SecretKey>), FederationError> {
+        let before = self.federation.active_keyset().id();
+        let (spec, mint_keys) = deal_keyset(&mut self.guardians, self.federation.t(), rng);
+        let specs = [self.federation.keyset_specs(), &[spec]].concat();
+        self.federation = Federation::new(self.federation.charter().clone(), specs)?;
+        Ok((before, std::mem::replace(&mut self.mint_keys, mint_keys)))
     }
 
     /// Makes a valid note for `key` out of nothing.
@@ -140,6 +140,28 @@ impl Dealt {
         let keyset = self.federation.active_keyset().id();
         OwnedNote { note: Note { keyset, denomination, serial, signature }, key }
     }
+}
+
+fn deal_keyset(
+    guardians: &mut [GuardianKeys],
+    t: usize,
+    rng: &mut impl CryptoRng,
+) -> (KeysetSpec, Vec<SecretKey>) {
+    let mut spec = KeysetSpec { suite: Suite::Bls12381G1, denominations: Vec::new() };
+    let mut mint_keys = Vec::new();
+    let mut held: Vec<Vec<SecretKey>> = guardians.iter().map(|_| Vec::new()).collect();
+    for _ in Denomination::all() {
+        let (whole, shares) = bls::deal(guardians.len(), t, rng);
+        spec.denominations.push(DenominationKeys {
+            mint: whole.public().encode(),
+            shares: shares.iter().map(|share| share.public().encode()).collect(),
+        });
+        mint_keys.push(whole);
+        held.iter_mut().zip(shares).for_each(|(held, share)| held.push(share));
+    }
+    let id = spec.id();
+    guardians.iter_mut().zip(held).for_each(|(keys, held)| _ = keys.shares.insert(id, held));
+    (spec, mint_keys)
 }
 
 fn wipe((identity, keysets): &mut KeyFile) {

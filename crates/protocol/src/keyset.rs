@@ -7,7 +7,7 @@ use harbormint_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Denomination, GuardianId, hash, limits::DENOMINATIONS};
+use crate::{Denomination, GuardianId, NoteFee, hash, limits::DENOMINATIONS};
 
 byte_array! {
     /// Names a keyset within its federation: the start of the hash of its keys.
@@ -18,6 +18,7 @@ byte_array! {
 #[derive(Clone)]
 pub struct Keyset {
     id: KeysetId,
+    note_fee: NoteFee,
     mint_keys: Vec<PublicKey>,
     /// By denomination, then by guardian.
     share_keys: Vec<Vec<PublicKey>>,
@@ -59,6 +60,11 @@ impl Keyset {
         self.id
     }
 
+    /// What each new note costs in a request that names this keyset. It never changes.
+    pub fn note_fee(&self) -> NoteFee {
+        self.note_fee
+    }
+
     /// The key that checks notes of `denomination`.
     pub fn mint_key(&self, denomination: Denomination) -> &PublicKey {
         &self.mint_keys[usize::from(denomination.exponent())]
@@ -69,14 +75,13 @@ impl Keyset {
         &self.share_keys[usize::from(denomination.exponent())][guardian.index()]
     }
 
-    pub(crate) fn decode(spec: &KeysetSpec, guardians: usize) -> Option<Self> {
+    pub(crate) fn decode(spec: &KeysetSpec, note_fee: NoteFee, guardians: usize) -> Option<Self> {
         let keys = &spec.denominations;
-        if keys.len() != DENOMINATIONS || keys.iter().any(|keys| keys.shares.len() != guardians) {
-            return None;
-        }
+        spec.is_well_formed(guardians).then_some(())?;
         let shares = |keys: &DenominationKeys| keys.shares.iter().map(PublicKey::decode).collect();
         Some(Self {
             id: spec.id(),
+            note_fee,
             mint_keys: keys.iter().map(|k| PublicKey::decode(&k.mint)).collect::<Option<_>>()?,
             share_keys: keys.iter().map(shares).collect::<Option<_>>()?,
         })
@@ -84,6 +89,12 @@ impl Keyset {
 }
 
 impl KeysetSpec {
+    /// Whether it has a key for each denomination and guardian. They may be no points.
+    pub(crate) fn is_well_formed(&self, guardians: usize) -> bool {
+        let keys = &self.denominations;
+        keys.len() == DENOMINATIONS && keys.iter().all(|keys| keys.shares.len() == guardians)
+    }
+
     /// The keyset's name.
     pub fn id(&self) -> KeysetId {
         KeysetId(hash("harbormint/1/keyset", self).prefix())

@@ -29,6 +29,12 @@ pub const LINE_BYTES_MAX: usize = 4096;
 /// An encoded ballot or link.
 pub const AMENDMENT_BYTES_MAX: usize = 256 << 10;
 
+/// The shortest time for which a keyset is announced. A guardian that got false shares needs it to complain.
+pub const NOTICE_S_MIN: u32 = 3;
+
+/// The dealings and public keys that rotations may add to every checkpoint, for ever.
+pub const ROTATIONS_BYTES_MAX: usize = 24 << 20;
+
 /// Notes that one request may spend.
 pub const INPUTS_MAX: usize = 256;
 

@@ -1,6 +1,8 @@
 //! Merkle trees that prove membership and nothing about order, so a path needs no index.
 
-use crate::{Digest, hash};
+use crate::{Digest, encoding::hash_each, hash};
+
+const NODE_DOMAIN: &str = "harbormint/1/node";
 
 /// Every level of a tree, from the leaves up to the root.
 #[derive(Clone, Debug)]
@@ -11,9 +13,11 @@ impl Tree {
     pub(crate) fn new(leaves: Vec<Digest>) -> Self {
         assert!(!leaves.is_empty(), "a tree has a leaf");
         let above = |level: &Vec<Digest>| {
+            let (pairs, odd) = level.as_chunks();
+            let mut above = hash_each(pairs.iter().map(|[a, b]| (NODE_DOMAIN, sorted(a, b))));
             // A node without a sibling moves up as it is.
-            let parent = |pair: &[Digest]| climb(pair[0], &pair[1..]);
-            (level.len() > 1).then(|| level.chunks(2).map(parent).collect())
+            above.extend(odd);
+            (level.len() > 1).then_some(above)
         };
         Self(std::iter::successors(Some(leaves), above).collect())
     }
@@ -32,6 +36,10 @@ impl Tree {
 
 /// The root that `path` leads to from `leaf`.
 pub(crate) fn climb(leaf: Digest, path: &[Digest]) -> Digest {
-    let parent = |a: Digest, b: &Digest| hash("harbormint/1/node", &(a.min(*b), a.max(*b)));
+    let parent = |a: Digest, b: &Digest| hash(NODE_DOMAIN, &sorted(&a, b));
     path.iter().fold(leaf, parent)
+}
+
+fn sorted<'a>(a: &'a Digest, b: &'a Digest) -> (&'a Digest, &'a Digest) {
+    if a <= b { (a, b) } else { (b, a) }
 }

@@ -76,6 +76,8 @@ pub enum Query {
     ExplainPauses,
     /// In this session, give shares as [`Statement::Divided`](crate::Statement::Divided). There is no answer.
     DivideShares = 14,
+    /// Say how much you have to do. The answer is [`Notice::Load`].
+    Load,
 }
 
 /// What a guardian sends to a client.
@@ -120,6 +122,11 @@ pub enum Notice {
     AskAgain(Topic),
     /// The reserve has gone back, so this deposit or redemption waits. Reissues go on.
     Paused(Topic),
+    /// How much the guardian has to do.
+    Load {
+        /// How long its oldest work has waited for a core.
+        wait_ms: u32,
+    },
 }
 
 /// What a query is about.

@@ -92,6 +92,8 @@ impl OutputSecret {
 }
 
 impl Serial {
+    pub(crate) const DOMAIN: &str = "harbormint/1/spent";
+
     /// The serial that `key` spends.
     pub fn of(key: &SigningKey) -> Self {
         Self(key.public().0)
@@ -99,11 +101,13 @@ impl Serial {
 
     /// Depends on the serial alone: no other form of the same note can be spent a second time.
     pub fn ledger_key(&self) -> LedgerKey {
-        hash("harbormint/1/spent", self).prefix()
+        hash(Self::DOMAIN, self).prefix()
     }
 }
 
 impl Tag {
+    pub(crate) const DOMAIN: &str = "harbormint/1/record";
+
     /// The tag that `key` signs for.
     pub fn of(key: &SigningKey) -> Self {
         Self(key.public().0)
@@ -111,7 +115,7 @@ impl Tag {
 
     /// Where the record of the request with this tag is filed.
     pub fn ledger_key(&self) -> LedgerKey {
-        hash("harbormint/1/record", self).prefix()
+        hash(Self::DOMAIN, self).prefix()
     }
 }
 

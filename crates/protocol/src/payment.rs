@@ -76,16 +76,19 @@ pub enum PaymentEvidence {
     Acknowledged(Digest, Signature),
 }
 
+/// Whether `text` is short enough, and has no character that could steer a terminal or a page.
+pub fn is_plain_line(text: &str, bytes_max: usize) -> bool {
+    let steers =
+        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.len() <= bytes_max && !text.contains(steers)
+}
+
 impl PaymentTerms {
     fn check(&self) -> Result<(), BadTerms> {
-        let steers = |c: char| {
-            c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-        };
-        let is_line = |text: &str, bytes_max| text.len() <= bytes_max && !text.contains(steers);
         let rules = [
             ((Amount(1)..=PAYMENT_AMOUNT_MAX).contains(&self.amount), BadTerms::Amount),
-            (is_line(&self.id, ORDER_ID_BYTES_MAX), BadTerms::Id),
-            (is_line(&self.memo, PAYMENT_TEXT_BYTES_MAX), BadTerms::Memo),
+            (is_plain_line(&self.id, ORDER_ID_BYTES_MAX), BadTerms::Id),
+            (is_plain_line(&self.memo, PAYMENT_TEXT_BYTES_MAX), BadTerms::Memo),
             (self.expires <= Some(PAYMENT_EXPIRY_MAX_S), BadTerms::Expiry),
             (self.deliver_to.is_none() || self.origin().is_some(), BadTerms::Url),
         ];

@@ -26,7 +26,7 @@ pub enum Rejection {
     TooManyInputs = 104,
     #[error("a request may ask for at most {OUTPUTS_MAX} notes")]
     TooManyOutputs = 105,
-    #[error("this federation has no such keyset")]
+    #[error("this federation has no such keyset, as far as is known here")]
     UnknownKeyset = 106,
     #[error("the same note is handed in twice")]
     RepeatedInput = 107,

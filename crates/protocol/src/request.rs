@@ -10,7 +10,7 @@ use harbormint_crypto::{
 use crate::{
     Amount, Certificate, Denomination, Deposit, Digest, FederationId, KeysetId, LedgerKey, Note,
     NoticeMac, Overflow, OwnedNote, Payout, Rejection, RestoreNotice, Salt, Tag, TrySum, decode,
-    hash, limits::REQUEST_BYTES_MAX,
+    hash, limits::REQUEST_BYTES_MAX, names,
 };
 
 /// A request as it travels. Nothing about it is known until it is [`Verified`](crate::Verified).
@@ -138,17 +138,13 @@ impl Request {
 
     /// The keys that must sign the id: the tag, then each note's serial or the deposit's claim key.
     pub fn signers(&self) -> Vec<PublicKey> {
-        let mut keys = vec![PublicKey(self.terms.tag.0)];
-        match &self.inputs {
-            Inputs::Notes(notes)
-            | Inputs::Salted(notes, _)
-            | Inputs::Restoring(notes, ..)
-            | Inputs::WithMemo(notes, ..) => {
-                keys.extend(notes.iter().map(|note| PublicKey(note.serial.0)));
-            }
-            Inputs::Deposit(deposit) => keys.push(deposit.fact.claim),
-        }
-        keys
+        self.signer_keys().collect()
+    }
+
+    pub(crate) fn signer_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let serials = self.inputs.notes().iter().map(|note| PublicKey(note.serial.0));
+        let claim = if let Inputs::Deposit(it) = &self.inputs { Some(it.fact.claim) } else { None };
+        [PublicKey(self.terms.tag.0)].into_iter().chain(serials).chain(claim)
     }
 
     /// Makes any request. `keys` are those of its [`signers`](Self::signers).
@@ -166,17 +162,8 @@ impl Request {
 impl Inputs {
     /// A hash of what is handed in, without the signatures that show it to be genuine.
     pub fn digest(&self) -> Digest {
-        let named: Vec<_> =
-            self.notes().iter().map(|n| (n.keyset, n.denomination, n.serial)).collect();
-        match self {
-            Self::Notes(_) => hash("harbormint/1/inputs/notes", &named),
-            Self::Salted(_, salt) => hash("harbormint/1/inputs/salted", &(named, salt)),
-            Self::Restoring(_, salt, mac) => {
-                hash("harbormint/1/inputs/restoring", &(named, salt, mac))
-            }
-            Self::WithMemo(_, salt, memo) => hash("harbormint/1/inputs/memo", &(named, salt, memo)),
-            Self::Deposit(deposit) => deposit.fact.digest(),
-        }
+        let (domain, named) = self.preimage();
+        hash(domain, &named)
     }
 
     /// The notes handed in, of which a deposit has none.
@@ -225,14 +212,14 @@ impl Inputs {
 impl Deposit {
     /// The [`Inputs::digest`] of any request that claims this deposit.
     pub fn digest(&self) -> Digest {
-        hash("harbormint/1/inputs/deposit", self)
+        hash(names::DEPOSIT_DOMAIN, self)
     }
 }
 
 impl Terms {
     /// The id of the request that offers these inputs on these terms.
     pub fn id(&self, federation: FederationId, inputs_digest: Digest) -> RequestId {
-        RequestId(hash("harbormint/1/request", &(federation, inputs_digest, self)).0)
+        RequestId(hash(names::REQUEST_DOMAIN, &(federation, inputs_digest, self)).0)
     }
 
     /// What the new notes are worth.

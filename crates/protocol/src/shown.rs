@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Federation, LedgerKey, Position, Receipt, RequestId, Summary, hash};
+use crate::{Federation, FederationId, LedgerKey, Position, Receipt, RequestId, Summary, hash};
 
 /// A receipt, with what a ledger needs to look for it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +33,12 @@ impl From<Receipt> for ShownReceipt {
 }
 
 impl RequestId {
+    /// The id of the payout of fees at `position`, and where its record is filed. No request has either.
+    pub fn of_fee_payout(mint: FederationId, position: Position) -> (Self, LedgerKey) {
+        let id = hash("harbormint/1/fee-payout", &(mint, position));
+        (Self(id.0), id.prefix())
+    }
+
     /// The ledger also files a redemption by its id, which is all that the reserve knows of it.
     pub fn redemption_key(&self) -> LedgerKey {
         hash("harbormint/1/redeemed", self).prefix()

@@ -9,9 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Denomination, Deposit, Digest, KeysetId, Memo, NoticePage, Payout, RequestId, RestoreNotice,
-    Serial, Tag, hash,
+    Serial, Tag,
+    encoding::hash_each,
+    hash,
     limits::{OUTPUTS_MAX, PAGE_NOTICES, READ_ITEMS_MAX},
 };
+
+const LEAF_DOMAIN: &str = "harbormint/1/leaf";
 
 /// Something that a guardian says, and can be held to.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -97,6 +101,8 @@ pub enum Conflict {
     KeysetClosed = 203,
     #[error("the notes are worth more than the mint has left for their closed keyset")]
     Overdraft = 204,
+    #[error("the mint has retired this keyset, and issues its notes in a later one")]
+    KeysetRetired = 205,
 }
 
 /// One guardian's part of the signatures on a request's outputs.
@@ -194,7 +200,11 @@ impl Statement {
     }
 
     pub(crate) fn leaf(&self) -> Digest {
-        hash("harbormint/1/leaf", self)
+        hash(LEAF_DOMAIN, self)
+    }
+
+    pub(crate) fn leaves(statements: &[Self]) -> Vec<Digest> {
+        hash_each(statements.iter().map(|it| (LEAF_DOMAIN, it)))
     }
 }
 

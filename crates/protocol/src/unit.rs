@@ -12,6 +12,11 @@ pub const DECIMALS_MAX: u8 = 9;
 /// The longest code.
 pub const CODE_LEN_MAX: usize = 12;
 
+const SYMBOLS: [(&str, &str); 5] =
+    [("EUR", "€"), ("USD", "$"), ("GBP", "£"), ("JPY", "¥"), ("INR", "₹")];
+/// The first digit of the Arabic, Persian, Devanagari, Bengali and Thai scripts.
+const ZEROS: [char; 5] = ['\u{660}', '\u{6f0}', '\u{966}', '\u{9e6}', '\u{e50}'];
+
 /// A currency, and how finely the mint divides it. An [`Amount`] counts the smallest part.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,14 +39,13 @@ thread_local! {
 /// Reads what a person has typed. Either a point or a comma may come before the decimals, and a text
 /// that could mean two amounts is refused.
 pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
-    let (code, decimals) = unit.map_or(("", 0), |it| (&it.code, usize::from(it.decimals)));
-    let (text, code) = (text.trim().to_ascii_uppercase(), code.to_ascii_uppercase());
-    let text = text.strip_suffix(&code).or(text.strip_prefix(&code)).unwrap_or(&text).trim();
+    let (text, decimals) = (plain(text), unit.map_or(0, |it| usize::from(it.decimals)));
+    let without = |name: String| text.strip_suffix(&name).or(text.strip_prefix(&name));
+    let text = unit.into_iter().flat_map(Unit::names).find_map(without).unwrap_or(&text).trim();
     let text = text.strip_prefix('+').unwrap_or(text);
     let amount = match (read(text, '.', ','), read(text, ',', '.')) {
-        // As before there were units, only a comma groups the digits of a whole number.
-        (english, _) if decimals == 0 => english,
-        (Some(english), Some(other)) => Some(english).filter(|it| *it == other),
+        // As before there were units, `1,250` is a whole number where there are no decimals.
+        (Some(english), Some(other)) if decimals > 0 => Some(english).filter(|it| *it == other),
         (english, other) => english.or(other),
     };
     let scale = |(whole, part): (String, &str)| {
@@ -51,19 +55,46 @@ pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount
     amount.and_then(scale).map(Amount).ok_or_else(|| BadAmount(example()))
 }
 
-/// The digits before and after `point`, if `text` is a number where `group` or a space parts thousands.
+/// In capitals, with the digits and marks of other scripts in ASCII, and without what is invisible.
+fn plain(text: &str) -> String {
+    let ascii = |c: char| match c {
+        '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{feff}' => None,
+        '\u{66b}' => Some('.'),
+        '\u{66c}' | '’' => Some('\''),
+        '–' | '—' => Some('-'),
+        '￥' => Some('¥'),
+        // The full-width forms, which East Asian keyboards type.
+        '！'..='～' => char::from_u32(u32::from(c) - u32::from('！') + u32::from('!')),
+        _ if c.is_whitespace() => Some(' '),
+        _ => {
+            let digit = |zero| char::from_digit(u32::from(c).checked_sub(u32::from(zero))?, 10);
+            ZEROS.into_iter().find_map(digit).or(Some(c))
+        }
+    };
+    String::from_iter(text.chars().filter_map(ascii)).trim().to_ascii_uppercase()
+}
+
+/// The digits before and after `point`, if `text` is a number whose thousands are all parted by
+/// `group`, by a space or by an apostrophe, or not at all.
 fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
-    let (whole, part) = text.split_once(point).unwrap_or((text, ""));
-    let is_mark = |c: char| c == group || c.is_whitespace() || matches!(c, '\'' | '’');
-    let groups = Vec::from_iter(whole.split(is_mark));
-    let is_grouped = groups.len() == 1
-        || (1..=3).contains(&groups[0].len())
-            && !groups[0].starts_with('0')
-            && groups[1..].iter().all(|it| it.len() == 3);
-    let digits = groups.concat();
+    let (whole, part) = match text.split_once(point) {
+        // As in `12,-`.
+        Some((whole, "-" | "--")) => (whole, ""),
+        Some((_, "")) => return None,
+        parts => parts.unwrap_or((text, "")),
+    };
+    let mark = whole.chars().find(|c| [group, ' ', '\''].contains(c)).unwrap_or(group);
+    let is_grouped = match Vec::from_iter(whole.split(mark).map(str::len))[..] {
+        [_] => true,
+        _ if whole.starts_with('0') => false,
+        // India groups by two above the first thousand.
+        [1..=2, 2, ref more @ .., 3] if mark == ',' => more.iter().all(|len| *len == 2),
+        [1..=3, ref more @ ..] => more.iter().all(|len| *len == 3),
+        _ => false,
+    };
+    let digits = whole.replace(mark, "");
     let is_number = digits.chars().chain(part.chars()).all(|c| c.is_ascii_digit())
-        && !text.is_empty()
-        && !text.ends_with(point);
+        && digits.len() + part.len() > 0;
     (is_grouped && is_number).then_some((digits, part))
 }
 
@@ -84,6 +115,17 @@ impl Unit {
     /// that speaks to a person about one mint, as a locale is. JSON and bytes do not change.
     pub fn show_on_this_thread(unit: Option<Self>) {
         SHOWN.set(unit);
+    }
+
+    /// Whether `text` is its code or its symbol.
+    pub fn is_called(&self, text: &str) -> bool {
+        self.names().any(|name| name == plain(text))
+    }
+
+    fn names(&self) -> impl Iterator<Item = String> {
+        let code = self.code.to_ascii_uppercase();
+        let symbol = SYMBOLS.iter().find(|it| it.0 == code).map(|it| it.1.into());
+        [code].into_iter().chain(symbol)
     }
 
     pub(crate) fn is_valid(&self) -> bool {
@@ -127,6 +169,33 @@ mod tests {
             assert_eq!(read(text, 2), None, "{text}");
         }
         assert_eq!([read("1,250", 3), read("1.250", 4)], [None, None]);
+    }
+
+    #[test]
+    fn the_habits_of_other_countries_are_read_where_they_leave_no_doubt() {
+        let read = |text, decimals| parse_amount(text, Some(&unit(decimals))).ok().map(|it| it.0);
+        for (text, amount) in [
+            ("12,50 €", 1250),
+            ("€12.50", 1250),
+            ("１２．５０\u{3000}ｅｕｒ", 1250),
+            ("\u{200f}١٬٢٥٠٫٥٠\u{a0}€\u{200f}", 125_050),
+            ("۱۲٫۵", 1250),
+            ("१२.५०", 1250),
+            ("1,25,000.50", 12_500_050),
+            ("12,-", 1200),
+            ("1.250,-- €", 125_000),
+            ("1’250.–", 125_000),
+        ] {
+            assert_eq!(read(text, 2), Some(amount), "{text}");
+        }
+        for text in
+            ["$5", "€", "€5€", "12€50", "12²", "½", ",-", "12-", "12,5-", "1,250 000,5", "(5)"]
+        {
+            assert_eq!(read(text, 2), None, "{text}");
+        }
+        // Two different marks cannot both part thousands.
+        assert_eq!([read("1 250,500", 0), read("1 250,500", 3)], [None, Some(1_250_500)]);
+        assert_eq!(read("1.250.000", 0), Some(1_250_000));
     }
 
     #[test]

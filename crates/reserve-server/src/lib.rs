@@ -11,6 +11,7 @@ mod excerpts;
 mod folder;
 mod local;
 mod merit;
+mod metrics;
 mod price;
 mod refusals;
 mod rot;

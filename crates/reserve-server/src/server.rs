@@ -2,7 +2,7 @@
 //!
 //! The book serves its calls in order, so they pay before they join its line, and few are let in.
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{future::ready, io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
@@ -31,11 +31,10 @@ use harbormint_reserve::{
 use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
-    http::{self, CallProgress, Site},
+    http::{self, CallProgress, Entrance, Site},
 };
 use serde::Deserialize;
 use tokio::{
-    net::TcpListener,
     sync::{mpsc, oneshot},
     time::{Instant, sleep},
 };
@@ -47,6 +46,7 @@ use crate::{
     excerpts::excerpt,
     folder,
     merit::Known,
+    metrics::Metrics,
     price,
     watermark::Watermark,
 };
@@ -58,6 +58,8 @@ pub struct Config {
     pub folder: PathBuf,
     /// Where it listens.
     pub listen: SocketAddr,
+    /// TLS, proxies and metrics.
+    pub http: http::Options,
     /// The mints to open accounts for. Those of earlier runs keep theirs.
     pub mints: Vec<Federation>,
     /// What transfers cost, and whether there is a faucet.
@@ -69,29 +71,35 @@ pub fn serve(config: Config) -> io::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
     runtime?.block_on(async {
-        serve_on(http::listen(config.listen)?, config.folder, config.mints, config.terms).await
+        serve_on(config.http.open(config.listen)?, config.folder, config.mints, config.terms).await
     })
 }
 
 /// [`serve`], for a caller that has a Tokio runtime and a socket already.
 pub async fn serve_on(
-    listener: TcpListener,
+    entrance: impl Into<Entrance>,
     folder: PathBuf,
     mints: Vec<Federation>,
     terms: Terms,
 ) -> io::Result<()> {
-    let identity = folder::identity(&folder)?;
+    let (entrance, identity) = (entrance.into(), folder::identity(&folder)?);
     let (mut book, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
-    tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
+    tracing::info!(address = %entrance.listener.local_addr()?, identity = %identity.public(), "reserve ready");
 
     let mints = book.federations().cloned().collect();
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
+    let metrics = Arc::new(Metrics::new());
+    let (commits, answers) = (metrics.clone(), metrics.clone());
+    let count = move |response: Response| {
+        answers.count_call(response.status());
+        ready(response)
+    };
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, watermark, waiting)
+        keep(book, watermark, waiting, &commits)
     });
-    let run = Nonce(rand::random());
+    let (run, key) = (Nonce(rand::random()), identity.public());
     let desk = Arc::new(Desk { identity, run, mints, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
@@ -100,6 +108,7 @@ pub async fn serve_on(
         .route("/mints/{mint}/excerpts", post(excerpt))
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
+        .route("/identity", get(async move || Json(key)))
         .route("/terms", get(async move || Json(terms)))
         .route("/adjustments", post(adjust))
         .route("/transfers", post(transfer))
@@ -110,6 +119,7 @@ pub async fn serve_on(
         .merge(crate::board::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(middleware::map_response(count))
         // Nothing here depends on who asks, so any web page may.
         .layer(CorsLayer::permissive().vary([]))
         .with_state(desk);
@@ -121,13 +131,15 @@ pub async fn serve_on(
     };
     let (start, time) = (Instant::now(), BOOK_TIME_PER_SECOND);
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
-    let greet = |address: SocketAddr, http: &Allowance| Caller {
+    let (shared, site) =
+        (budget.clone(), Site::new(router, turned_out).with_metrics(move || metrics.encode()));
+    let greet = move |address: SocketAddr, http: &Allowance| Caller {
         source: address.ip().into(),
         http: http.clone(),
-        book: budget.allowance(address.ip()),
+        book: shared.allowance(address.ip()),
     };
     tokio::select! {
-        never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
+        never = http::serve(entrance, site, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
         kept = keeper => kept?,
     }
@@ -165,12 +177,15 @@ fn keep(
     mut book: Book,
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
+    metrics: &Metrics,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
+        let began = Instant::now();
         let tells = book.transact(|book| calls.drain(..).map(|call| call(book)).collect());
         let tells: Vec<_> = tells.map_err(io::Error::other)?;
         watermark.raise(book.commits().map_err(io::Error::other)?)?;
+        metrics.count_commit(began.elapsed());
         tells.into_iter().for_each(|tell| tell());
     }
     Ok(())

@@ -3,15 +3,19 @@
 //! commonware will not list a folder that holds anything but its own files. So a `lost+found`, or an
 //! operator's note, would stop every start.
 
-use std::{fs, io, ops::RangeInclusive, path::PathBuf};
+use std::{fs, io, ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 use commonware_runtime::{BlobVersion, Error, Storage, tokio};
+
+use crate::folder::Folder;
 
 /// commonware's disk, except that listing a folder passes over what is not the runtime's, and
 /// that a file which cannot be deleted is not called missing.
 pub struct Disk {
     pub(crate) inner: tokio::Context,
     pub(crate) root: PathBuf,
+    /// How `inner` reaches `root`.
+    pub(crate) _folder: Option<Arc<Folder>>,
 }
 
 impl Disk {

@@ -5,9 +5,11 @@
 
 mod clock;
 mod disk;
+mod folder;
 mod network;
 mod overlay;
 mod runner;
+mod send_window;
 
 pub use clock::{Monotonic, MonotonicClock, Uptime, monotonic};
 pub use commonware_runtime::tokio::Config;
@@ -15,3 +17,4 @@ pub use disk::Disk;
 pub use network::{Link, LinkReport, Listener, Network, Sink, Stream, Transport, Trust};
 pub use overlay::Overlay;
 pub use runner::{Context, Runner, without_disk};
+pub use send_window::SendWindow;

@@ -2,13 +2,13 @@
 
 use std::{
     io,
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
 use commonware_runtime::{Runner as _, Supervisor as _, tokio};
 
-use crate::{Config, Disk, MonotonicClock, Network, Overlay, Uptime, monotonic};
+use crate::{Config, Disk, MonotonicClock, Network, Overlay, Uptime, folder::Folder, monotonic};
 
 /// What a task of the real runtime is given.
 pub type Context = Overlay<tokio::Context, MonotonicClock<tokio::Context>, Disk, Network>;
@@ -26,15 +26,32 @@ impl Runner {
 impl commonware_runtime::Runner for Runner {
     type Context = Context;
 
-    #[expect(clippy::disallowed_types, reason = "its clock is replaced here")]
+    /// Panics if the folder cannot be written, as commonware's does.
     fn start<W: FnOnce(Context) -> F, F: Future>(self, work: W) -> F::Output {
         let root = self.0.storage_directory().clone();
-        tokio::Runner::new(self.0).start(|context| {
-            let disk = Disk { inner: context.child("disk"), root };
-            let network = Network::new(&context);
-            work(monotonic(context).with_disk(disk).with_network(network))
+        let folder = Arc::new(Folder::scratch().expect("cannot make a temporary folder"));
+        start(self.0, Some(folder.clone()), |context| {
+            if let Err(error) = folder.turn_to(&root) {
+                panic!("cannot sync {}: {error}", root.display());
+            }
+            work(context)
         })
     }
+}
+
+#[expect(clippy::disallowed_types, reason = "its clock is replaced here")]
+fn start<F: Future>(
+    config: Config,
+    folder: Option<Arc<Folder>>,
+    work: impl FnOnce(Context) -> F,
+) -> F::Output {
+    let root = config.storage_directory().clone();
+    let path = folder.as_ref().map_or(root.clone(), |folder| folder.path());
+    tokio::Runner::new(config.with_storage_directory(path)).start(|context| {
+        let disk = Disk { inner: context.child("disk"), root, _folder: folder };
+        let network = Network::new(&context);
+        work(monotonic(context).with_disk(disk).with_network(network))
+    })
 }
 
 /// Runs `work` on this thread, with `threads` more for the tasks that it spawns. It is for programs
@@ -46,7 +63,7 @@ pub fn without_disk<F: Future>(
     // The runtime insists on a folder, and starts by flushing the whole disk that holds it.
     let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
     let config = Config::new().with_worker_threads(threads).with_storage_directory(folder.path());
-    Ok(Runner::new(config).start(|context| {
+    Ok(start(config, None, |context| {
         // At once, so that a process that is killed leaves nothing behind.
         drop(folder);
         work(context)

@@ -13,6 +13,7 @@
 
 mod descriptor;
 mod files;
+mod frozen;
 mod index;
 pub mod limits;
 mod outline;
@@ -30,7 +31,8 @@ use harbormint_refs::manifest;
 
 pub use files::{Files, PARTITION};
 pub use manifest::{Manifest, SegmentRef};
-pub use store::Store;
+pub use outline::entries_of;
+pub use store::{SegmentCount, Store};
 
 /// A key. It should be a hash, but nothing here relies on keys being evenly spread.
 pub type Key = [u8; 16];

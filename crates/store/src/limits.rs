@@ -126,3 +126,6 @@ pub(crate) const QUEUED_ASKS_MAX: usize = 2 * WINDOW_MAX;
 
 /// A donor may save up its rate for this long, which makes up for coarse timers.
 pub(crate) const DONOR_BURST: Duration = Duration::from_millis(10);
+
+/// What a donor lets wait for one peer's link. Its lane's batches wait behind that.
+pub(crate) const UNSENT_BYTES_MAX: usize = 3 * CHUNK_BYTES;

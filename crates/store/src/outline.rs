@@ -4,6 +4,7 @@
 //! start from reading them. One that is missing or damaged costs only that read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use commonware_runtime::{Blob, WriteOptions};
 use harbormint_disk::Partition;
 
@@ -25,6 +26,15 @@ pub(crate) struct Outline {
     page_hashes: Vec<Hash>,
     len: u64,
     entries: u64,
+}
+
+/// The entries in `pages`, if those are the whole segment that `reference` names.
+pub fn entries_of(reference: SegmentRef, pages: &Bytes) -> Option<Vec<(Key, Bytes)>> {
+    let mut outline = Outline::default();
+    outline.extend(pages);
+    let entries = pages.chunks(PAGE_BYTES).flat_map(page::entries);
+    (outline.reference() == reference)
+        .then(|| entries.map(|(key, value)| (key, pages.slice_ref(value))).collect())
 }
 
 impl Outline {

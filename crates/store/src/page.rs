@@ -11,31 +11,34 @@
 //! Numbers are little-endian. The last page has no zeros.
 
 use crate::Key;
-use crate::limits::{PAGE_BYTES, VALUE_BYTES_MAX};
+use crate::limits::{CHUNK_BYTES, PAGE_BYTES, VALUE_BYTES_MAX};
 
 const HEADER_BYTES: usize = 4;
 
-/// Lays out a file. Of several entries with one key, the first is kept.
-pub(crate) fn encode(mut entries: Vec<(Key, &[u8])>) -> Vec<u8> {
-    entries.sort_by_key(|(key, _)| u128::from_be_bytes(*key));
-    entries.dedup_by_key(|(key, _)| *key);
-
-    let bytes: usize = entries.iter().map(|(_, value)| entry_bytes(value)).sum();
-    // With room for the pages' headers and usual slack, so that the file is not copied as it grows.
-    let mut file = Vec::with_capacity(bytes + bytes / 64);
-    let mut rest = &entries[..];
-    while !rest.is_empty() {
-        let mut used = HEADER_BYTES;
-        let fitting = rest.iter().take_while(|(_, value)| {
-            used += entry_bytes(value);
-            used <= PAGE_BYTES
-        });
-        let (page, later) = rest.split_at(fitting.count());
-        file.resize(file.len().next_multiple_of(PAGE_BYTES), 0);
-        put_page(&mut file, page);
-        rest = later;
-    }
-    file
+/// Lays out a file, a chunk at a time. The keys must ascend.
+pub(crate) fn encode<'a>(
+    entries: impl Iterator<Item = (Key, &'a [u8])> + Send,
+) -> impl Iterator<Item = Vec<u8>> + Send {
+    let (mut entries, mut page) = (entries.peekable(), Vec::new());
+    std::iter::from_fn(move || {
+        entries.peek()?;
+        let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+        while chunk.len() < CHUNK_BYTES {
+            let mut used = HEADER_BYTES;
+            while let Some(entry) = entries.next_if(|(_, it)| used + entry_bytes(it) <= PAGE_BYTES)
+            {
+                used += entry_bytes(entry.1);
+                page.push(entry);
+            }
+            put_page(&mut chunk, &page);
+            page.clear();
+            if entries.peek().is_none() {
+                break;
+            }
+            chunk.resize(chunk.len().next_multiple_of(PAGE_BYTES), 0);
+        }
+        Some(chunk)
+    })
 }
 
 /// The entries of a page. Garbage yields garbage, but never a panic.
@@ -101,14 +104,13 @@ mod fuzz {
 
     #[test]
     fn pages() {
-        let page =
-            encode((0..6).map(|byte| ([byte; 16], &b"value"[..usize::from(byte % 3)])).collect());
+        let pages = encode((0..6).map(|byte| ([byte; 16], &b"value"[..usize::from(byte % 3)])));
         let read = |page: &[u8]| {
             Outline::default().extend(page);
             let bytes: usize = entries(page).map(|(key, value)| key.len() + value.len()).sum();
             assert!(bytes <= page.len());
             (bytes > 0).then_some(())
         };
-        Target::new("segment page", [page]).run(read, drop);
+        Target::new("segment page", pages).run(read, drop);
     }
 }

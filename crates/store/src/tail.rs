@@ -7,6 +7,7 @@ use ahash::RandomState;
 use bytes::Bytes;
 use hashbrown::{HashTable, hash_table::Entry};
 
+use crate::frozen::Frozen;
 use crate::limits::{TAIL_BLOCK_BYTES, TAIL_SHARDS, VALUE_BYTES_MAX};
 use crate::{Key, page};
 
@@ -23,9 +24,6 @@ struct Log {
     closed_blocks: Vec<Bytes>,
     open_block: Vec<u8>,
 }
-
-/// A tail's entries as they were at one moment.
-pub(crate) struct Frozen(Vec<Bytes>);
 
 struct Place {
     /// Of its key, so that the log is read only for a key that is there.
@@ -116,16 +114,6 @@ fn shard_and_hash(salt: &RandomState, key: &Key) -> (usize, u32) {
 /// The map uses both ends of 64 bits.
 fn widened(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
-}
-
-impl Frozen {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn entries(&self) -> impl Iterator<Item = (Key, &[u8])> {
-        self.0.iter().flat_map(|block| page::valued_entries(block))
-    }
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
-//! The one key exchange and cipher that every connection uses.
+//! The one key exchange that every connection uses.
 
 use std::time::Duration;
 
-use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::Cipher;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_macros::select;
 use commonware_stream::{SakeCups, cups, sake};
@@ -10,14 +10,13 @@ use harbormint_crypto::ed25519::SigningKey;
 
 use crate::{Error, keys};
 
-pub type Cipher = ChaCha20Poly1305;
-pub type Handshake = SakeCups<PrivateKey, Cipher>;
+pub type Handshake<C> = SakeCups<PrivateKey, C>;
 
 /// A handshake that proves `identity`, and accepts any time on the other side's clock.
 ///
 /// The timestamps only let a listener refuse a replayed first message sooner. A replay cannot
 /// finish the handshake either way, because both sides add a fresh key.
-pub fn handshake(identity: &SigningKey) -> Handshake {
+pub fn handshake<C: Cipher>(identity: &SigningKey) -> Handshake<C> {
     let any_skew = Duration::from_millis(u64::MAX);
     let sake = sake::Sake {
         signer: keys::signer(identity),
@@ -57,8 +56,10 @@ mod tests {
                 let config = deterministic::Config::default().with_start_time(start);
                 let real = real.child("guardian");
                 deterministic::Runner::new(config).start(|wrong| async move {
-                    let client = handshake(&SigningKey::from_seed([1; 32]));
-                    let guardian = handshake(&SigningKey::from_seed([2; 32]));
+                    let client =
+                        handshake::<crate::cipher::Aes256Gcm>(&SigningKey::from_seed([1; 32]));
+                    let guardian =
+                        handshake::<crate::cipher::Aes256Gcm>(&SigningKey::from_seed([2; 32]));
                     let ((up, from_client), (down, from_guardian)) =
                         (mocks::Channel::init(), mocks::Channel::init());
                     let (dialled, accepted) = futures::join!(

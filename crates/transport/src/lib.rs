@@ -11,6 +11,7 @@ pub mod address;
 mod admission;
 pub mod batches;
 mod body;
+mod cipher;
 mod descriptors;
 mod error;
 mod handshake;

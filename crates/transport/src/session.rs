@@ -6,6 +6,7 @@
 //! A session sends no pings. The real network closes one that has been silent for a minute.
 
 use bytes::Bytes;
+use commonware_cryptography::ChaCha20Poly1305;
 use commonware_macros::select;
 use commonware_p2p::Ingress;
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
@@ -15,7 +16,7 @@ use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_runtime::{Link, Trust};
 use rand_core::CryptoRng;
 
-use crate::handshake::{Cipher, before, handshake};
+use crate::handshake::{before, handshake};
 use crate::limits::{ADDRESS_HEAD_START, ADDRESSES_RACED_MAX, DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
 use crate::version::{self, Greeted, Verdict};
 use crate::{Error, address, keys};
@@ -127,7 +128,7 @@ impl<O: Sink, I: Stream> Call<O, I> {
 }
 
 /// The sending half. After an error or a cancelled call, drop the session.
-pub struct Sender<O>(cups::Sender<Cipher, O>);
+pub struct Sender<O>(cups::Sender<ChaCha20Poly1305, O>);
 
 impl<O: Sink> Sender<O> {
     /// Sends one message, waiting while the other side is not reading.
@@ -145,7 +146,7 @@ impl<O: Sink> Sender<O> {
 }
 
 /// The receiving half. After an error or a cancelled call, drop the session.
-pub struct Receiver<I>(cups::Receiver<Cipher, Greeted<I>>, PublicKey);
+pub struct Receiver<I>(cups::Receiver<ChaCha20Poly1305, Greeted<I>>, PublicKey);
 
 impl<I: Stream> Receiver<I> {
     /// The key that the other side has proved.

@@ -229,7 +229,9 @@ fn start_with_excuses(connections: usize) -> SocketAddr {
         Router::new().route("/", get(earn)).fallback(async |_: Bytes| pending::<()>().await);
     let turned_out = |effect: CallProgress| format!("turned out: {effect:?}.").into_response();
     let capacity = Capacity { connections, bytes: 1 << 20, time_per_second };
-    tokio::spawn(http::serve(listener, Site { router, turned_out }, capacity, |_, it| it.clone()));
+    tokio::spawn(http::serve(listener, Site::new(router, turned_out), capacity, |_, it| {
+        it.clone()
+    }));
     address
 }
 

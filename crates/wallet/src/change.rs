@@ -65,19 +65,6 @@ pub(crate) fn portions(mut notes: &[Note]) -> impl Iterator<Item = &[Note]> {
     })
 }
 
-/// The largest amount up to which `notes` can pay every price exactly.
-pub(crate) fn reach(mut notes: Vec<Note>) -> Result<Amount, Overflow> {
-    notes.sort_by_key(|note| note.denomination);
-    let mut reach = Amount::ZERO;
-    for amount in notes.iter().map(|note| note.denomination.amount()) {
-        if amount > reach.try_add(Amount(1))? {
-            break;
-        }
-        reach = reach.try_add(amount)?;
-    }
-    Ok(reach)
-}
-
 /// What a request has to buy its new notes with. This is the one place where it is balanced.
 pub(crate) fn surplus(inputs: &Inputs, paid_out: Amount, fee: NoteFee) -> Result<Amount, Overflow> {
     let for_deposit = fee.times(matches!(inputs, Inputs::Deposit(_)).into())?;
@@ -155,7 +142,7 @@ pub(crate) mod tests {
         #[test]
         fn the_reach_ends_at_the_first_price_that_cannot_be_paid(held in denominations(10, 5)) {
             let fails = |price: &u64| select(notes(held.clone()), Amount(*price)).missing.0 > 0;
-            prop_assert_eq!(Some(reach(notes(held.clone())).unwrap().0 + 1), (1..999).find(fails));
+            prop_assert_eq!(Some(crate::tally::Tally::from_iter(held.clone()).reach().unwrap().0 + 1), (1..999).find(fails));
         }
     }
 }

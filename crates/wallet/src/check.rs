@@ -3,7 +3,7 @@
 //! Whoever hears the question can tie its notes to the asker, and to the requests that spend them.
 //! So each of these is asked only at the member's wish.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
 use harbormint_protocol::{Amount, LockedToken, Note, Serial};
@@ -67,7 +67,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let mut serials = self.notes_at_risk()?;
-        serials.extend(self.unclaimed_locks()?.iter().filter_map(|(_, token)| telltale(token)));
+        serials.extend(self.store.unclaimed_telltales()?);
         let spent = network.for_questions().spent_of(serials).await?;
         self.store.transact(|| self.drop_all(&spent, Status::Spent))
     }
@@ -111,8 +111,12 @@ impl Wallet {
         spent: &BTreeSet<Serial>,
         tokens_end_as: Status,
     ) -> Result<Vec<Operation>, Error> {
-        let mut changed = Vec::new();
-        for before in self.store.operations(Status::Unclaimed)? {
+        let (mut touched, mut changed) = (BTreeMap::new(), Vec::new());
+        for &serial in spent {
+            touched
+                .extend(self.store.unclaimed_with(serial)?.into_iter().map(|it| (it.number, it)));
+        }
+        for before in touched.into_values() {
             let after = self.update_payment(before.number, spent, tokens_end_as)?;
             changed.extend(after.filter(|it| (it.lost, it.status) != (before.lost, before.status)));
         }
@@ -147,7 +151,7 @@ impl Wallet {
 }
 
 /// The largest note. A payee spends all at once, and to name the others would tell them from its padding.
-fn telltale(token: &LockedToken) -> Option<Serial> {
+pub(crate) fn telltale(token: &LockedToken) -> Option<Serial> {
     let largest = token.notes.iter().max_by_key(|note| note.lock.denomination)?;
     Some(token.payee.serial(&largest.lock))
 }

@@ -25,6 +25,14 @@ pub(crate) struct Counters {
     pub recorded: u64,
 }
 
+/// One of a device's series.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Series {
+    Main,
+    /// The one with this number, which serves only many payments at once: see `groups.rs`.
+    Side(u64),
+}
+
 const SERIES_BITS: u32 = 32;
 
 impl Counters {
@@ -38,6 +46,12 @@ impl Counters {
     /// The counter for a request whose inputs are the member's alone. No contested request gets it.
     pub fn take_own(&mut self) -> u64 {
         self.pass(own_from(self.next.min(self.last(OWN_COUNTER_GAP_MAX))))
+    }
+
+    /// Whether [`Self::take_own`] would give a counter that no request has had.
+    pub fn has_unused_own(mut self) -> bool {
+        let next = self.next;
+        self.take_own() >= next
     }
 
     /// The counter for a payment's next request, once that of its last is in the ledger.

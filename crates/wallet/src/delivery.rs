@@ -5,13 +5,13 @@ use std::time::Duration;
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{PaymentRequest, Token};
 use harbormint_transport::{proxy::Proxy, read_body};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{Error, Miss, Party, Routes, limits::SHOP_ANSWER_BYTES_MAX};
 
 /// Why a shop has taken no note of a token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ShopRefusal {

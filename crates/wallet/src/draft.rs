@@ -1,30 +1,46 @@
 //! Signing an operation's next request. The caller saves it before it is sent.
 
-use harbormint_crypto::ed25519::Signature;
+use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_protocol::{
-    Account, Amount, Denomination, Inputs, LockedSecret, Note, OutputSecret, Payout, Request,
-    RequestId, Salt, Serial, Tag, Terms,
+    Account, Amount, Denomination, Inputs, KeysetId, LockedSecret, Note, OutputSecret, Payout,
+    Request, RequestId, Salt, Tag, Terms,
 };
+use rayon::prelude::*;
 
 use crate::{
-    Destination, Error, Kind, Operation, Wallet, counters::Counters, operation::InFlight,
-    store::Exposure,
+    Destination, Error, Kind, Operation, Wallet,
+    counters::Counters,
+    limits::THREAD_KEYS_MIN,
+    operation::InFlight,
+    store::{Exposure, Secret},
 };
 
 /// What a request asks for.
 pub(crate) struct Wanted {
     pub notes: Vec<Denomination>,
     pub payout: Option<(Destination, Amount)>,
+    /// By default, the active one.
+    pub keyset: Option<KeysetId>,
 }
 
 impl Wanted {
     pub fn notes(notes: Vec<Denomination>) -> Self {
-        Self { notes, payout: None }
+        Self { notes, payout: None, keyset: None }
     }
 
     /// Money in a fresh account of the member's, in place of notes.
     pub fn cash(amount: Amount) -> Self {
-        Self { notes: Vec::new(), payout: Some((Destination::Own, amount)) }
+        Self { notes: Vec::new(), payout: Some((Destination::Own, amount)), keyset: None }
+    }
+
+    /// What an operation of this kind has asked for in `terms`.
+    pub fn again(kind: Kind, terms: &Terms) -> Self {
+        let to = if let Kind::Redeem(to, _) = kind { to } else { Destination::Own };
+        Self {
+            notes: terms.outputs.iter().map(|output| output.denomination).collect(),
+            payout: terms.payout.map(|payout| (to, payout.amount)),
+            keyset: Some(terms.keyset),
+        }
     }
 
     /// A lock asks for an amount's binary digits and nothing else. The notes must be sorted.
@@ -57,8 +73,7 @@ impl Wallet {
         mut inputs: Inputs,
         mut wanted: Wanted,
     ) -> Result<(), Error> {
-        let tag_key = self.keys.tag(counter);
-        let tag = Tag::of(&tag_key);
+        let tag = Tag::of(&self.keys.tag(counter));
         // Any other order could show which outputs are the payment and which the change, or which
         // inputs are padding.
         wanted.notes.sort_unstable();
@@ -69,13 +84,26 @@ impl Wallet {
             notes.sort_unstable_by_key(|note| note.serial);
             inputs = self.hand_in(operation.kind, notes, (tag, salt), &wanted)?;
         }
-        let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
+        self.draft_exactly(operation, counter, inputs, wanted)
+    }
+
+    /// Drafts the request for exactly these inputs, with its outputs in this order.
+    pub(crate) fn draft_exactly(
+        &self,
+        operation: &mut Operation,
+        counter: u64,
+        inputs: Inputs,
+        wanted: Wanted,
+    ) -> Result<(), Error> {
+        let tag_key = self.keys.tag(counter);
+        let (tag, digest) = (Tag::of(&tag_key), inputs.digest());
+        let keyset = wanted.keyset.unwrap_or_else(|| self.federation.active_keyset().id());
         let outputs = if let Kind::Lock(payee) = operation.kind {
             let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted.notes);
-            secrets.iter().map(LockedSecret::output).collect()
+            secrets.par_iter().map(LockedSecret::output).collect()
         } else {
             let secrets = self.keys.outputs(counter, digest, wanted.notes);
-            secrets.iter().map(OutputSecret::output).collect()
+            secrets.par_iter().map(OutputSecret::output).collect()
         };
         let payout = wanted.payout.map(|(to, amount)| match to {
             Destination::Account(account) => Payout { account, amount },
@@ -90,9 +118,7 @@ impl Wallet {
         if let Kind::Deposit(signed, _) = operation.kind {
             witnesses.push(self.keys.claim(signed.transfer.nonce).sign(&id.0));
         }
-        for note in inputs.notes() {
-            witnesses.push(self.witness(note.serial, id)?);
-        }
+        witnesses.extend(self.witnesses(inputs.notes(), id)?);
         let request = Request { inputs, terms, witnesses };
         // A request that no guardian would take could never be refused either, nor its notes freed.
         request.check_shape(&self.federation)?;
@@ -123,10 +149,15 @@ impl Wallet {
         })
     }
 
-    fn witness(&self, serial: Serial, RequestId(id): RequestId) -> Result<Signature, Error> {
-        Ok(match self.store.lock(serial)? {
-            Some((payee, lock)) => payee.unlock(&lock, &self.keys.payee_key(payee.salt)).sign(&id),
-            None => self.store.key(serial)?.sign(&id),
-        })
+    fn witnesses(&self, notes: &[Note], RequestId(id): RequestId) -> Result<Vec<Signature>, Error> {
+        let secrets = notes.iter().map(|note| self.store.secret(note.serial));
+        let secrets = secrets.collect::<Result<Vec<_>, _>>()?;
+        let sign = |secret: &Secret| match secret {
+            Secret::Seed(seed) => SigningKey::from_seed(**seed).sign(&id),
+            Secret::Lock(payee, lock) => {
+                payee.unlock(lock, &self.keys.payee_key(payee.salt)).sign(&id)
+            }
+        };
+        Ok(secrets.par_iter().with_min_len(THREAD_KEYS_MIN).map(sign).collect())
     }
 }

@@ -6,7 +6,10 @@ use harbormint_protocol::{Amount, BadAmount, BadTerms, Overflow, Rejection, Text
 use harbormint_reserve::Refusal;
 use harbormint_transport::{address::BadGateway, proxy::BadProxy};
 
-use crate::{Failure, Kind, Operation, ShopRefusal, Status, WordsError, limits::AMOUNT_MAX};
+use crate::{
+    Failure, Kind, Operation, ShopRefusal, Status, WordsError,
+    limits::{AMOUNT_MAX, LABEL_BYTES_MAX},
+};
 
 /// Why a call did not start its operation. It has paid nobody, and may be repeated.
 ///
@@ -57,6 +60,14 @@ pub enum Error {
     NoProof(u64),
     #[error("this does not prove that its request was paid")]
     FalseProof,
+    #[error("the key {0:?} belongs to another payment")]
+    KeyReused(String),
+    #[error("a key or a memo is one line of up to {LABEL_BYTES_MAX} bytes, and a key is not empty")]
+    BadLabel,
+    #[error("the list cannot be used: {0}")]
+    BadList(String),
+    #[error("{missing} of the {asked} is missing")]
+    Underpaid { missing: Amount, asked: Amount },
     #[error("the wallet can spend only {0}")]
     InsufficientFunds(Amount),
     #[error("the wallet has that much, but not the mint's fee of {0} for new notes as well")]
@@ -82,6 +93,11 @@ pub enum Error {
     CopyOf(std::path::PathBuf),
     #[error("the token or address is from another mint")]
     OtherMint,
+    #[error(
+        "the token is signed with keys that this wallet has not heard of. Go online, or have the payer \
+         send you what `harbormint wallet mint-update --after {0}` prints, and receive that first"
+    )]
+    UnknownKeyset(usize),
     #[error("this wallet has had notes of this token before, and cannot receive them again")]
     SeenBefore,
     /// A payer may show a token twice on purpose, so a repeat is never a success.
@@ -140,15 +156,19 @@ impl Error {
             Self::OtherWords(_) => 705,
             Self::BelowFee(_) => 710,
             Self::BadAmount | Self::UnclearAmount(_) | Self::Terms(BadTerms::Amount) => 711,
-            Self::Terms(_) => 733,
+            Self::Terms(_) | Self::BadLabel => 733,
+            Self::KeyReused(_) => 736,
+            Self::BadList(_) => 737,
             Self::Expired => 730,
             Self::PaidBefore(_) => 731,
             Self::ShopRefused(_) => 732,
             Self::NoProof(_) | Self::FalseProof => 734,
+            Self::Underpaid { .. } => 735,
             Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,
             Self::NoneLeftForMerging(_) => 712,
             Self::NoChange { .. } => 713,
             Self::OtherMint => 714,
+            Self::UnknownKeyset(_) => Rejection::UnknownKeyset.code(),
             Self::SeenBefore | Self::Repeated(_) => 715,
             Self::NoToken(_) => 716,
             Self::OtherPayee => 717,

@@ -7,15 +7,20 @@
 use std::{future::pending, mem, time::Duration};
 
 use harbormint_client::{Answer, Issued, Mint};
-use harbormint_protocol::{Amount, Conflict, Inputs, Note, Request};
+use harbormint_protocol::{
+    Amount, Conflict, Inputs, KeysetId, Note, OutputSecret, Record, Request,
+};
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
+use rayon::prelude::*;
 use tokio::time::sleep;
 
 use crate::{
-    Cause, DepositStep, Destination, Error, Kind, Network, Operation, Progress, RedeemStep,
-    RestoreStep, Status, Wallet, Written,
+    Cause, DepositStep, Error, Kind, Network, Operation, Progress, RedeemStep, RestoreStep, Status,
+    Wallet, Written,
     change::{portions, surplus},
+    counters::Counters,
     draft::Wanted,
+    keysets::successor,
     limits::{QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
     locked,
     network::at_once,
@@ -27,14 +32,22 @@ use crate::{
 impl Wallet {
     /// Carries an operation that was just written down as far as it goes.
     pub(crate) async fn run(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         written: Written,
     ) -> Progress {
-        let operation = match written.saved() {
-            Ok(operation) => operation,
-            Err(in_doubt) => return *in_doubt,
-        };
+        match written.saved() {
+            Ok(operation) => self.carry(network, operation).await,
+            Err(in_doubt) => *in_doubt,
+        }
+    }
+
+    /// Carries an operation that is on disk as far as it goes.
+    pub(crate) async fn carry(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: Operation,
+    ) -> Progress {
         let number = operation.number;
         let ended = self.finish(network, operation).await;
         ended.map_or_else(|why| Progress::Pending { number, why }, Progress::of)
@@ -42,7 +55,7 @@ impl Wallet {
 
     /// Returns the operation once it has ended. An error leaves it pending.
     pub(crate) async fn finish(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         mut operation: Operation,
     ) -> Result<Operation, Error> {
@@ -53,7 +66,7 @@ impl Wallet {
     }
 
     async fn step(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
     ) -> Result<(), Error> {
@@ -102,22 +115,16 @@ impl Wallet {
         }
     }
 
-    /// Drafts the next requests for the notes that `operation` brings in, or ends it if none is left.
+    /// [`Self::draft_or_end`], after the questions that must come first.
     async fn reissue(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
     ) -> Result<(), Error> {
         let (kind, is_first) = (operation.kind, operation.receipts.is_empty());
         let notes = self.store.notes_of(operation.number, State::incoming(kind))?;
         if notes.is_empty() {
-            let status = match kind {
-                _ if operation.lost == Amount::ZERO => Status::Done,
-                // Only these words can spend a locked token, so its payer has paid them.
-                Kind::Accept if is_first => Status::Unknown,
-                _ => Status::Failed(Cause::Spent),
-            };
-            return self.end(operation, status);
+            return self.draft_or_end(operation, &notes);
         }
         if kind == Kind::Receive && self.store.count(|counters| counters.are_scarce())? {
             let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
@@ -129,14 +136,33 @@ impl Wallet {
         }
         if kind == Kind::Accept && is_first {
             network.ping().await?;
-            let padding = padding(&notes, &self.store.notes(State::Held)?, self.fee())?;
+            let padding = padding(&notes, &self.store.newest_held()?, self.fee())?;
             if !padding.is_empty() {
                 return self.commit(operation, |op| self.pad(op, notes, padding));
             }
         }
+        self.draft_or_end(operation, &notes)
+    }
+
+    /// Drafts the next requests for the `notes` that `operation` brings in, or ends it if none is left.
+    pub(crate) fn draft_or_end(
+        &self,
+        operation: &mut Operation,
+        notes: &[Note],
+    ) -> Result<(), Error> {
+        let is_first = operation.receipts.is_empty();
+        if notes.is_empty() {
+            let status = match operation.kind {
+                _ if operation.lost == Amount::ZERO => Status::Done,
+                // Only these words can spend a locked token, so its payer has paid them.
+                Kind::Accept if is_first => Status::Unknown,
+                _ => Status::Failed(Cause::Spent),
+            };
+            return self.end(operation, status);
+        }
         // The first goes alone, or each would make up the same stock of small notes.
         let room = self.store.count(|counters| counters.room())?.min(QUESTIONS_AT_ONCE_MAX);
-        let mut wave = portions(&notes).take(if is_first { 1 } else { room });
+        let mut wave = portions(notes).take(if is_first { 1 } else { room });
         self.commit(operation, |op| {
             wave.try_for_each(|notes| self.exchange(op, Inputs::Notes(notes.to_vec())))
         })
@@ -154,6 +180,8 @@ impl Wallet {
                 Outcome::Issued(issued) => self.keep(op, sent, issued),
                 Outcome::TagUsed => self.redraft(op, sent),
                 Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
+                Outcome::Superseded(keyset) => self.move_request(op, sent, keyset),
+                Outcome::Copied(record) => self.follow_copy(op, sent, record),
                 Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
             })
         })
@@ -176,13 +204,16 @@ impl Wallet {
             operation.status = Status::Unclaimed;
         } else {
             let secrets = self.keys.outputs(counter, inputs.digest(), denominations);
-            for ((secret, output), signature) in
-                secrets.iter().zip(&terms.outputs).zip(&issued.signatures)
-            {
-                // A good signature on our own blinded message unblinds to a good note.
-                let note =
-                    secret.unblind(terms.keyset, signature).filter(|_| secret.output() == *output);
-                self.store.add_note(&note.ok_or_else(foreign)?, State::Held, operation.number)?;
+            // All outputs follow from the same words and counter, so one shows whose they are.
+            if secrets.first().map(OutputSecret::output).as_ref() != terms.outputs.first() {
+                return Err(foreign());
+            }
+            // A good signature on our own blinded message unblinds to a good note.
+            let each = secrets.par_iter().zip(&issued.signatures);
+            let notes: Option<Vec<_>> =
+                each.map(|(secret, signature)| secret.unblind(terms.keyset, signature)).collect();
+            for note in notes.ok_or_else(foreign)? {
+                self.store.add_note(&note, State::Held, operation.number)?;
             }
         }
         for note in inputs.notes() {
@@ -190,7 +221,7 @@ impl Wallet {
         }
         let id = issued.receipt.fact.id;
         operation.receipts.push(issued.receipt);
-        self.store.count(|counters| counters.mark_recorded(counter))?;
+        self.store.count_with(counter, Counters::mark_recorded)?;
         match operation.kind {
             Kind::Redeem(to, _) if operation.paid_out() < operation.amount => {
                 self.draft_part_after(operation, to, counter, id)?;
@@ -205,16 +236,12 @@ impl Wallet {
     /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
-        self.store.count(|counters| counters.mark_recorded(counter))?;
+        self.store.count_with(counter, Counters::mark_recorded)?;
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
         }
-        let to = if let Kind::Redeem(to, _) = operation.kind { to } else { Destination::Own };
-        let wanted = Wanted {
-            notes: terms.outputs.iter().map(|output| output.denomination).collect(),
-            payout: terms.payout.map(|payout| (to, payout.amount)),
-        };
+        let wanted = Wanted::again(operation.kind, &terms);
         match inputs {
             // Every copy of the files must come to the same request: see `outcome`.
             Inputs::Salted(_, salt)
@@ -222,7 +249,7 @@ impl Wallet {
             | Inputs::Restoring(_, salt, _)
                 if operation.kind.is_payment() =>
             {
-                let counter = self.store.count(|counters| counters.take_after(counter))?;
+                let counter = self.store.count_with(counter, Counters::take_after)?;
                 self.draft_as(operation, (counter, salt), inputs, wanted)
             }
             _ => self.draft(operation, inputs, wanted),
@@ -230,7 +257,7 @@ impl Wallet {
     }
 
     /// Promise 1: the loser of a race keeps its other notes.
-    fn release(
+    pub(crate) fn release(
         &self,
         operation: &mut Operation,
         inputs: &Inputs,
@@ -247,10 +274,11 @@ impl Wallet {
             gone.map(|(note, _)| *note).partition(|note| padding.contains(note));
         self.write_off(&overtaken)?;
         self.count_as_paid(&lost)?;
-        for note in lost {
+        for note in &lost {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
             operation.lost = operation.lost.try_add(note.denomination.amount())?;
         }
+        self.refuse_whole_tokens(operation, &lost)?;
         for note in self.store.notes_of(operation.number, State::Pending)? {
             self.store.move_note(note.serial, State::Held, operation.number)?;
         }
@@ -280,7 +308,7 @@ impl Wallet {
     }
 
     /// The wallet's own notes that `operation` hands in beside a locked token's.
-    fn padding_of(&self, operation: &Operation) -> Result<Vec<Note>, Error> {
+    pub(crate) fn padding_of(&self, operation: &Operation) -> Result<Vec<Note>, Error> {
         Ok(match operation.kind {
             Kind::Accept => self.store.notes_of(operation.number, State::Pending)?,
             _ => Vec::new(),
@@ -290,9 +318,11 @@ impl Wallet {
     /// Drafts a request that turns all of `inputs` into notes.
     ///
     /// If they are too little to buy one, they are paid out. That is free, and the fee would take them all.
-    fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
-        let budget = surplus(&inputs, Amount::ZERO, self.fee())?;
-        let notes = restock(budget, &self.store.notes(State::Held)?, self.fee());
+    pub(crate) fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
+        let Ok(budget) = surplus(&inputs, Amount::ZERO, self.fee()) else {
+            return self.cash_cheaply(operation, inputs);
+        };
+        let notes = restock(budget, &self.store.tally(State::Held)?, self.fee());
         let wanted = if notes.is_empty() { Wanted::cash(budget) } else { Wanted::notes(notes) };
         self.draft(operation, inputs, wanted)
     }
@@ -327,6 +357,10 @@ pub(crate) enum Outcome {
     Issued(Issued),
     TagUsed,
     Closed(Conflict),
+    /// Its keyset is retired or closed, and this one came next.
+    Superseded(KeysetId),
+    /// The same payment is in the ledger, in another keyset.
+    Copied(Record),
     /// Whether each of its notes is.
     Spent(Vec<bool>),
 }
@@ -372,11 +406,23 @@ async fn outcome(
     kind: Kind,
     request: &Request,
 ) -> Result<Outcome, Error> {
+    let tag_used = async || {
+        let is_copy = |it: &Record| {
+            it.inputs_digest == request.inputs.digest() && it.keyset != request.terms.keyset
+        };
+        let record =
+            if kind.is_payment() { Some(network.record(request.terms.tag).await?) } else { None };
+        Ok::<_, Error>(record.filter(is_copy).map_or(Outcome::TagUsed, Outcome::Copied))
+    };
     Ok(match network.submit(request).await? {
         Answer::Issued(issued) => Outcome::Issued(issued),
         Answer::Refused(refusal) => match refusal.fact.conflict {
-            Conflict::TagUsed => Outcome::TagUsed,
-            why @ (Conflict::KeysetClosed | Conflict::Overdraft) => Outcome::Closed(why),
+            Conflict::TagUsed => tag_used().await?,
+            Conflict::Overdraft => Outcome::Closed(Conflict::Overdraft),
+            why @ (Conflict::KeysetClosed | Conflict::KeysetRetired) => {
+                successor(network.federation(), request.terms.keyset)
+                    .map_or(Outcome::Closed(why), Outcome::Superseded)
+            }
             Conflict::InputSpent => {
                 let notes = request.inputs.notes();
                 let spent = network.which_are_spent(notes).await?;
@@ -384,7 +430,7 @@ async fn outcome(
                     && let Some(at) = spent.iter().position(|spent| *spent)
                     && !network.is_free_after(notes[at].serial, request.terms.tag).await?
                 {
-                    return Ok(Outcome::TagUsed);
+                    return tag_used().await;
                 }
                 Outcome::Spent(spent)
             }

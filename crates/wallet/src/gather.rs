@@ -2,17 +2,20 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Amount, Inputs, Note, NoteFee,
+    Amount, Denomination, Inputs, Note, NoteFee,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     Doubt, Error, Failure, Kind, Network, Operation, Progress, Wallet, Written,
+    breakdown::merges,
     change::{price, select},
     draft::Wanted,
+    limits::{PILE_NOTES_MIN, STOCK_NOTES},
     plan::{Plan, merge, shorten, split, tidy},
     store::State,
+    tally::Tally,
     wallet::worth,
 };
 
@@ -34,6 +37,14 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
     ) -> Result<(), Error> {
+        self.gather_token(network, amount).await
+    }
+
+    pub(crate) async fn gather_token(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+    ) -> Result<(), Error> {
         let fit = self.fit_for_token(amount)?;
         match self.gather(network, amount, fit).await {
             Err(Error::Preparing(Failure::Closed(_)) | Error::NoAnswer { .. })
@@ -51,20 +62,27 @@ impl Wallet {
         self.rehearse(amount, self.fit_for_token(amount)?)
     }
 
-    /// Splits notes until every price can be paid offline, and merges spare ones.
+    /// Moves old notes to the active keyset, splits notes until every price can be paid offline,
+    /// and merges spare ones.
     ///
     /// At a mint with a fee it does nothing: the wallet does not spend the member's money unasked.
     /// All but the last of the operations that it returns are done.
     pub async fn restock(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Progress>, Error> {
         let (network, mut made) = (&network.for_questions(), Vec::new());
+        // A payment that waits for its turn gets it after one round.
+        while let _turn = self.spending.lock().await
+            && self.merge_pile(network).await?
+        {}
         while self.fee() == NoteFee::default()
             && matches!(made.last(), None | Some(Progress::Done(_)))
+            && let _turn = self.spending.lock().await
             && !self.is_copy()?
             && !self.has_met_closed_keyset()?
-            && let Some(plan) = tidy(self.store.notes(State::Held)?)?
+            && let held = self.choice(&self.sound_keysets()?, Tally::EMPTY)?
+            && let Some(plan) = self.plan_move(&held)?.or(tidy(held)?)
         {
             network.ping().await?;
             let change = self.begin_change(plan)?;
@@ -73,9 +91,29 @@ impl Wallet {
         Ok(made)
     }
 
+    /// Merges the notes beyond the stock in one round, if they are very many and that is free.
+    pub(crate) async fn merge_pile(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<bool, Error> {
+        let (keysets, stock) =
+            (self.sound_keysets()?, Denomination::all().flat_map(|d| [d; STOCK_NOTES]));
+        let mut pile = self.store.tally_held(&keysets)?.beyond(&stock.collect());
+        pile[Denomination::LARGEST] = 0;
+        let is_due = pile.count() >= PILE_NOTES_MIN
+            && self.fee() == NoteFee::default()
+            && !self.is_copy()?
+            && !self.has_met_closed_keyset()?;
+        if is_due {
+            network.ping().await?;
+            self.exchange_all(network, &keysets, &merges(pile, self.fee())?).await?;
+        }
+        Ok(is_due)
+    }
+
     /// Splits or merges notes until some that `fit` are worth exactly `amount`.
     pub(crate) async fn gather(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
         fit: Fit,
@@ -110,7 +148,7 @@ impl Wallet {
 
     /// Makes the change that a payment needs. The payment is not written down yet, so nothing resumes it.
     pub(crate) async fn prepare(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         change: Plan,
     ) -> Result<(), Error> {
@@ -127,17 +165,6 @@ impl Wallet {
         }
     }
 
-    /// Writes down an operation that hands in notes of our own, and sets them aside.
-    pub(crate) fn spend(
-        &self,
-        kind: Kind,
-        amount: Amount,
-        notes: &[Note],
-        wanted: Wanted,
-    ) -> Result<Written, Error> {
-        self.begin(kind, amount, |operation| self.set_aside(operation, notes, wanted))
-    }
-
     /// Drafts the request of `operation` that hands in these notes of our own.
     pub(crate) fn set_aside(
         &self,
@@ -152,7 +179,9 @@ impl Wallet {
     }
 
     fn begin_change(&self, Plan { inputs, outputs }: Plan) -> Result<Written, Error> {
-        self.spend(Kind::Change, worth(&inputs)?, &inputs, Wanted::notes(outputs))
+        self.begin(Kind::Change, worth(&inputs)?, |op| {
+            self.set_aside(op, &inputs, Wanted::notes(outputs))
+        })
     }
 
     /// A long token is better than none, if the fees or a closed keyset forbid a short one.

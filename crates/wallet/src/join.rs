@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
-use harbormint_transport::{proxy::Proxy, read_body};
+use harbormint_transport::{address::check_gateway_via, proxy::Proxy, read_body};
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
@@ -15,6 +15,19 @@ pub async fn fetch_federation(
 ) -> Result<Federation, Error> {
     let urls = Routes::new(Party::Mint, invite.urls().collect());
     urls.ask(timeout, |url| fetch(url, proxy, invite.fingerprint)).await
+}
+
+/// [`fetch_federation`] from `gateways` alone. Only with none does it show the guardians the member's address.
+pub async fn fetch_federation_via(
+    invite: &Invite,
+    gateways: &[String],
+    proxy: &Proxy,
+    timeout: Duration,
+) -> Result<Federation, Error> {
+    gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
+    let mut invite = Invite { gateways: gateways.into(), ..invite.clone() };
+    invite.guardians.retain(|_| gateways.is_empty());
+    fetch_federation(&invite, proxy, timeout).await
 }
 
 async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {

@@ -6,10 +6,12 @@
 //! Whatever moves money is an [`Operation`], written down before anything is sent. So the process
 //! may die, and any future may be dropped, at any moment: [`Wallet::resume`] carries on from there.
 //! A call that returns an [`Error`] has paid nobody, and may be repeated. See [`Progress`] for the rest.
+//! [`Wallet::pay_many`] and [`Wallet::receive_many`] may fail halfway, but have keys that make them safe to repeat.
 //! `finish.rs` has the steps, and `docs/wallet.md` describes how secrets are derived.
 
 mod accounts;
 mod amendments;
+mod breakdown;
 mod change;
 mod check;
 mod closed;
@@ -19,7 +21,13 @@ mod draft;
 mod error;
 mod finish;
 mod gather;
+mod genuine;
+mod groups;
+mod held;
 mod join;
+mod json;
+mod keyed;
+mod keysets;
 pub mod limits;
 #[cfg(test)]
 mod linking;
@@ -29,9 +37,11 @@ mod notices;
 mod operation;
 mod pasted;
 mod pay;
+mod pay_many;
 mod plan;
 mod progress;
 mod receive;
+mod receive_many;
 mod redeem;
 mod requests;
 mod restore;
@@ -42,18 +52,25 @@ mod search;
 mod seed;
 mod sent;
 mod store;
+mod tally;
+mod together;
 mod wallet;
 
 pub use delivery::ShopRefusal;
 pub use error::{Error, Party};
-pub use join::fetch_federation;
+pub use genuine::GenuineToken;
+pub use join::{fetch_federation, fetch_federation_via};
+pub use json::add_exact_numbers;
+pub use keyed::{Label, Payment, Recipient};
 pub use network::Network;
 pub use operation::{
     Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status, now_s,
 };
 pub use pasted::{AnyToken, Backup, WordsError};
 pub use pay::Delivery;
+pub use pay_many::Quote;
 pub use progress::{Doubt, Failure, Progress, Written};
+pub use receive_many::Offer;
 pub use requests::{Order, Waiting};
 pub use retries::{Miss, Routes};
 pub use route::Route;

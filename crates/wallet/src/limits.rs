@@ -55,6 +55,30 @@ pub const COUNTER_GAP_MAX: u64 = 64;
 /// The same for every other request. No payer can use up the counters in between.
 pub const OWN_COUNTER_GAP_MAX: u64 = 96;
 
+/// Payments that share their writes to the disk, when there are many to make.
+pub const GROUP_PAYMENTS: usize = 30;
+
+/// The same for requests for change, of which one has as many notes as 25 payments.
+pub const GROUP_EXCHANGES: usize = 16;
+
+/// Such groups that are under way in one series. Each of their requests has a counter within that gap.
+pub const GROUPS_AT_ONCE_MAX: usize = 3;
+
+/// Series that a device may use beside its main one. Each makes a restore ask for 100 more tags.
+pub const SIDE_SERIES_MAX: usize = 3;
+
+/// So many notes are merged by requests that are under way together.
+pub const PILE_NOTES_MIN: usize = 1_024;
+
+/// Fewer Ed25519 keys than this are not worth handing to another thread.
+pub const THREAD_KEYS_MIN: usize = 4;
+
+/// The same for operations to decode.
+pub const THREAD_OPERATIONS_MIN: usize = 256;
+
+/// A payment's key, and its memo.
+pub const LABEL_BYTES_MAX: usize = 256;
+
 /// At the end of their gap, requests that others can make fail share a counter that is a multiple of this.
 pub const SHARED_COUNTER_STEP: u64 = 32;
 
@@ -67,6 +91,9 @@ pub const GATEWAYS_MAX: usize = 4;
 /// How long one route may be silent before the next is tried as well.
 pub const ROUTE_PATIENCE_MS: u64 = 2_000;
 
+/// The same for requests that the wallet sends by the dozen, and that so wait for each other.
+pub const BULK_PATIENCE_MS: u64 = 10_000;
+
 /// How long a route that has failed is left alone.
 pub const RETRY_DELAY_MS: u64 = 500;
 
@@ -78,3 +105,9 @@ pub const FAREWELL_MS: u64 = 1_000;
 
 /// A federation file. One with 31 guardians has about 260 KiB for each keyset.
 pub const FEDERATION_BYTES_MAX: usize = 4 << 20;
+
+/// The amendments in one mint update. Its text leaves room for a token beside it.
+pub(crate) const UPDATE_BYTES_MAX: usize = 512 << 10;
+
+/// How long a guardian may take to show its amendments.
+pub(crate) const AMENDMENTS_PATIENCE_MS: u64 = 10_000;

@@ -39,7 +39,11 @@ struct Rules {
     fee: NoteFee,
 }
 
-const OURS: Rules = Rules { restock: plan::restock, padding: plan::padding, fee: FREE };
+const OURS: Rules = Rules {
+    restock: |budget, kept, fee| plan::restock(budget, &crate::tally::Tally::of(kept), fee),
+    padding: plan::padding,
+    fee: FREE,
+};
 const CARELESS: Rules =
     Rules { restock: up_to_three, padding: |_, _, _| Ok(Vec::new()), fee: FREE };
 

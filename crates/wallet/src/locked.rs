@@ -7,15 +7,12 @@ use harbormint_client::Mint;
 use harbormint_crypto::bls::EncodedPoint;
 use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms};
 use harbormint_reserve::{Accounts, Reserve};
+use rayon::prelude::*;
 
 use crate::{
-    Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
-    change::price,
-    draft::Wanted,
-    finish::foreign,
-    gather::Fit,
-    store::State,
-    wallet::{check_amount, worth},
+    Error, Kind, Network, Operation, Progress, Status, Wallet, Written, change::price,
+    check::telltale, draft::Wanted, finish::foreign, gather::Fit, genuine::verify_notes,
+    keyed::Purpose, store::State, wallet::check_amount,
 };
 
 impl Wallet {
@@ -41,15 +38,15 @@ impl Wallet {
         amount: Amount,
         payee: Payee,
     ) -> Result<Progress, Error> {
-        self.lock_for(network, amount, payee, None).await
+        self.lock_for(network, amount, payee, Purpose::None).await
     }
 
     pub(crate) async fn lock_for(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
         payee: Payee,
-        request: Option<&PaymentRequest>,
+        purpose: Purpose<'_>,
     ) -> Result<Progress, Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
@@ -58,7 +55,7 @@ impl Wallet {
         let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
         let wanted = Wanted::notes(amount.denominations().collect());
         let written = self.begin(Kind::Lock(payee), amount, |operation| {
-            self.store.answer(operation.number, request)?;
+            self.record(operation.number, purpose)?;
             self.set_aside(operation, &exact, wanted)
         })?;
         Ok(self.run(network, written).await)
@@ -70,7 +67,8 @@ impl Wallet {
         check_amount(amount)?;
         let cost = price(amount, self.fee())?;
         let fees = cost.try_sub(amount)?;
-        if worth(&self.spendable(amount)?)? < cost {
+        if self.store.tally(State::Held)?.worth()? < cost {
+            self.spendable(amount)?;
             return Err(Error::NoneLeftForFee(fees));
         }
         Ok(fees.try_add(self.rehearse(cost, Fit::Request)?)?)
@@ -83,7 +81,7 @@ impl Wallet {
 
     /// What a locked token is worth, if its notes are genuine. It may be locked to anyone.
     pub fn verify_locked(&self, token: &LockedToken) -> Result<Amount, Error> {
-        self.verify_notes(token.payee.federation, &token.plain_notes())
+        verify_notes(&self.federation, token.payee.federation, &token.plain_notes())
     }
 
     /// Takes a token that is locked to this device and new to it. No other words can spend it.
@@ -107,6 +105,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
     ) -> Result<Progress, Error> {
+        network.learn_keysets(&token.plain_notes()).await;
         let written = self.accept_offline(token)?;
         Ok(self.run(network, written).await)
     }
@@ -121,30 +120,24 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
+        network.learn_keysets(&token.plain_notes()).await;
         let written = self.take_locked(token, Kind::Receive, None)?;
         Ok(self.run(network, written).await)
     }
 
     /// The payees of the locked payments that are not seen claimed.
     ///
-    /// A restore needs them for the locks of releases that wrote no memo.
+    /// A restore needs them for the locks of releases that wrote no memo. Those had no keys either,
+    /// so a finished payment with a key is left out.
     pub fn open_payees(&self) -> Result<Vec<Payee>, Error> {
-        let open = self.pending()?.into_iter().chain(self.store.operations(Status::Unclaimed)?);
+        let open = self.pending()?.into_iter().chain(self.store.unclaimed_locks_without_keys()?);
         let payee =
             |op: Operation| if let Kind::Lock(payee) = op.kind { Some(payee) } else { None };
         Ok(open.filter_map(payee).collect())
     }
 
-    /// The locked payments that the wallet has not seen claimed.
-    pub(crate) fn unclaimed_locks(&self) -> Result<Vec<(Operation, LockedToken)>, Error> {
-        let mut locks = Vec::new();
-        for operation in self.store.operations(Status::Unclaimed)? {
-            locks.extend(self.store.locked_token(operation.number)?.map(|t| (operation, t)));
-        }
-        Ok(locks)
-    }
-
-    pub(crate) fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
+    /// Fails unless `payee` is an address of these words at this mint.
+    pub fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
@@ -171,11 +164,14 @@ impl Wallet {
                 self.store.add_locked_note(&note, &lock, state, operation.number)?;
             }
             // A member may pay itself, and the money must not count twice.
-            for (mut payment, _) in self.unclaimed_locks()?.into_iter().filter(|(_, t)| t == token)
-            {
-                self.end(&mut payment, Status::Done)?;
+            if let Some(serial) = telltale(token) {
+                for mut payment in self.store.unclaimed_with(serial)? {
+                    if self.store.locked_token(payment.number)?.as_ref() == Some(token) {
+                        self.end(&mut payment, Status::Done)?;
+                    }
+                }
             }
-            Ok(self.store.answer(operation.number, request)?)
+            self.record(operation.number, request.map_or(Purpose::None, Purpose::Request))
         })
     }
 }
@@ -187,9 +183,10 @@ pub(crate) fn unblind(
     terms: &Terms,
     signatures: &[EncodedPoint],
 ) -> Result<LockedToken, Error> {
-    if !secrets.iter().map(LockedSecret::output).eq(terms.outputs.iter().copied()) {
+    if secrets.first().map(LockedSecret::output).as_ref() != terms.outputs.first() {
         return Err(foreign());
     }
-    let notes = secrets.iter().zip(signatures).map(|(secret, signature)| secret.unblind(signature));
+    let notes =
+        secrets.par_iter().zip(signatures).map(|(secret, signature)| secret.unblind(signature));
     Ok(LockedToken { payee, notes: notes.collect::<Option<_>>().ok_or_else(foreign)? })
 }

@@ -12,6 +12,7 @@ use harbormint_reserve::{Accounts, Reserve};
 use crate::{
     Error, Network, Operation, Status, Wallet,
     store::{State, Suspicion},
+    tally::Tally,
 };
 
 impl Wallet {
@@ -20,7 +21,7 @@ impl Wallet {
     /// Call it after [`Self::resume`], and before a balance is shown or spent. It returns the
     /// operations that it has added or changed.
     pub async fn read_notices(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let network = &network.for_questions();
@@ -29,7 +30,8 @@ impl Wallet {
             .map(|sent| sent.request.terms.tag.notice_id())
             .collect();
         // A restore that is over cannot take notes that this wallet is yet to get.
-        let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
+        let at_risk = [self.store.tally(State::Held)?, self.store.tally(State::Sent)?];
+        let may_skip = in_flight.is_empty() && at_risk == [Tally::EMPTY; 2];
         let is_ours = |id, mac| self.keys.notice(id) == mac;
         let (ours, end) = network.notices(read, may_skip, is_ours).await?;
         let mut unexplained = Vec::new();

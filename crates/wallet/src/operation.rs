@@ -3,7 +3,9 @@
 use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Account, Amount, Conflict, Payee, Payout, Receipt, Request, TrySum};
+use harbormint_protocol::{
+    Account, Amount, Conflict, KeysetId, Payee, Payout, Receipt, Request, TrySum,
+};
 use harbormint_reserve::{Refusal, SignedTransfer};
 
 use crate::Failure;
@@ -136,8 +138,10 @@ pub enum Cause {
     Spent,
     /// The reserve did.
     Reserve(Refusal),
-    /// The mint did, since a keyset is closed. The notes are not spent.
+    /// The mint did, since its first keyset is closed or retired. The notes are not spent.
     Closed(Conflict),
+    /// The same for a later keyset.
+    ClosedLater(Conflict, KeysetId),
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -153,7 +157,9 @@ impl Operation {
         let Status::Failed(cause) = self.status else { return None };
         let failure = match cause {
             Cause::Reserve(refusal) => Failure::Reserve(refusal),
-            Cause::Closed(why) => Failure::Closed(why),
+            Cause::Closed(Conflict::KeysetRetired)
+            | Cause::ClosedLater(Conflict::KeysetRetired, _) => Failure::FeeChanged,
+            Cause::Closed(why) | Cause::ClosedLater(why, _) => Failure::Closed(why),
             Cause::Spent => {
                 let kept = self.amount.try_sub(self.lost).ok().filter(|_| self.kind.is_incoming());
                 Failure::Spent { lost: self.lost, kept: kept.unwrap_or_default() }
@@ -186,7 +192,9 @@ impl Operation {
         match self.status {
             Status::Pending => None,
             _ if !comes_in => None,
-            Status::Failed(Cause::Reserve(_) | Cause::Closed(_)) => Some(self.cashed_out()),
+            Status::Failed(Cause::Reserve(_) | Cause::Closed(_) | Cause::ClosedLater(..)) => {
+                Some(self.cashed_out())
+            }
             _ => self.amount.try_sub(self.lost).and_then(|rest| rest.try_sub(self.fee)).ok(),
         }
     }

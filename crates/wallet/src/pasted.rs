@@ -1,6 +1,6 @@
 //! Finding a token or a backup in pasted text. `docs/wallet.md` has the rules.
 
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
 use bip39::Language;
 use harbormint_protocol::{
@@ -62,6 +62,15 @@ impl AnyToken {
         match self {
             Self::Open(token) => token.plain_notes(),
             Self::Locked(token) => token.plain_notes(),
+        }
+    }
+}
+
+impl fmt::Display for AnyToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Open(token) => token.fmt(f),
+            Self::Locked(token) => token.fmt(f),
         }
     }
 }

@@ -8,8 +8,9 @@ use harbormint_reserve::{Accounts, Reserve};
 use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 
 use crate::{
-    Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
+    Error, Network, Operation, Progress, Status, Wallet, Written,
     delivery::{self, ShopRefusal},
+    keyed::Purpose,
     operation::now_s,
 };
 
@@ -43,7 +44,7 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         self.check_payable(request, &Proxy::default())?;
         let terms = request.terms();
-        self.lock_for(network, terms.amount, terms.payee, Some(request)).await
+        self.lock_for(network, terms.amount, terms.payee, Purpose::Request(request)).await
     }
 
     /// Pays a request with a token that is not locked. With a network, call [`Self::make_change`] first.
@@ -55,18 +56,12 @@ impl Wallet {
         proxy: &Proxy,
     ) -> Result<Written<(Operation, Token)>, Error> {
         self.check_payable(request, proxy)?;
-        self.send_for(request.terms().amount, Some(request))
+        self.send_for(request.terms().amount, Purpose::Request(request))
     }
 
     /// The numbers of the payments whose shops have yet to answer, oldest first.
     pub fn undelivered(&self) -> Result<Vec<u64>, Error> {
-        let mut numbers = Vec::new();
-        for number in self.store.unacknowledged(Status::Unclaimed)? {
-            let is_for_a_shop =
-                self.request_of(number)?.is_some_and(|it| it.terms().deliver_to.is_some());
-            numbers.extend(is_for_a_shop.then_some(number));
-        }
-        Ok(numbers)
+        Ok(self.store.unacknowledged(Status::Unclaimed)?)
     }
 
     /// Posts the token of the payment with this number to its shop, for at most `patience`.
@@ -108,13 +103,8 @@ impl Wallet {
         if terms.payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
-        // A token of which any part was spent has paid, even if the rest came back.
-        let stands = |op: &Operation| match (op.kind, op.status) {
-            (Kind::Accept, _) | (_, Status::Failed(_)) => false,
-            (_, Status::Returned(_)) => op.lost > Amount::ZERO,
-            _ => true,
-        };
-        if let Some(first) = self.store.operations_for(request.digest())?.into_iter().find(stands) {
+        let answers = self.store.operations_for(request.digest())?;
+        if let Some(first) = answers.into_iter().find(Operation::stands) {
             return Err(Error::PaidBefore(first.into()));
         }
         if terms.expires.is_some_and(|at_s| at_s <= now_s()) {

@@ -12,11 +12,12 @@ use harbormint_protocol::{
 };
 
 use crate::{
-    change::{Selection, buy, cover, fewest, price, reach, select},
+    change::{Selection, buy, cover, fewest, price, select},
     limits::{
         LOT_NOTES, REORDER_PAYMENTS, SPARE_NOTES_MAX, SPLIT_FACTOR, STOCK_FEE_PARTS, STOCK_NOTES,
         SWEPT_NOTES_MAX, TOKEN_EXTRA_NOTES_MAX,
     },
+    tally::Tally,
     wallet::worth,
 };
 
@@ -29,13 +30,12 @@ pub(crate) struct Plan {
 /// Spends `budget` on a whole stock if `kept` is running out of small notes, or else on none.
 ///
 /// Asking for just what is missing would spell out the payments since the last request.
-pub(crate) fn restock(budget: Amount, kept: &[Note], fee: NoteFee) -> Vec<Denomination> {
+pub(crate) fn restock(budget: Amount, kept: &Tally, fee: NoteFee) -> Vec<Denomination> {
     let (offered, _) = small_notes(budget, fee);
-    let held: Vec<_> = kept.iter().map(|note| note.denomination).collect();
     let is_low = |d: &Denomination| {
         // So much in notes up to `d` pays that many prices, whatever their digits up to `d` are.
         let enough = REORDER_PAYMENTS * (2 * d.amount().0 - 1);
-        worth_up_to(&held, *d) < enough.min(worth_up_to(&offered, *d))
+        kept.worth_up_to(*d) < enough.min(worth_up_to(&offered, *d)).into()
     };
     let mut small = offered.iter().filter(|d| d.amount().0 <= budget.0.div_ceil(SPLIT_FACTOR));
     if small.any(is_low) { stock(budget, fee) } else { fewest(budget, fee) }
@@ -76,7 +76,7 @@ pub(crate) fn split(
     let mut outputs = stock(budget, fee);
     // Only a fee can leave a stock too small for this. Then the request must show what is missing.
     if !can_pay(&outputs, missing) {
-        outputs = restock(budget.try_sub(price)?, &left, fee);
+        outputs = restock(budget.try_sub(price)?, &Tally::of(&left), fee);
         outputs.extend(missing.denominations());
     }
     Ok(Some(Plan { inputs, outputs }))
@@ -109,7 +109,7 @@ pub(crate) fn shorten(
 /// What to reissue unasked at a mint with no fee: a note that stands in the way of paying every
 /// price, or else a pile of spare ones, each of which a restore would have to collect.
 pub(crate) fn tidy(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
-    let (reach, free) = (reach(notes.clone())?, NoteFee::default());
+    let (reach, free) = (Tally::of(&notes).reach()?, NoteFee::default());
     let worths = notes.iter().map(|note| note.denomination.amount());
     if let Some(too_large) = worths.filter(|worth| *worth > reach).min() {
         let aim = ample(&notes, too_large);
@@ -117,7 +117,7 @@ pub(crate) fn tidy(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
         return Ok(Some(Plan { outputs: stock(worth(&inputs)?, free), inputs }));
     }
     let inputs = spare(&mut notes, 2 * SPARE_NOTES_MAX);
-    let outputs = restock(worth(&inputs)?, &notes, free);
+    let outputs = restock(worth(&inputs)?, &Tally::of(&notes), free);
     Ok(Some(Plan { inputs, outputs }).filter(|plan| plan.inputs.len() >= SPARE_NOTES_MAX))
 }
 
@@ -131,7 +131,9 @@ pub(crate) fn padding(locked: &[Note], held: &[Note], fee: NoteFee) -> Result<Ve
         return Ok(Vec::new());
     };
     let absent = Denomination::all().filter(|d| d < largest && !present.contains(d));
-    let padding = absent.filter_map(|d| held.iter().rfind(|note| note.denomination == d));
+    // Notes of another keyset would hide nothing.
+    let alike = held.iter().filter(|note| note.keyset == locked[0].keyset);
+    let padding = absent.filter_map(|d| alike.clone().rfind(|note| note.denomination == d));
     Ok(padding.take(affordable(worth(locked)?, fee)).copied().collect())
 }
 
@@ -225,7 +227,7 @@ pub(crate) mod tests {
     proptest! {
         #[test]
         fn new_notes_add_up_and_fit_a_request(kept in denominations(60, 39), amount in 0..=AMOUNT_MAX.0) {
-            let wanted = restock(Amount(amount), &notes(kept), FREE);
+            let wanted = restock(Amount(amount), &Tally::from_iter(kept), FREE);
             prop_assert!(wanted.len() < OUTPUTS_MAX);
             prop_assert_eq!(wanted.iter().map(|d| d.amount()).try_sum(), Ok(Amount(amount)));
         }
@@ -235,7 +237,7 @@ pub(crate) mod tests {
             kept in denominations(60, 39), budget in 0..=AMOUNT_MAX.0, fee in 0..=1u64 << 32, scales in [0..45, 0..33],
         ) {
             let (budget, fee) = (Amount(budget >> scales[0]), NoteFee(Amount(fee >> scales[1])));
-            let wanted = restock(budget, &notes(kept), fee);
+            let wanted = restock(budget, &Tally::from_iter(kept), fee);
             let paid = budget.try_sub(wanted.iter().map(|d| d.amount()).try_sum().unwrap()).unwrap();
             prop_assert!(wanted.len() < OUTPUTS_MAX && fee.is_met(wanted.len(), paid));
             let least = budget.0 - worth_up_to(&fewest(budget, fee), Denomination::LARGEST);
@@ -244,7 +246,7 @@ pub(crate) mod tests {
 
         #[test]
         fn a_deposit_pays_any_three_small_prices(prices in [1..=10_000u64, 1..=10_000, 1..=10_000]) {
-            let mut held = notes(restock(Amount(50_000), &[], FREE));
+            let mut held = notes(restock(Amount(50_000), &Tally::EMPTY, FREE));
             for price in prices {
                 let Selection { left, missing, .. } = select(held, Amount(price));
                 prop_assert_eq!(missing, Amount::ZERO);
@@ -255,8 +257,8 @@ pub(crate) mod tests {
         #[test]
         fn what_is_held_decides_one_bit_of_the_new_notes(kept in denominations(200, 15), budget in 0..99_999u64, fee in 0..4u64) {
             let (budget, fee) = (Amount(budget), NoteFee(Amount(fee)));
-            let wanted = restock(budget, &notes(kept), fee);
-            prop_assert!(wanted == fewest(budget, fee) || wanted == restock(budget, &[], fee));
+            let wanted = restock(budget, &Tally::from_iter(kept), fee);
+            prop_assert!(wanted == fewest(budget, fee) || wanted == restock(budget, &Tally::EMPTY, fee));
         }
 
         #[test]
@@ -268,13 +270,13 @@ pub(crate) mod tests {
                 carry_out(&mut held, &plan);
             }
             prop_assert!(tidy(held.clone()).unwrap().is_none());
-            prop_assert_eq!(reach(held), Ok(before));
+            prop_assert_eq!(Tally::of(&held).reach(), Ok(before));
         }
     }
 
     #[test]
     fn the_largest_request_is_not_made_larger() {
         let amount = Amount(Denomination::LARGEST.amount().0 * OUTPUTS_MAX as u64);
-        assert_eq!(restock(amount, &[], FREE), [Denomination::LARGEST; OUTPUTS_MAX]);
+        assert_eq!(restock(amount, &Tally::EMPTY, FREE), [Denomination::LARGEST; OUTPUTS_MAX]);
     }
 }

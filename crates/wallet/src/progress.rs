@@ -48,6 +48,10 @@ pub enum Failure {
          refusal, try to redeem again"
     )]
     Closed(Conflict),
+    #[error(
+        "the mint has changed its fee since this began. The wallet has kept the notes: try again"
+    )]
+    FeeChanged,
     #[error("only {paid} is paid, and the rest will not be: {cause}")]
     PartlyPaid { paid: Amount, cause: Box<Failure> },
     #[error(
@@ -133,6 +137,7 @@ impl Failure {
             Self::Reserve(refusal) => harbormint_reserve::Error::from(*refusal).code(),
             Self::Spent { .. } | Self::DepositMissed(_) => Conflict::InputSpent.code(),
             Self::Closed(why) => why.code(),
+            Self::FeeChanged => Conflict::KeysetRetired.code(),
             Self::PartlyPaid { .. } => 723,
         }
     }

@@ -9,6 +9,7 @@ use crate::{
     change::portions,
     plan::{padding, restock},
     store::State,
+    tally::Tally,
     wallet::{check_amount, worth},
 };
 
@@ -19,6 +20,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &Token,
     ) -> Result<Progress, Error> {
+        network.learn_keysets(&token.plain_notes()).await;
         let written = self.receive_offline(token)?;
         Ok(self.run(network, written).await)
     }
@@ -40,7 +42,7 @@ impl Wallet {
                 self.store.add_note(owned, State::Received, operation.number)?;
                 self.store.move_note(owned.note.serial, State::Received, operation.number)?;
             }
-            self.close_payments(Status::Returning(operation.number))
+            self.close_payments(&token.plain_notes(), Status::Returning(operation.number))
         })
     }
 
@@ -63,11 +65,11 @@ impl Wallet {
     ///
     /// For a token that fills several requests this is an estimate.
     pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
-        let (mut notes, mut held) = (token.plain_notes(), self.store.notes(State::Held)?);
+        let (mut notes, mut held) = (token.plain_notes(), self.store.tally(State::Held)?);
         notes.sort_unstable_by_key(|note| note.serial);
         if matches!(token, AnyToken::Locked(_)) {
-            let padding = padding(&notes, &held, self.fee())?;
-            held.retain(|note| !padding.contains(note));
+            let padding = padding(&notes, &self.store.newest_held()?, self.fee())?;
+            held = held.beyond(&Tally::of(&padding));
             notes.extend(padding);
         }
         portions(&notes).try_fold(Amount::ZERO, |fees, portion| {
@@ -80,7 +82,7 @@ impl Wallet {
         check_amount(amount)?;
         // One for the deposit, and one for its first note.
         self.check_outlasts_fees(amount, 2)?;
-        let (fee, held) = (self.fee().0, self.store.notes(State::Held)?);
+        let (fee, held) = (self.fee().0, self.store.tally(State::Held)?);
         Ok(fee.try_add(self.fee_to_restock(amount.try_sub(fee)?, &held)?)?)
     }
 
@@ -102,7 +104,7 @@ impl Wallet {
     }
 
     /// A budget that buys no note is paid out, which is free.
-    fn fee_to_restock(&self, budget: Amount, held: &[Note]) -> Result<Amount, Error> {
+    fn fee_to_restock(&self, budget: Amount, held: &Tally) -> Result<Amount, Error> {
         let bought = restock(budget, held, self.fee());
         let rest = bought.iter().try_fold(budget, |rest, note| rest.try_sub(note.amount()))?;
         Ok(if bought.is_empty() { Amount::ZERO } else { rest })

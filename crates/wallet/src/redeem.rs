@@ -20,8 +20,10 @@ use crate::{
     Destination, Error, Failure, Kind, Network, Operation, Progress, RedeemStep, Wallet, Written,
     change::{fewest, surplus},
     draft::Wanted,
+    keyed::Purpose,
     plan::{merge, restock, to_redeem},
     store::State,
+    tally::Tally,
     wallet::worth,
 };
 
@@ -36,6 +38,16 @@ impl Wallet {
         amount: Amount,
         to: Destination,
     ) -> Result<Progress, Error> {
+        self.redeem_for(network, amount, to, Purpose::None).await
+    }
+
+    pub(crate) async fn redeem_for(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        to: Destination,
+        purpose: Purpose<'_>,
+    ) -> Result<Progress, Error> {
         if to == Destination::Account(self.federation.account()) {
             return Err(Rejection::BadPayout.into());
         }
@@ -44,16 +56,18 @@ impl Wallet {
             let is_change_free = may_merge && !self.has_met_closed_keyset()?;
             let (taken, change) = self.plan_redemption(amount, is_change_free)?;
             if taken.len() <= INPUTS_MAX {
-                let wanted = Wanted { notes: change, payout: Some((to, amount)) };
-                break self.spend(
-                    Kind::Redeem(to, RedeemStep::Spending),
-                    amount,
-                    &taken,
-                    wanted,
-                )?;
+                let wanted = Wanted { notes: change, payout: Some((to, amount)), keyset: None };
+                break self.begin(Kind::Redeem(to, RedeemStep::Spending), amount, |operation| {
+                    self.record(operation.number, purpose)?;
+                    self.set_aside(operation, &taken, wanted)
+                })?;
             } else if may_merge {
                 let needs_no_change = worth(&taken)? == amount;
-                match self.prepare(network, merge(taken, self.fee())?).await {
+                let merged = match self.merge_pile(network).await {
+                    Ok(false) => self.prepare(network, merge(taken, self.fee())?).await,
+                    merged => merged.map(drop),
+                };
+                match merged {
                     Err(Error::Preparing(Failure::Closed(Conflict::KeysetClosed)))
                         if is_change_free => {}
                     Err(Error::Preparing(Failure::Closed(_))) if needs_no_change => {
@@ -64,7 +78,7 @@ impl Wallet {
             } else {
                 let spent = network.spent_of(taken.iter().map(|note| note.serial)).await?;
                 if spent.is_empty() {
-                    break self.begin_parts(to, amount, &taken)?;
+                    break self.begin_parts(to, amount, &taken, purpose)?;
                 }
                 let gone: Vec<_> =
                     taken.into_iter().filter(|it| spent.contains(&it.serial)).collect();
@@ -90,7 +104,7 @@ impl Wallet {
         let (taken, left) = to_redeem(self.spendable(amount)?, amount, is_change_free);
         let surplus = worth(&taken)?.try_sub(amount)?;
         let change = match taken.len() {
-            ..=INPUTS_MAX => restock(surplus, &left, self.fee()),
+            ..=INPUTS_MAX => restock(surplus, &Tally::of(&left), self.fee()),
             _ => fewest(surplus, self.fee()),
         };
         Ok((taken, change))
@@ -102,11 +116,13 @@ impl Wallet {
         to: Destination,
         amount: Amount,
         notes: &[Note],
+        purpose: Purpose,
     ) -> Result<Written, Error> {
         self.begin(Kind::Redeem(to, RedeemStep::Spending), amount, |operation| {
             for note in notes {
                 self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
+            self.record(operation.number, purpose)?;
             self.draft_first_part(operation, to)
         })
     }
@@ -151,7 +167,7 @@ impl Wallet {
         let amount = worth(&notes)?.min(operation.amount.try_sub(operation.paid_out())?);
         let inputs = Inputs::Notes(notes);
         let notes = fewest(surplus(&inputs, amount, self.fee())?, self.fee());
-        let wanted = Wanted { notes, payout: Some((to, amount)) };
+        let wanted = Wanted { notes, payout: Some((to, amount)), keyset: None };
         self.draft_as(operation, counter_and_salt, inputs, wanted)
     }
 }

@@ -1,7 +1,8 @@
 //! Asking for a payment, and taking the token that answers. `docs/payments.md` has the rules.
 
+use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
-    Amount, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
+    Amount, Digest, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
 };
 
 use crate::{Error, Kind, Wallet, Written};
@@ -32,7 +33,7 @@ impl Wallet {
     /// wallet's address, so the payment is final once it is reissued.
     pub fn request(&self, order: Order) -> Result<PaymentRequest, Error> {
         self.part_from_original()?;
-        let request = self.sign_request(order)?;
+        let request = self.sign_request(order, None)?;
         self.store.add_request(&request)?;
         Ok(request)
     }
@@ -41,7 +42,17 @@ impl Wallet {
     ///
     /// If the result is dropped, only [`Self::recover`] takes such a token.
     pub fn request_and_wait(&self, order: Order) -> Result<Waiting, Error> {
-        Ok(Waiting(Some(self.sign_request(order)?)))
+        Ok(Waiting(Some(self.sign_request(order, None)?)))
+    }
+
+    /// Makes a shop's request, whose token is to be posted to `url`. The caller keeps it.
+    pub fn request_at(&self, order: Order, url: &str) -> Result<PaymentRequest, Error> {
+        self.sign_request(order, Some(url.into()))
+    }
+
+    /// The payee's word that a token has paid its `request`. Give it only once the token is reissued.
+    pub fn acknowledge(&self, request: &PaymentRequest, token_id: Digest) -> Signature {
+        request.acknowledge(token_id, &self.keys.payee_key(request.terms().payee.salt))
     }
 
     /// Takes the one token that `waiting` is for, whatever it is worth. After an error it waits on.
@@ -85,17 +96,12 @@ impl Wallet {
     fn sign_request(
         &self,
         Order { amount, id, memo, expires }: Order,
+        deliver_to: Option<String>,
     ) -> Result<PaymentRequest, Error> {
         self.check_outlasts_fees(amount, 1)?;
         let salt = Salt(rand::random());
-        let terms = PaymentTerms {
-            payee: self.keys.payee(salt),
-            amount,
-            id,
-            memo,
-            expires,
-            deliver_to: None,
-        };
+        let terms =
+            PaymentTerms { payee: self.keys.payee(salt), amount, id, memo, expires, deliver_to };
         Ok(PaymentRequest::sign(terms, &self.keys.payee_key(salt))?)
     }
 }

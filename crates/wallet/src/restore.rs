@@ -130,7 +130,7 @@ impl Wallet {
 
     /// The first step of a restore. If it has no note then, it is the last.
     pub(crate) async fn search(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
     ) -> Result<(), Error> {
@@ -171,17 +171,12 @@ impl Wallet {
         });
         let paid = &self.store.named_payees()?;
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid };
-        let accepted: Vec<_> =
-            wanted.clone().map(|it| (it.tag, it.record.acceptance.position)).collect();
-        let each = wanted.zip(network.memos(&accepted).await?);
-        let found =
-            at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
-                .await?;
+        let found = collecting.collect_all(network, &Vec::from_iter(wanted), &unknown).await?;
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
             let taken = past.iter().map(|past| series_of(past.counter)).collect();
-            self.store.count(|counters| *counters = Counters::draw(&taken))?;
+            self.store.count_anew(Counters::draw(&taken))?;
             let mut gone = self.store.notes_of(operation.number, State::Received)?;
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| spent.contains(&note.serial));
@@ -209,7 +204,7 @@ impl Wallet {
 
     /// The part of a search that needs the reserve.
     pub(crate) async fn find_deposits(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
     ) -> Result<(), Error> {
@@ -230,7 +225,7 @@ impl Wallet {
 
     /// Every transfer from the member's accounts, with those that `past` has paid into.
     async fn transfers(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         past: &[Past],
     ) -> Result<Vec<SignedTransfer>, Error> {

@@ -1,12 +1,14 @@
 //! Carrying on all that is pending, so that no operation which is stuck holds up another.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use harbormint_client::Mint;
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     DepositStep, Error, Kind, Network, Operation, Party, RedeemStep, RestoreStep, Status, Wallet,
-    finish::outcomes,
+    finish::outcomes, limits::QUESTIONS_AT_ONCE_MAX, plan::padding, store::State, tally::Tally,
 };
 
 /// What an operation needs next. Each can be out of order while the others work.
@@ -50,14 +52,18 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Round, Error> {
         let mut round = self.settle(network).await?;
-        let mut tried: Vec<_> = round.delays.iter().map(|(number, _)| *number).collect();
+        let mut tried: BTreeSet<_> = round.delays.iter().map(|(number, _)| *number).collect();
         let (mut stuck, mut has_pinged) = (Vec::new(), false);
         // Operations add others, and a restore changes them, so the list is read anew each time.
-        while let Some(operation) = (self.pending()?.into_iter())
-            .filter(|op| !tried.contains(&op.number) && !needs(op).any(|it| stuck.contains(&it)))
-            .min_by_key(|op| needs(op).next())
-        {
-            let service = needs(&operation).next();
+        loop {
+            let mut waiting = self.pending()?;
+            waiting.retain(|op| {
+                !tried.contains(&op.number) && !needs(op).any(|it| stuck.contains(&it))
+            });
+            waiting.sort_by_key(|op| needs(op).next());
+            let Some(service) = waiting.first().map(|op| needs(op).next()) else {
+                return Ok(round);
+            };
             // One question tells a mint that is silent from one operation that is stuck.
             if !has_pinged && round.delays.iter().any(is_for_the_mint) {
                 has_pinged = true;
@@ -67,21 +73,43 @@ impl Wallet {
                     continue;
                 }
             }
-            let number = operation.number;
-            tried.push(number);
-            match self.finish(network, operation).await {
-                Ok(operation) => round.ended.push(operation),
-                Err(delay) => {
-                    match delay {
-                        Error::NoAnswer { party: Party::Mint, .. } => stuck.extend(service),
-                        Error::NoAnswer { .. } => stuck.push(Service::Reserve),
-                        _ => {}
+            // The first goes alone, or each would make up the same stock of small notes.
+            waiting.truncate(if round.ended.is_empty() { 1 } else { self.wave(&waiting)?.max(1) });
+            let numbers: Vec<_> = waiting.iter().map(|operation| operation.number).collect();
+            let ends = join_all(waiting.into_iter().map(|it| self.finish(network, it))).await;
+            tried.extend(&numbers);
+            for (number, end) in numbers.into_iter().zip(ends) {
+                match end {
+                    Ok(operation) => round.ended.push(operation),
+                    Err(delay) => {
+                        match delay {
+                            Error::NoAnswer { party: Party::Mint, .. } => stuck.extend(service),
+                            Error::NoAnswer { .. } => stuck.push(Service::Reserve),
+                            _ => {}
+                        }
+                        round.delays.push((number, delay));
                     }
-                    round.delays.push((number, delay));
                 }
             }
         }
-        Ok(round)
+    }
+
+    /// How many of the first in `waiting` are tokens that can be reissued at the same time.
+    ///
+    /// Each needs a counter, and a locked one needs all the padding that it would get alone.
+    fn wave(&self, waiting: &[Operation]) -> Result<usize, Error> {
+        let room = self.store.count(|counters| counters.room())?.min(QUESTIONS_AT_ONCE_MAX);
+        let (mut held, samples) = (self.store.tally(State::Held)?, self.store.newest_held()?);
+        for (count, operation) in waiting.iter().take(room).enumerate() {
+            let locked = self.store.notes_of(operation.number, State::Locked)?;
+            let padding = Tally::of(&padding(&locked, &samples, self.fee())?);
+            let is_token = matches!(operation.kind, Kind::Receive | Kind::Accept);
+            if !is_token || padding.beyond(&held) != Tally::EMPTY {
+                return Ok(count);
+            }
+            held = held.beyond(&padding);
+        }
+        Ok(room)
     }
 
     /// Sends every request in flight, all at once, and acts on those that are answered.

@@ -25,6 +25,8 @@ pub struct Routes<T> {
     routes: Arc<[T]>,
     /// Only so many of the routes are tried.
     usable: usize,
+    /// How long one route may be silent before the next is tried as well.
+    patience: Duration,
     /// The route that answered last, which is tried first.
     best: Arc<AtomicUsize>,
 }
@@ -44,13 +46,24 @@ const ROUTE_PATIENCE: Duration = Duration::from_millis(ROUTE_PATIENCE_MS);
 impl<T> Routes<T> {
     /// They are tried in the order given.
     pub fn new(party: Party, routes: Vec<T>) -> Self {
-        Self { party, usable: routes.len(), routes: routes.into(), best: Arc::default() }
+        Self {
+            party,
+            usable: routes.len(),
+            patience: ROUTE_PATIENCE,
+            routes: routes.into(),
+            best: Arc::default(),
+        }
     }
 
     /// The first `count` of these routes. Both remember which answered last.
     pub(crate) fn first(&self, count: usize) -> Self {
         let (routes, best) = (self.routes.clone(), self.best.clone());
-        Self { party: self.party, usable: count.min(self.usable), routes, best }
+        Self { usable: count.min(self.usable), routes, best, ..*self }
+    }
+
+    /// The same routes, of which each may be silent for so long.
+    pub(crate) fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.first(self.usable) }
     }
 
     /// Asks by one route, and by the next as well whenever one fails or is slow, until `timeout`.
@@ -93,7 +106,7 @@ impl<T> Routes<T> {
                 let answer = question(&self.routes[index], attempt);
                 asking.push(async move { (index, answer.await) });
                 untried = untried.saturating_sub(1);
-                next_at = now + ROUTE_PATIENCE.min(turn(now, untried));
+                next_at = now + self.patience.min(turn(now, untried));
             }
             let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
             tokio::select! {

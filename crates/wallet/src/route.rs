@@ -23,7 +23,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Network,
-    limits::{FAREWELL_MS, GATEWAYS_MAX},
+    limits::{AMENDMENTS_PATIENCE_MS, FAREWELL_MS, GATEWAYS_MAX},
 };
 
 /// One way to the mint.
@@ -81,7 +81,8 @@ impl Network<Route, HttpReserve> {
     pub async fn follow_amendments(&self, patience: Duration) {
         let (federation, routes) = (self.federation(), self.routes());
         if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
-            return follow_guardians(federation, &Proxy::default(), patience).await;
+            follow_guardians(federation, &Proxy::default(), patience).await;
+            return;
         }
         for Route(way) in routes {
             let each = patience / routes.len().saturating_sub(1).max(1) as u32;
@@ -171,6 +172,18 @@ macro_rules! by_way {
 }
 
 impl Mint for Route {
+    async fn follow_amendments(&self, federation: &Federation) -> bool {
+        match &self.0 {
+            Way::Gateway(_, url, proxy) => follow(federation, url, proxy).await.is_ok(),
+            Way::Direct(..) => {
+                let patience = Duration::from_millis(AMENDMENTS_PATIENCE_MS);
+                follow_guardians(federation, &Proxy::default(), patience).await;
+                true
+            }
+            Way::Barred(_) => false,
+        }
+    }
+
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
         by_way!(self, submit(request))
     }

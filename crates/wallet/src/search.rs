@@ -6,12 +6,13 @@ use std::{
     ops::Range,
 };
 
-use harbormint_client::Mint;
+use harbormint_client::{Issued, Mint};
 use harbormint_protocol::{
     Amount, Federation, LockedSecret, LockedToken, Memo, Output, OutputSecret, OwnedNote, Payee,
     Position, Receipt, Record, Serial, Summary, Tag, Terms, TrySum,
 };
 use harbormint_reserve::{Accounts, Reserve};
+use rayon::prelude::*;
 
 use crate::{
     Error, Keys, Network,
@@ -20,7 +21,7 @@ use crate::{
     finish::foreign,
     limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
     locked,
-    network::aside,
+    network::{aside, at_once},
 };
 
 impl Keys {
@@ -97,61 +98,122 @@ pub(crate) struct Collecting<'a> {
 }
 
 impl Collecting<'_> {
-    pub async fn collect(
+    /// What is left of `requests`: the `wanted` notes, and the locked tokens that are not claimed.
+    pub async fn collect_all(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        requests: &[&Past],
+        wanted: &BTreeSet<Serial>,
+    ) -> Result<Vec<Found>, Error> {
+        let accepted: Vec<_> =
+            requests.iter().map(|it| (it.tag, it.record.acceptance.position)).collect();
+        let memos = network.memos(&accepted).await?;
+        let lock_of = |(past, memo): (&&Past, Option<Memo>)| {
+            let payee = self.keys.read_memo(memo?)?;
+            Some((payee, self.telltale(past, &payee)?))
+        };
+        let locks: Vec<_> = requests.par_iter().zip(memos).map(lock_of).collect();
+        // An employer has thousands of claimed locks, and a gateway allows no call for each.
+        let telltales: Vec<_> = locks.iter().flatten().map(|(_, telltale)| *telltale).collect();
+        let claimed = network.spent_of(telltales).await?;
+        let unclaimed = (requests.iter().zip(locks))
+            .filter(|(_, lock)| lock.is_none_or(|(_, telltale)| !claimed.contains(&telltale)))
+            .map(|(past, lock)| self.collect(network, past, lock.map(|(payee, _)| payee), wanted));
+        at_once(unclaimed).await
+    }
+
+    /// `in_memo` is the payee of a lock that has just been seen unclaimed.
+    async fn collect(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         past: &Past,
-        memo: Option<Memo>,
+        in_memo: Option<Payee>,
         wanted: &BTreeSet<Serial>,
     ) -> Result<Found, Error> {
+        if let Some(lock) = self.rebuild_lock(past, in_memo.as_slice()).await {
+            return lock.collect(network).await;
+        }
+        if let Some(notes) = self.collect_notes(network, past, wanted).await? {
+            return Ok(Found::Notes(notes));
+        }
+        let Some(lock) = self.rebuild_lock(past, self.paid).await else {
+            let amounts = past.record.denominations.iter().map(|it| it.amount());
+            return Ok(Found::Untraced(amounts.try_sum()?));
+        };
+        if !network.spent_of(self.telltale(past, &lock.payee)).await?.is_empty() {
+            return Ok(Found::Claimed);
+        }
+        lock.collect(network).await
+    }
+
+    /// The `wanted` notes of a request, unless it has locked its notes to a payee.
+    async fn collect_notes(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        past: &Past,
+        wanted: &BTreeSet<Serial>,
+    ) -> Result<Option<Vec<OwnedNote>>, Error> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
         let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
         let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
         let (outputs, secrets) = aside(blind).await;
-        let Some(summary) = self.summary(past, outputs.into_iter()) else {
-            return self.collect_locked(network, past, memo).await;
-        };
+        let Some(summary) = self.summary(past, outputs) else { return Ok(None) };
         let mut signed: Vec<_> =
             secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
         signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
         let unblind =
             move || signed.iter().map(|(secret, it)| secret.unblind(keyset, it)).collect();
         let notes: Option<_> = aside(unblind).await;
-        notes.map(Found::Notes).ok_or_else(foreign)
+        notes.map(Some).ok_or_else(foreign)
     }
 
-    async fn collect_locked(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        past: &Past,
-        memo: Option<Memo>,
-    ) -> Result<Found, Error> {
-        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        let in_memo = memo.and_then(|memo| self.keys.read_memo(memo));
-        let rebuild = |payee: &Payee| {
-            let secrets =
-                self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone());
-            Some((*payee, self.summary(past, secrets.iter().map(LockedSecret::output))?, secrets))
-        };
-        let Some((payee, summary, secrets)) = in_memo.iter().chain(self.paid).find_map(rebuild)
-        else {
-            return Ok(Found::Untraced(denominations.iter().map(|it| it.amount()).try_sum()?));
-        };
-        // Only the largest is named, since the others would be told from the payee's padding.
-        if !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty() {
-            return Ok(Found::Claimed);
+    /// The request, if it has locked its notes to one of `payees`.
+    async fn rebuild_lock(&self, past: &Past, payees: &[Payee]) -> Option<RebuiltLock> {
+        for &payee in payees {
+            let secrets = self.locked_secrets(past, &payee);
+            let blind = || (secrets.iter().map(LockedSecret::output).collect::<Vec<_>>(), secrets);
+            let (outputs, secrets) = aside(blind).await;
+            if let Some(summary) = self.summary(past, outputs) {
+                return Some(RebuiltLock { payee, summary, secrets });
+            }
         }
-        let issued = network.collect(&summary).await?;
-        let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
-        Ok(Found::Locked(token, issued.receipt))
+        None
+    }
+
+    /// A lock's largest note. To name the others would tell them from the payee's padding.
+    fn telltale(&self, past: &Past, payee: &Payee) -> Option<Serial> {
+        self.locked_secrets(past, payee).last().map(LockedSecret::serial)
+    }
+
+    fn locked_secrets(&self, past: &Past, payee: &Payee) -> Vec<LockedSecret> {
+        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
+        self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone())
     }
 
     /// What the request asked for, if that was `outputs`.
-    fn summary(&self, past: &Past, outputs: impl Iterator<Item = Output>) -> Option<Summary> {
+    fn summary(&self, past: &Past, outputs: Vec<Output>) -> Option<Summary> {
         let Record { acceptance, inputs_digest, keyset, .. } = past.record;
-        let (outputs, payout) = (outputs.collect(), acceptance.payout);
-        let terms = Terms { tag: past.tag, keyset, outputs, payout };
+        let terms = Terms { tag: past.tag, keyset, outputs, payout: acceptance.payout };
         Some(Summary { inputs_digest, terms })
             .filter(|s| s.id(self.federation.id()) == acceptance.id)
+    }
+}
+
+/// An accepted request that has locked notes, and the secrets that unblind them.
+struct RebuiltLock {
+    payee: Payee,
+    summary: Summary,
+    secrets: Vec<LockedSecret>,
+}
+
+impl RebuiltLock {
+    async fn collect(
+        self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Found, Error> {
+        let Self { payee, summary, secrets } = self;
+        let Issued { receipt, signatures, .. } = network.collect(&summary).await?;
+        let unblind = move || locked::unblind(payee, &secrets, &summary.terms, &signatures);
+        Ok(Found::Locked(aside(unblind).await?, receipt))
     }
 }

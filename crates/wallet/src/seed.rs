@@ -10,7 +10,10 @@ use harbormint_protocol::{
     OutputSecret, Payee, Salt, decode, encode,
 };
 use rand::CryptoRng;
+use rayon::prelude::*;
 use zeroize::Zeroizing;
+
+use crate::limits::THREAD_KEYS_MIN;
 
 /// 12 English BIP39 words.
 #[derive(Clone)]
@@ -104,7 +107,7 @@ impl Keys {
             let seed = self.derive("output", (counter, inputs_digest, index));
             OutputSecret::from_seed(denomination, &seed)
         };
-        (0..).zip(denominations).map(secret).collect()
+        for_each_output(denominations, secret)
     }
 
     /// [`Self::outputs`], for a request that locks its notes to `payee`.
@@ -120,7 +123,7 @@ impl Keys {
             let seed = self.derive("locked", (counter, inputs_digest, index, payee));
             LockedSecret::from_seed(payee, keyset, denomination, &seed)
         };
-        (0..).zip(denominations).map(secret).collect()
+        for_each_output(denominations, secret)
     }
 
     /// The member's address with this salt, to which notes can be locked.
@@ -148,4 +151,12 @@ impl Keys {
         let input = encode(&(purpose, self.federation, which));
         Zeroizing::new(blake3::keyed_hash(&self.root, &input).into())
     }
+}
+
+fn for_each_output<T: Send>(
+    denominations: impl IntoIterator<Item = Denomination>,
+    secret: impl Fn((u32, Denomination)) -> T + Send + Sync,
+) -> Vec<T> {
+    let outputs = Vec::from_iter((0..).zip(denominations));
+    outputs.into_par_iter().with_min_len(THREAD_KEYS_MIN).map(secret).collect()
 }

@@ -21,12 +21,14 @@ impl Wallet {
         Ok(())
     }
 
-    /// Gives this status to the payments that have no note left to claim.
-    pub(crate) fn close_payments(&self, status: Status) -> Result<(), Error> {
-        for mut payment in self.store.operations(Status::Unclaimed)? {
-            let left = self.store.notes_of(payment.number, State::Sent)?;
-            if payment.kind == Kind::Send && left.is_empty() {
-                self.end(&mut payment, status)?;
+    /// Gives this status to the payments that had one of `notes`, and have none left to claim.
+    pub(crate) fn close_payments(&self, notes: &[Note], status: Status) -> Result<(), Error> {
+        for note in notes {
+            for mut payment in self.store.unclaimed_with(note.serial)? {
+                let left = self.store.notes_of(payment.number, State::Sent)?;
+                if payment.kind == Kind::Send && left.is_empty() {
+                    self.end(&mut payment, status)?;
+                }
             }
         }
         Ok(())

@@ -1,21 +1,22 @@
 //! The wallet, and all that it can do without a network.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
-    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
+    Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TrySum, limits::TOKEN_NOTES_MAX,
 };
+use tokio::sync::Mutex;
 
 use crate::{
-    Error, Keys, Kind, Operation, Seed, Status, WordsError, Written,
-    change::{Selection, nearest, reach, select},
+    Error, GenuineToken, Keys, Kind, Operation, Seed, Status, WordsError, Written,
+    change::{Selection, nearest, select},
     counters::Counters,
+    keyed::Purpose,
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
 };
@@ -27,6 +28,10 @@ pub struct Wallet {
     pub(crate) keys: Keys,
     seed: Seed,
     pub(crate) invite_gateways: Vec<String>,
+    /// Held by a call that spends while others may use the wallet.
+    pub(crate) spending: Mutex<()>,
+    /// The same for each operation that several calls may be finishing.
+    pub(crate) finishing: parking_lot::Mutex<BTreeMap<u64, Arc<Mutex<()>>>>,
 }
 
 /// What a wallet holds. No money is counted twice.
@@ -74,7 +79,7 @@ impl Wallet {
             match store.membership()? {
                 None => {
                     store.found(seed)?;
-                    store.count(|counters| *counters = start)?;
+                    store.count_anew(start)?;
                 }
                 Some(old) if is_same(&old.federation) => {}
                 Some(_) => return Err(Error::OtherWallet(folder.into())),
@@ -104,7 +109,7 @@ impl Wallet {
 
     /// What each new note costs at its mint.
     pub fn fee(&self) -> NoteFee {
-        self.federation.charter().note_fee
+        self.federation.active_keyset().note_fee()
     }
 
     /// Whoever has this has the money.
@@ -139,11 +144,10 @@ impl Wallet {
 
     /// What it holds, as far as it knows.
     pub fn balance(&self) -> Result<Balance, Error> {
-        let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
+        let total = |state| Ok::<_, Error>(self.store.tally(state)?.worth()?);
         let is_awaited =
             |op: &Operation| matches!(op.kind, Kind::Deposit(..)) && op.receipts.is_empty();
         let deposits = self.pending()?.into_iter().filter(is_awaited);
-        let locks = self.unclaimed_locks()?.into_iter().map(|(op, _)| op.amount);
         let held = total(State::Held)?;
         let stale = if self.is_copy()? { held } else { Amount::ZERO };
         Ok(Balance {
@@ -151,18 +155,30 @@ impl Wallet {
             pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Pending)?)?,
             unconfirmed: total(State::Received)?.try_add(stale)?,
             locked: total(State::Locked)?,
-            unclaimed: locks.try_sum()?.try_add(worth(&self.store.unclaimed_notes()?)?)?,
+            unclaimed: total(State::Sent)?.try_add(total(State::SentLocked)?)?,
         })
     }
 
     /// The wallet can pay any one price up to this without a network.
     pub fn reach(&self) -> Result<Amount, Error> {
-        Ok(if self.is_copy()? { Amount::ZERO } else { reach(self.store.notes(State::Held)?)? })
+        Ok(if self.is_copy()? { Amount::ZERO } else { self.store.tally(State::Held)?.reach()? })
     }
 
     /// The last `count` operations, newest first.
     pub fn history(&self, count: u32) -> Result<Vec<Operation>, Error> {
         Ok(self.store.history(count)?)
+    }
+
+    /// The same, of those that began in this range of Unix time.
+    pub fn history_during(&self, time_s: Range<i64>, count: u32) -> Result<Vec<Operation>, Error> {
+        Ok(self.store.history_during(time_s, count)?)
+    }
+
+    /// Lets the many look-ups of `read` share one lock on the files, which costs more than a look-up.
+    ///
+    /// `read` must not pay or receive: nothing that it writes is on disk before this returns.
+    pub fn reading<T>(&self, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.store.transact(read)
     }
 
     /// The operation with this number.
@@ -182,26 +198,32 @@ impl Wallet {
 
     /// Puts exactly `amount` in a token. With a network, call [`Self::make_change`] first.
     pub fn send(&mut self, amount: Amount) -> Result<Written<(Operation, Token)>, Error> {
-        self.send_for(amount, None)
+        self.send_for(amount, Purpose::None)
     }
 
     pub(crate) fn send_for(
-        &mut self,
+        &self,
         amount: Amount,
-        request: Option<&PaymentRequest>,
+        purpose: Purpose,
     ) -> Result<Written<(Operation, Token)>, Error> {
         self.check_outlasts_fees(amount, 1)?;
         let taken = self.notes_for_token(amount)?;
         let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
-            for note in &taken {
-                self.store.move_note(note.serial, State::Sent, operation.number)?;
-                self.store.set_payment(note.serial, Some(operation.number))?;
-            }
+            self.hand_out(operation.number, &taken)?;
             token = self.token(operation.number)?;
-            Ok(self.store.answer(operation.number, request)?)
+            self.record(operation.number, purpose)
         })?;
         Ok(written.map(|operation| (operation, token)))
+    }
+
+    /// Makes `notes` the token of the payment with this number.
+    pub(crate) fn hand_out(&self, number: u64, notes: &[Note]) -> Result<(), Error> {
+        for note in notes {
+            self.store.move_note(note.serial, State::Sent, number)?;
+            self.store.set_payment(note.serial, Some(number))?;
+        }
+        Ok(())
     }
 
     /// The token of an unclaimed payment, again. Receiving it takes the payment back.
@@ -220,51 +242,13 @@ impl Wallet {
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.
     pub fn verify(&self, token: &Token) -> Result<Amount, Error> {
-        if token.notes.iter().any(|OwnedNote { note, key }| note.serial.0 != key.public().0) {
-            return Err(Rejection::BadWitness.into());
-        }
-        self.verify_notes(token.federation, &token.plain_notes())
-    }
-
-    /// What `notes` are worth, if they are all different and this mint has signed them.
-    pub(crate) fn verify_notes(&self, from: FederationId, notes: &[Note]) -> Result<Amount, Error> {
-        if from != self.federation.id() {
-            return Err(Error::OtherMint);
-        }
-        let (mut serials, mut signed) = (BTreeSet::new(), Vec::new());
-        for note in notes {
-            let keyset = self.federation.keyset(note.keyset).ok_or(Rejection::UnknownKeyset)?;
-            if !serials.insert(note.serial.ledger_key()) {
-                return Err(Rejection::RepeatedInput.into());
-            }
-            signed.push((keyset.mint_key(note.denomination), &note.serial.0, &note.signature));
-        }
-        if signed.is_empty() {
-            return Err(Rejection::NoInputs.into());
-        }
-        if !bls::all_valid(&signed, &mut rand::rng()) {
-            return Err(Rejection::ForgedNote.into());
-        }
-        Ok(worth(notes)?)
+        Ok(GenuineToken::verify(&self.federation, token.clone())?.amount())
     }
 
     /// Refuses an amount of which nothing would be left after so many fees.
     pub(crate) fn check_outlasts_fees(&self, amount: Amount, count: usize) -> Result<(), Error> {
         let fees = self.fee().times(count)?;
         (fees == Amount::ZERO || amount > fees).then_some(()).ok_or(Error::BelowFee(fees))
-    }
-
-    /// All the notes that are free to spend, if they are worth at least `amount`.
-    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
-        check_amount(amount)?;
-        if self.is_copy()? {
-            return Err(Error::StaleCopy);
-        }
-        let notes = self.store.notes(State::Held)?;
-        match worth(&notes)? {
-            total if total < amount => Err(Error::InsufficientFunds(total)),
-            _ => Ok(notes),
-        }
     }
 
     /// Writes down a new operation, with all that `prepare` does for it.
@@ -275,26 +259,41 @@ impl Wallet {
         prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
     ) -> Result<Written, Error> {
         let mut prepared = None;
-        let begun = self.store.transact(|| {
-            self.part_from_original()?;
-            // A backup from before this operation must not pass for these files.
-            self.store.anchor_anew()?;
-            let mut operation = self.store.add_operation(kind, amount)?;
-            self.commit(&mut operation, prepare)?;
-            prepared = Some(operation.number);
-            Ok(operation)
+        let begun = self.begin_several(|| {
+            self.add(kind, amount, prepare).inspect(|operation| prepared = Some(operation.number))
         });
         match (begun, prepared) {
-            (Ok(operation), _) => {
-                self.store.remove_old_anchors();
-                Ok(Written::Saved(operation))
-            }
+            (Ok(operation), _) => Ok(Written::Saved(operation)),
             // A commit can fail in its last sync, and count all the same.
             (Err(why), Some(number)) if !matches!(self.store.operation(number), Ok(None)) => {
                 Ok(Written::InDoubt { number, why })
             }
             (Err(error), _) => Err(error),
         }
+    }
+
+    /// The write in which new operations are [added](Self::add).
+    pub(crate) fn begin_several<T>(
+        &self,
+        add: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let write = || {
+            self.part_from_original()?;
+            // A backup from before these operations must not pass for these files.
+            self.store.anchor_anew()?;
+            add()
+        };
+        self.store.alone(|| self.store.transact(write).inspect(|_| self.store.remove_old_anchors()))
+    }
+
+    pub(crate) fn add(
+        &self,
+        kind: Kind,
+        amount: Amount,
+        prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
+    ) -> Result<Operation, Error> {
+        let mut operation = self.store.add_operation(kind, amount)?;
+        self.commit(&mut operation, prepare).map(|()| operation)
     }
 
     /// If the files prove to be a copy, remembers that, and leaves the address to the original.
@@ -323,7 +322,15 @@ impl Wallet {
             store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
         let keys = seed.keys(federation.id());
         federation.follow(&store.amendments()?.0);
-        Ok(Self { store, federation: Arc::new(federation), keys, seed, invite_gateways: gateways })
+        Ok(Self {
+            store,
+            federation: Arc::new(federation),
+            keys,
+            seed,
+            invite_gateways: gateways,
+            spending: Mutex::default(),
+            finishing: Default::default(),
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     future::pending,
     num::NonZeroUsize,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
 
@@ -55,6 +55,8 @@ struct Dispatcher {
     cores: Gauge,
     late: Counter,
     jobs: Counter,
+    verified: Counter,
+    signed: Counter,
 }
 
 pub(crate) fn start(
@@ -79,6 +81,8 @@ pub(crate) fn start(
         connected: context.gauge("connected", "Workers, besides the guardian's own threads"),
         cores: context.gauge("cores", "Cores that verify and sign, the guardian's own too"),
         jobs: context.counter("jobs", "Jobs that have been done"),
+        verified: context.counter("verified", "Entries that those jobs have verified"),
+        signed: context.counter("signed", "Requests that those jobs have signed"),
         late: context.counter("late", "Times that a worker's jobs went to others"),
     };
     let (show, load) = watch::channel(dispatcher.load());
@@ -122,9 +126,12 @@ impl Dispatcher {
     fn dispatch(&mut self, now: SystemTime) -> Option<SystemTime> {
         self.late.inc_by(self.fleet.reassign(now));
         while self.fleet.has_room() {
-            let Some(job) = self.queue.next(now, self.fleet.usual()) else {
+            let Some(job) = self.queue.next(now, self.fleet.job_notes(), self.fleet.usual()) else {
                 return self.queue.due().into_iter().chain(self.fleet.deadline()).min();
             };
+            for order in &job.orders {
+                order.begun.0.fetch_add(order.tasks.len(), Relaxed);
+            }
             let tasks = job.orders.iter().flat_map(|order| &order.tasks).cloned().collect();
             self.fleet.start(Job { number: self.next_number, keys: self.keys.clone(), tasks }, now);
             self.running.insert(self.next_number, job);
@@ -140,7 +147,10 @@ impl Dispatcher {
             self.turnaround = (self.turnaround * 7 + took) / 8;
         }
         self.jobs.inc();
+        self.verified.inc_by(outcomes.iter().filter(|it| it.verdict.is_some()).count() as u64);
+        self.signed.inc_by(outcomes.iter().filter(|it| it.shares.is_some()).count() as u64);
         let total: usize = orders.iter().map(|order| order.weight).sum();
+        self.fleet.measure(total, cost.verify + cost.sign);
         let mut outcomes = outcomes.into_iter();
         for Order { class, tasks, weight, answer, .. } in orders {
             let part = weight as f64 / total as f64;

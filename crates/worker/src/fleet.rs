@@ -1,7 +1,8 @@
 //! Which worker gets which job. It does no I/O and reads no clock.
 //!
-//! Each worker has room for a fixed number of jobs, and gets the next when it reports one. Other
-//! machines come first, since the guardian's own cores have its votes and ledger to see to.
+//! Each worker has room for a fixed number of jobs, and gets the next when it reports one. Idle cores
+//! of other machines come first, since the guardian's own cores have its votes and ledger to see to.
+//! That work grows with the workers, so the more cores they have, the fewer of its own take jobs.
 //!
 //! A worker that is late with a job loses all of its jobs to others, and is *on trial*. It then
 //! gets only copies of jobs that another worker has too, until it does one promptly. So one that is
@@ -18,7 +19,10 @@ use tokio::sync::mpsc;
 
 use crate::{
     job::Job,
-    limits::{JOB_PATIENCE_MAX, JOB_PATIENCE_MIN, JOB_PATIENCE_TIMES},
+    limits::{
+        JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE, JOB_PATIENCE_MAX, JOB_PATIENCE_MIN,
+        JOB_PATIENCE_TIMES, JOB_TIME_TARGET, WORKER_CORES_PER_GUARDIAN_CORE,
+    },
 };
 
 /// One connection of a worker.
@@ -58,6 +62,8 @@ pub(crate) struct Fleet {
     orphans: BTreeSet<u64>,
     /// How long a job has lately taken, from its sending to its report.
     usual: Duration,
+    /// The processor time and the notes of recent jobs. Each counts less with every later one.
+    recent: (Duration, usize),
 }
 
 impl WorkerId {
@@ -88,9 +94,14 @@ impl Worker {
     }
 
     /// A few more than its cores are on their way to another machine, so that none waits for the link.
-    fn has_room(&self) -> bool {
-        let ahead = if self.is_remote() { self.status.cores.div_ceil(4) } else { 0 };
-        !self.status.is_on_trial && self.running.len() < self.status.cores + ahead
+    /// The guardian's own threads leave `reserved` cores free, but one of them can always work.
+    fn has_room(&self, reserved: usize) -> bool {
+        let cores = self.status.cores;
+        let room = match self.is_remote() {
+            true => cores + cores.div_ceil(4),
+            false => cores.saturating_sub(reserved).max(1),
+        };
+        !self.status.is_on_trial && self.running.len() < room
     }
 
     /// When it got its oldest job, if it can be late with that.
@@ -119,7 +130,8 @@ impl Fleet {
     }
 
     pub fn has_room(&self) -> bool {
-        self.workers.values().any(Worker::has_room)
+        let reserved = self.reserved_cores();
+        self.workers.values().any(|it| it.has_room(reserved))
     }
 
     /// Sends out a new job. There must be room.
@@ -143,6 +155,11 @@ impl Fleet {
             worker.status.is_on_trial = false;
         }
         self.usual = (self.usual * 15 + took.min(JOB_PATIENCE_MAX)) / 16;
+    }
+
+    /// Takes note that a job of so many `notes` took `busy` of a core.
+    pub fn measure(&mut self, notes: usize, busy: Duration) {
+        self.recent = (self.recent.0 * 7 / 8 + busy, self.recent.1 * 7 / 8 + notes);
     }
 
     /// Gives the jobs of late and lost workers to others, as far as there is room. Returns how many
@@ -182,14 +199,37 @@ impl Fleet {
         self.usual
     }
 
+    /// How many notes make the next job full.
+    ///
+    /// A request waits for two jobs to fill and to run, one at its lane's author and one at the others.
+    /// Small jobs shorten that, and large ones cost less for each request. So idle cores buy time.
+    pub fn job_notes(&self) -> usize {
+        let relied_on = self.workers.values().filter(|it| !it.status.is_on_trial);
+        let cores: usize = relied_on.map(|it| it.status.cores).sum();
+        let notes = JOB_NOTES_TARGET * (self.open.len() + 1) / cores;
+        let (time, done) = self.recent;
+        let in_time = (done as u128 * JOB_TIME_TARGET.as_micros()).checked_div(time.as_micros());
+        let notes = in_time.map_or(notes, |in_time| notes.min(in_time as usize));
+        notes.clamp(JOB_NOTES_TARGET_IDLE, JOB_NOTES_TARGET)
+    }
+
+    /// How many of its own cores the guardian needs to keep the workers that it relies on busy.
+    fn reserved_cores(&self) -> usize {
+        let remote = self.workers.values().filter(|it| it.is_remote() && !it.status.is_on_trial);
+        remote.map(|it| it.status.cores).sum::<usize>() / WORKER_CORES_PER_GUARDIAN_CORE
+    }
+
     fn patience(&self) -> Duration {
         (self.usual * JOB_PATIENCE_TIMES).clamp(JOB_PATIENCE_MIN, JOB_PATIENCE_MAX)
     }
 
     fn assign(&mut self, job: Job, now: SystemTime) {
-        let load =
-            |it: &Worker| (!it.is_remote(), (it.running.len() << 16) / it.status.cores, it.last);
-        let free = self.workers.iter_mut().filter(|(_, worker)| worker.has_room());
+        let load = |it: &Worker| {
+            let (running, cores) = (it.running.len(), it.status.cores);
+            (running >= cores, !it.is_remote(), (running << 16) / cores, it.last)
+        };
+        let reserved = self.reserved_cores();
+        let free = self.workers.iter_mut().filter(|(_, worker)| worker.has_room(reserved));
         let (id, worker) = free.min_by_key(|(_, worker)| load(worker)).expect("there is room");
         worker.send(job.clone(), now);
         self.open.insert(job.number, (job, *id));
@@ -211,15 +251,20 @@ mod tests {
     const START: SystemTime = SystemTime::UNIX_EPOCH;
     const MOMENT: Duration = Duration::from_millis(1);
 
-    /// The guardian's own threads and two machines, with one core each.
+    /// The guardian's own threads and two machines.
     struct Three(Fleet, Vec<mpsc::UnboundedReceiver<Job>>);
 
     impl Three {
         fn new() -> Self {
+            Self::with_cores([1; 3])
+        }
+
+        fn with_cores(cores: [usize; 3]) -> Self {
             let mut three = Self(Fleet::default(), Vec::new());
             for (id, name) in (0..).zip([None, Some("a".into()), Some("b".into())]) {
                 let (sender, jobs) = mpsc::unbounded_channel();
-                three.0.join(WorkerId(id), Worker::new(name, NonZeroUsize::MIN, sender));
+                let cores = cores[id as usize].try_into().unwrap();
+                three.0.join(WorkerId(id), Worker::new(name, cores, sender));
                 three.1.push(jobs);
             }
             three
@@ -246,10 +291,10 @@ mod tests {
     }
 
     #[test]
-    fn other_machines_are_filled_evenly_before_the_guardian_takes_a_job() {
+    fn other_machines_come_first_but_no_job_waits_at_one_while_a_core_is_idle() {
         let mut three = Three::new();
         three.start(0..5, START);
-        assert_eq!(three.sent(), [vec![4], vec![0, 2], vec![1, 3]]);
+        assert_eq!(three.sent(), [vec![2], vec![0, 3], vec![1, 4]]);
         assert!(!three.0.has_room());
         three.finish(2, 1, START);
         three.start([5], START);
@@ -257,16 +302,55 @@ mod tests {
     }
 
     #[test]
+    fn the_more_cores_its_workers_have_the_fewer_of_its_own_take_jobs() {
+        let filled = |remote_cores: usize| {
+            let mut three = Three::with_cores([8, remote_cores / 2, remote_cores / 2]);
+            let mut numbers = 0..;
+            while three.0.has_room() {
+                three.start(numbers.next(), START);
+            }
+            three
+        };
+        assert_eq!([2, 8, 24, 64].map(|cores| filled(cores).sent()[0].len()), [8, 6, 2, 1]);
+
+        // Workers that are late need none of its cores.
+        let mut three = filled(64);
+        assert_eq!(three.0.reassign(START + JOB_PATIENCE_MIN), 2);
+        assert_eq!(three.sent()[0].len(), 8);
+    }
+
+    #[test]
+    fn jobs_grow_until_all_cores_are_busy_or_they_take_too_long() {
+        let mut three = Three::new();
+        let (sender, _jobs) = mpsc::unbounded_channel();
+        three.0.join(WorkerId(3), Worker::new(Some("c".into()), 5.try_into().unwrap(), sender));
+        let sizes = [0, 1, 2, 3, 4, 5, 6, 7].map(|number| {
+            let notes = three.0.job_notes();
+            three.start([number], START);
+            notes
+        });
+        let full = JOB_NOTES_TARGET;
+        assert_eq!(sizes[..2], [JOB_NOTES_TARGET_IDLE; 2]);
+        assert_eq!(sizes[2..], [3, 4, 5, 6, 7, 8].map(|eighths| full / 8 * eighths));
+
+        for (times, notes) in [(1, full), (2, full / 2), (9, JOB_NOTES_TARGET_IDLE)] {
+            (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * times));
+            assert!(three.0.job_notes().abs_diff(notes) < 3);
+        }
+    }
+
+    #[test]
     fn the_jobs_of_a_worker_that_leaves_go_to_others_as_they_find_room() {
         let mut three = Three::new();
-        three.start(0..4, START);
+        three.start(0..5, START);
+        three.finish(0, 2, START);
         three.sent();
         three.0.leave(WorkerId(1));
         assert_eq!(three.0.reassign(START), 0);
         assert_eq!(three.sent(), [vec![0], vec![], vec![]]);
         three.finish(2, 1, START);
         three.0.reassign(START);
-        assert_eq!(three.sent(), [vec![], vec![], vec![2]]);
+        assert_eq!(three.sent(), [vec![], vec![], vec![3]]);
     }
 
     #[test]
@@ -299,9 +383,9 @@ mod tests {
         three.sent();
         assert_eq!(three.0.reassign(late), 2);
         assert_eq!(three.0.deadline(), None);
-        [(1, 0), (2, 1), (0, 4)].into_iter().for_each(|(id, job)| three.finish(id, job, late));
+        [(1, 0), (2, 1), (0, 2)].into_iter().for_each(|(id, job)| three.finish(id, job, late));
         three.0.reassign(late);
-        assert_eq!(three.sent(), [vec![2], vec![], vec![]]);
+        assert_eq!(three.sent(), [vec![3], vec![], vec![]]);
     }
 
     #[test]

@@ -5,8 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::Hint;
 use harbormint_protocol::{
-    Entry, InputsVerified, Rejection, ShareForm, Terms, VerifiedEntry, limits::GUARDIANS_MAX,
-    verify_inputs,
+    Entry, InputsVerified, Rejection, ShareForm, Terms, limits::GUARDIANS_MAX, verify_inputs,
 };
 use rand_core::CryptoRng;
 use rustix::time::{ClockId, clock_gettime};
@@ -26,8 +25,10 @@ pub(crate) struct Job {
     pub tasks: Arc<[Task]>,
 }
 
+/// One piece of a job.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Task {
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Task {
     /// Verify the entry. With `sign`, also sign it if it is a sound request.
     Verify { entry: Entry, sign: Option<ShareForm> },
     /// Check and sign the outputs of a request that is known to be sound.
@@ -44,7 +45,7 @@ pub(crate) struct Report {
 
 pub(crate) struct Outcome {
     /// `None` for [`Task::Sign`].
-    pub verdict: Option<Result<VerifiedEntry, Rejection>>,
+    pub verdict: Option<Result<(), Rejection>>,
     pub shares: Signed,
     /// For a sound request that came without.
     pub hints: Vec<Hint>,
@@ -88,7 +89,7 @@ impl Job {
             verify::with_requests(&self.keys.federation, entries(), requests).into_iter();
         let outcome = |((task, outputs), hints): ((&Task, &sign::Outputs), _)| Outcome {
             hints,
-            verdict: task.entry().and_then(|_| verdicts.next()),
+            verdict: task.entry().and_then(|_| Some(verdicts.next()?.map(drop))),
             shares: outputs.shares(),
         };
         let outcomes = self.tasks.iter().zip(&outputs).zip(hints).map(outcome).collect();
@@ -98,14 +99,14 @@ impl Job {
 }
 
 impl Task {
-    pub fn entry(&self) -> Option<&Entry> {
+    pub(crate) fn entry(&self) -> Option<&Entry> {
         match self {
             Self::Verify { entry, .. } => Some(entry),
             Self::Sign(..) => None,
         }
     }
 
-    pub fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Verify { entry, .. } => weigh(entry),
             Self::Sign(terms, _) => terms.outputs.len().max(1),
@@ -188,7 +189,7 @@ mod tests {
             let hinted =
                 |it: &Entry| Entry::Hinted(it.request().unwrap().clone(), hints[..].into());
             for (hinted, plain) in run(entries.iter().map(hinted).map(verify)).iter().zip(&plain) {
-                let rejection = |it: &Outcome| it.verdict.clone().unwrap().err();
+                let rejection = |it: &Outcome| it.verdict.unwrap().err();
                 assert_eq!((rejection(hinted), &hinted.shares), (rejection(plain), &plain.shares));
             }
         }

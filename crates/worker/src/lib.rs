@@ -27,14 +27,14 @@ mod sealed;
 mod sign;
 mod threads;
 mod verify;
-mod wire;
+pub mod wire;
 
 pub use fleet::WorkerStatus;
 pub use job::{Cost, pieces, thread_time, weigh};
 pub use keys::Keys;
 pub use limits::JOB_NOTES_TARGET;
 pub use pool::{Pool, Sound};
-pub use queue::Class;
+pub use queue::{Begun, Class};
 pub use remote::Remote;
 pub use sealed::Sealed;
 pub use verify::{verify_entries, vouched};

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-/// A job starts at once when it has this many notes, in and out.
+/// A job is full with this many notes, in and out, if it takes the last free core.
 pub const JOB_NOTES_TARGET: usize = 2048;
+/// The more are idle, the fewer it takes, down to this many. A quarter of such a job is fixed costs.
+pub const JOB_NOTES_TARGET_IDLE: usize = 640;
+/// Where cores are slow, it also takes no more than they do in this time.
+pub const JOB_TIME_TARGET: Duration = Duration::from_millis(50);
 /// An entry counts as at least one note for each so many bytes, which bounds a job's length.
 pub const NOTE_BYTES: usize = 256;
 /// The gap before a job that is not full is this many times as long as jobs have lately taken,
@@ -16,6 +20,9 @@ pub const JOB_GAP_MAX: Duration = Duration::from_millis(40);
 pub const SPARE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// Other jobs that may go ahead of a signing job which is first in its line.
 pub const SIGNING_OVERTAKEN_MAX: usize = 2;
+
+/// So many busy cores of workers keep one of their guardian's busy with its links, votes and ledger.
+pub const WORKER_CORES_PER_GUARDIAN_CORE: usize = 4;
 
 /// A worker is late with a job that takes this many times as long as jobs have lately taken,
 pub const JOB_PATIENCE_TIMES: u32 = 3;

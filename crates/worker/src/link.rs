@@ -55,7 +55,12 @@ impl Pool {
                     wire::send(&mut sender, &ToWorker::Ping).await?;
                     continue;
                 };
-                if !keys.replace(job.keys.clone()).is_some_and(|it| Arc::ptr_eq(&it, &job.keys)) {
+                // A job may name a keyset that has only been announced, of which we hold no shares.
+                let keysets = job.keys.federation.keysets().count();
+                let sent_keys = keys.replace((job.keys.clone(), keysets));
+                if !sent_keys
+                    .is_some_and(|(it, count)| Arc::ptr_eq(&it, &job.keys) && count == keysets)
+                {
                     wire::send_keys(&mut sender, &job.keys).await?;
                 }
                 let message = ToWorker::Job(job.number, job.tasks.clone());

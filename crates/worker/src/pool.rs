@@ -11,16 +11,19 @@ use commonware_runtime::{Clock, Metrics, Spawner};
 use futures::FutureExt;
 use harbormint_crypto::bls::Hint;
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{Entry, Rejection, RequestId, ShareForm, Terms, Verified, VerifiedEntry};
+use harbormint_protocol::{
+    Entry, Federation, Rejection, RequestId, ShareForm, Terms, Verified, VerifiedEntry,
+};
 use rand_core::CryptoRng;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use crate::{
-    Class, Cost, Keys, Sealed, WorkerStatus,
+    Begun, Class, Cost, Keys, Sealed, WorkerStatus,
     dispatch::{self, Event, Load},
     job::{Outcome, Task, pieces},
     queue::Order,
     sealed::Content,
+    vouched,
 };
 
 /// Takes work at once, and never refuses it: each caller bounds how much it has waiting.
@@ -62,18 +65,27 @@ impl Pool {
         Self { events, links: Arc::default(), load }
     }
 
-    /// Gives each entry the verdict that it would get alone. The same job signs those that name a form.
-    pub fn verify(
+    /// Gives each entry the verdict that it would get alone. The same job signs those for which
+    /// `wanted` names a form, given each request's id.
+    pub fn verify<W: FnOnce(Vec<Option<RequestId>>) -> Vec<Option<ShareForm>>>(
         &self,
+        federation: &Federation,
         class: Class,
-        entries: Vec<(Entry, Option<ShareForm>)>,
-    ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<> {
-        let forms: Vec<_> = entries.iter().map(|(_, form)| *form).collect();
-        let tasks = entries.into_iter().map(|(entry, sign)| Task::Verify { entry, sign });
-        let order = |(tasks, weight)| self.order(class, tasks, weight, None);
+        entries: Vec<Entry>,
+        wanted: W,
+        begun: &Begun,
+    ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<W> {
+        // A worker's word covers the cryptography alone. The limits and sums are checked here.
+        let formed = vouched(federation, &entries);
+        let forms =
+            wanted(formed.iter().map(|it| Some(it.as_ref().ok()?.request()?.id())).collect());
+        assert_eq!(forms.len(), entries.len(), "each entry is signed or not");
+        let tasks =
+            entries.into_iter().zip(&forms).map(|(entry, &sign)| Task::Verify { entry, sign });
+        let order = |(tasks, weight)| self.order(class, tasks, weight, None, begun.clone());
         let orders: Vec<_> = pieces(tasks.collect(), Task::weight).into_iter().map(order).collect();
-        let sound = |(Outcome { verdict, shares, hints }, form)| {
-            let entry = verdict.expect("it was to be verified")?;
+        let sound = |(Outcome { verdict, shares, hints }, (formed, form))| {
+            let entry: VerifiedEntry = verdict.expect("it was to be verified").and(formed)?;
             let seal = |((verified, shares), form): ((&Arc<Verified>, _), _)| Sealed {
                 id: verified.id(),
                 form,
@@ -82,7 +94,7 @@ impl Pool {
             Ok(Sound { shares: entry.request().zip(shares).zip(form).map(seal), entry, hints })
         };
         async move {
-            let (mut verdicts, mut forms) = (Vec::new(), forms.into_iter());
+            let (mut verdicts, mut forms) = (Vec::new(), formed.into_iter().zip(forms));
             for order in orders {
                 verdicts.extend(order.await.into_iter().zip(&mut forms).map(sound));
             }
@@ -146,7 +158,7 @@ impl Pool {
         let mut sealed = Vec::new();
         for (piece, weight) in pieces(tasks, |(_, task)| task.weight()) {
             let (ids, tasks): (Vec<_>, _) = piece.into_iter().unzip();
-            let outcomes = self.order(Class::Sign, tasks, weight, turn.clone());
+            let outcomes = self.order(Class::Sign, tasks, weight, turn.clone(), Begun::default());
             let outcomes = outcomes.map(Arc::from).boxed().shared();
             let seal = |(at, (id, form))| Sealed {
                 id,
@@ -164,9 +176,11 @@ impl Pool {
         tasks: Vec<Task>,
         weight: usize,
         _turn: Option<Arc<OwnedSemaphorePermit>>,
+        begun: Begun,
     ) -> impl Future<Output = Vec<Outcome>> + Send + use<> {
         let (answer, outcomes) = oneshot::channel();
-        let _ = self.events.send(Event::Order(Order { class, tasks, weight, answer, _turn }));
+        let _ =
+            self.events.send(Event::Order(Order { class, tasks, weight, answer, _turn, begun }));
         async move {
             match outcomes.await {
                 Ok(outcomes) => outcomes,

@@ -7,7 +7,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -15,10 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::{
     job::{Outcome, Task},
-    limits::{
-        JOB_GAP_MAX, JOB_GAP_MIN, JOB_GAP_TIMES, JOB_NOTES_TARGET, SIGNING_OVERTAKEN_MAX,
-        SPARE_WAIT_MAX,
-    },
+    limits::{JOB_GAP_MAX, JOB_GAP_MIN, JOB_GAP_TIMES, SIGNING_OVERTAKEN_MAX, SPARE_WAIT_MAX},
 };
 
 /// Where work comes from. That decides its place in line, and what it may share a job with.
@@ -45,7 +45,12 @@ pub(crate) struct Order {
     pub answer: oneshot::Sender<Vec<Outcome>>,
     /// The caller's count of what it has waiting.
     pub _turn: Option<Arc<OwnedSemaphorePermit>>,
+    pub begun: Begun,
 }
+
+/// Counts a caller's entries that have gone to a worker. It is too late to cancel those.
+#[derive(Clone, Default)]
+pub struct Begun(pub(crate) Arc<AtomicUsize>);
 
 /// The orders of one job.
 pub(crate) struct Packed {
@@ -70,6 +75,13 @@ pub(crate) struct Queue {
 #[derive(Default)]
 struct Line(VecDeque<(SystemTime, Order)>);
 
+impl Begun {
+    /// How many there are by now.
+    pub fn entries(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
 impl Queue {
     pub fn push(&mut self, order: Order, now: SystemTime) {
         let line = match order.class {
@@ -81,28 +93,28 @@ impl Queue {
         line.0.push_back((now, order));
     }
 
-    /// The next job, if one is due. Jobs have lately taken `usual`.
+    /// The next job, if one is due. It is full with `full` notes. Jobs have lately taken `usual`.
     ///
     /// A large block brings hundreds of signing jobs at once. Verifying must not wait behind them,
     /// or the votes come late, the leader is blamed, and the next block is larger still. But neither
     /// must a flood of things to verify stop the signing.
-    pub fn next(&mut self, now: SystemTime, usual: Duration) -> Option<Packed> {
+    pub fn next(&mut self, now: SystemTime, full: usize, usual: Duration) -> Option<Packed> {
         // A word that is this late is withheld, and its lane stands still until we have verified.
         while self.spare.oldest().is_some_and(|since| since + SPARE_WAIT_MAX <= now) {
             self.verifying.0.extend(self.spare.0.pop_front().map(|(_, order)| (now, order)));
         }
-        let is_due = self.has_pooled() && (self.is_full() || self.gap_ends <= Some(now));
+        let is_due = self.has_pooled() && (self.has_weight(full) || self.gap_ends <= Some(now));
         let is_signing_first =
             is_due && self.overtaken >= SIGNING_OVERTAKEN_MAX && self.signing.oldest().is_some();
         let rival = self.verifying.oldest().filter(|_| is_due);
         let stranger = self.strangers.oldest().filter(|since| rival.is_none_or(|it| *since < it));
 
         let (lines, target) = if is_signing_first {
-            (vec![&mut self.signing, &mut self.verifying, &mut self.spare], JOB_NOTES_TARGET)
+            (vec![&mut self.signing, &mut self.verifying, &mut self.spare], full)
         } else if stranger.is_some() {
             (vec![&mut self.strangers], 1)
         } else if is_due {
-            (vec![&mut self.verifying, &mut self.signing, &mut self.spare], JOB_NOTES_TARGET)
+            (vec![&mut self.verifying, &mut self.signing, &mut self.spare], full)
         } else {
             return None;
         };
@@ -133,12 +145,12 @@ impl Queue {
         lines.into_iter().any(|line| line.oldest().is_some())
     }
 
-    fn is_full(&self) -> bool {
+    fn has_weight(&self, least: usize) -> bool {
         let orders = [&self.verifying, &self.signing, &self.spare].into_iter().flat_map(|it| &it.0);
         let mut weight = 0;
         orders.filter(|(_, order)| !order.answer.is_closed()).any(|(_, order)| {
             weight += order.weight;
-            weight >= JOB_NOTES_TARGET
+            weight >= least
         })
     }
 }
@@ -172,10 +184,18 @@ fn pack(lines: Vec<&mut Line>, target: usize) -> Packed {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        pin::pin,
+        sync::Mutex,
+        task::{Context, Wake, Waker},
+    };
+
+    use tokio::sync::Semaphore;
+
     use super::{Class::*, *};
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
-    const FULL: usize = JOB_NOTES_TARGET;
+    const FULL: usize = 1000;
 
     #[derive(Default)]
     struct Callers(Queue, Vec<oneshot::Receiver<Vec<Outcome>>>);
@@ -184,14 +204,15 @@ mod tests {
         fn order(&mut self, orders: &[(Class, usize)]) {
             for &(class, weight) in orders {
                 let (answer, outcomes) = oneshot::channel();
-                self.0.push(Order { class, tasks: Vec::new(), weight, answer, _turn: None }, START);
+                let (tasks, _turn, begun) = Default::default();
+                self.0.push(Order { class, tasks, weight, answer, _turn, begun }, START);
                 self.1.push(outcomes);
             }
         }
 
         /// The classes in each job that is due.
         fn jobs(&mut self, after: Duration) -> Vec<Vec<Class>> {
-            let jobs = std::iter::from_fn(|| self.0.next(START + after, Duration::ZERO));
+            let jobs = std::iter::from_fn(|| self.0.next(START + after, FULL, Duration::ZERO));
             jobs.map(|job| job.orders.iter().map(|order| order.class).collect()).collect()
         }
     }
@@ -217,7 +238,7 @@ mod tests {
         {
             let mut callers = Callers::default();
             callers.order(&[(Lane, FULL), (Lane, 1)]);
-            assert!(callers.0.next(START, usual).is_some());
+            assert!(callers.0.next(START, FULL, usual).is_some());
             assert_eq!(callers.0.due(), Some(START + gap));
         }
     }
@@ -256,5 +277,32 @@ mod tests {
         assert_eq!(callers.jobs(Duration::ZERO), [[Lane]]);
         assert_eq!(callers.jobs(JOB_GAP_MIN), [[Lane, Sign]]);
         assert_eq!(callers.0.oldest(), None);
+    }
+
+    /// Another thread's part is played by a waker. Between two looks at the only order to verify, the
+    /// queue drops an abandoned order to sign. That gives back a turn, and so runs the waker.
+    #[test]
+    fn no_job_starts_if_its_only_caller_leaves_while_it_is_being_chosen() {
+        struct Leave(Mutex<Vec<oneshot::Receiver<Vec<Outcome>>>>);
+        impl Wake for Leave {
+            fn wake(self: Arc<Self>) {
+                self.0.lock().unwrap().clear();
+            }
+        }
+
+        let mut callers = Callers::default();
+        callers.order(&[(Lane, 1)]);
+        let (Callers(mut queue, waiting), turns) = (callers, Arc::new(Semaphore::new(1)));
+        let _turn = Some(Arc::new(turns.clone().try_acquire_owned().unwrap()));
+        let ((answer, _), (tasks, begun)) = (oneshot::channel(), Default::default());
+        queue.push(Order { class: Sign, tasks, weight: 1, answer, _turn, begun }, START);
+        queue.overtaken = SIGNING_OVERTAKEN_MAX;
+        let leave = Arc::new(Leave(Mutex::new(waiting)));
+        let (waker, next_turn) = (Waker::from(leave.clone()), pin!(turns.acquire()));
+        assert!(next_turn.poll(&mut Context::from_waker(&waker)).is_pending());
+
+        assert!(queue.next(START, FULL, Duration::ZERO).is_none());
+        assert!(leave.0.lock().unwrap().is_empty());
+        assert_eq!((queue.oldest(), queue.due()), (None, None));
     }
 }

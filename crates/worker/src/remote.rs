@@ -3,7 +3,7 @@
 use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
 
 use commonware_macros::select;
-use commonware_runtime::{Clock, Network, Resolver, Spawner};
+use commonware_runtime::{Clock, Network, Resolver, SinkOf, Spawner, StreamOf};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{FederationId, limits::FRAME_BYTES_MAX};
 use harbormint_transport::session;
@@ -54,11 +54,11 @@ impl Remote {
         }
     }
 
-    async fn work(
+    /// Dials the guardian, and exchanges hellos.
+    pub async fn join<E: Spawner + Clock + Network + Resolver + CryptoRng>(
         &self,
-        context: &(impl Spawner + Clock + Network + Resolver + CryptoRng),
-        last_failure: &mut String,
-    ) -> Result<Infallible, Error> {
+        context: &E,
+    ) -> Result<(session::Sender<SinkOf<E>>, session::Receiver<StreamOf<E>>), Error> {
         let (mut sender, mut receiver) = session::dial_as(
             context.child("dial"),
             &self.federation.0,
@@ -75,7 +75,16 @@ impl Remote {
         let cores = self.cores.get().try_into().unwrap_or(u16::MAX);
         wire::send(&mut sender, &Hello::new(cores)).await?;
         hello.check()?;
-        tracing::info!(address = self.address, cores, "working for the guardian");
+        Ok((sender, receiver))
+    }
+
+    async fn work(
+        &self,
+        context: &(impl Spawner + Clock + Network + Resolver + CryptoRng),
+        last_failure: &mut String,
+    ) -> Result<Infallible, Error> {
+        let (mut sender, mut receiver) = self.join(context).await?;
+        tracing::info!(address = self.address, cores = self.cores, "working for the guardian");
         last_failure.clear();
 
         let (answers, mut unsent) = mpsc::unbounded_channel::<ToGuardian>();
@@ -86,8 +95,8 @@ impl Remote {
             let mut keys = None;
             loop {
                 match before_silence(context, wire::recv(&mut receiver)).await? {
-                    ToWorker::Keys(federation, shares) => {
-                        keys = Some(Arc::new(shares.into_keys(&federation)?));
+                    ToWorker::Keys(federation, chain, shares) => {
+                        keys = Some(Arc::new(shares.into_keys(&federation, &chain)?));
                     }
                     ToWorker::Job(number, tasks) => {
                         let keys = keys.clone().ok_or(Error::Malformed)?;

@@ -32,22 +32,34 @@ pub(crate) fn with_requests<'a>(
             Entry::Excerpt(excerpt) => excerpt.verify(federation),
             Entry::Adoption(step) => step.verify(federation),
         };
-        if is_signed { vouched(federation, entry.clone()) } else { Err(Rejection::BadWitness) }
+        if is_signed {
+            vouched(federation, std::slice::from_ref(entry)).remove(0)
+        } else {
+            Err(Rejection::BadWitness)
+        }
     };
     entries.map(verify).collect()
 }
 
-/// Takes an entry's cryptography as checked, on the word of t guardians or of our own worker.
-pub fn vouched(federation: &Federation, entry: Entry) -> Result<VerifiedEntry, Rejection> {
-    Ok(match entry {
-        Entry::Request(request) | Entry::Hinted(request, _) => {
-            VerifiedEntry::Request(Arc::new(Verified::by_vouchers(federation, request)?))
-        }
-        Entry::Paid(paid) => VerifiedEntry::Paid(paid.requests.into()),
-        Entry::Amendment(step) => VerifiedEntry::Amendment(step),
-        Entry::Excerpt(excerpt) => VerifiedEntry::Excerpt(excerpt),
-        Entry::Adoption(step) => VerifiedEntry::Adoption(step),
-    })
+/// Takes each entry's cryptography as checked, on the word of t guardians or of our own worker.
+pub fn vouched(
+    federation: &Federation,
+    entries: &[Entry],
+) -> Vec<Result<VerifiedEntry, Rejection>> {
+    let requests = entries.iter().filter_map(Entry::request).cloned().collect();
+    let mut requests = Verified::all_by_attesters(federation, requests).into_iter();
+    let take = |entry: &Entry| {
+        Ok(match entry {
+            Entry::Request(_) | Entry::Hinted(..) => {
+                VerifiedEntry::Request(Arc::new(requests.next().expect("each has a verdict")?))
+            }
+            Entry::Paid(paid) => VerifiedEntry::Paid(paid.requests[..].into()),
+            Entry::Amendment(step) => VerifiedEntry::Amendment(step.clone()),
+            Entry::Excerpt(excerpt) => VerifiedEntry::Excerpt(excerpt.clone()),
+            Entry::Adoption(step) => VerifiedEntry::Adoption(step.clone()),
+        })
+    };
+    entries.iter().map(take).collect()
 }
 
 #[cfg(test)]

@@ -6,16 +6,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{Sink, Stream};
 use harbormint_crypto::{bls::Hint, ed25519::SigningKey};
-use harbormint_protocol::{GuardianKeys, Rejection, encode, limits::FRAME_BYTES_MAX};
+use harbormint_protocol::{
+    Chain, Federation, GuardianKeys, Rejection, encode, limits::FRAME_BYTES_MAX,
+};
 use harbormint_transport::session::{Receiver, Sender};
 use zeroize::Zeroizing;
 
+pub use crate::job::Task;
 use crate::{
     Cost, Keys,
-    job::{Job, Outcome, Report, Task},
+    job::{Job, Outcome, Report},
     limits::MESSAGE_BYTES_MAX,
     sign::Signed,
-    vouched,
 };
 
 /// Both ends must judge entries alike, so they run the same release. The number is for the rest of this file.
@@ -49,29 +51,39 @@ pub(crate) struct Hello {
     pub cores: u16,
 }
 
+/// What a guardian sends after its hello.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum ToWorker {
-    /// For all later jobs: the federation as JSON, and a key file whose identity is zeros.
-    Keys(Vec<u8>, Secret),
+pub enum ToWorker {
+    /// For all later jobs: the federation as JSON, its amendments, and a key file whose identity is zeros.
+    Keys(Vec<u8>, Arc<Chain>, Secret),
+    /// A job's number and its tasks.
     Job(u64, Arc<[Task]>),
     /// Sent when there has been nothing else for a while. The worker answers `None`.
     Ping,
 }
 
 /// A job's report, or the answer to a ping.
-pub(crate) type ToGuardian = Option<WireReport>;
+pub type ToGuardian = Option<WireReport>;
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct WireReport {
+/// A worker's answer to a job.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct WireReport {
+    /// The job's.
     pub number: u64,
-    /// For each task: why its entry is rejected, its shares and its hints.
-    outcomes: Vec<(Option<Rejection>, Signed, Vec<Hint>)>,
-    verify_us: u32,
-    sign_us: u32,
+    /// One for each task.
+    pub outcomes: Vec<WireOutcome>,
+    /// See [`Cost::verify`].
+    pub verify_us: u32,
+    /// See [`Cost::sign`].
+    pub sign_us: u32,
 }
 
+/// Why a task's entry is rejected, its shares and its hints.
+pub type WireOutcome = (Option<Rejection>, Signed, Vec<Hint>);
+
+/// Key shares, which are wiped when they are dropped.
 #[derive(BorshSerialize, BorshDeserialize, zeroize::ZeroizeOnDrop)]
-pub(crate) struct Secret(Vec<u8>);
+pub struct Secret(Vec<u8>);
 
 impl Hello {
     pub fn new(cores: u16) -> Self {
@@ -88,13 +100,15 @@ impl From<&Keys> for ToWorker {
         let file =
             GuardianKeys { identity: SigningKey::from_seed([0; 32]), shares: keys.shares.clone() };
         let federation = serde_json::to_vec(&*keys.federation).expect("a federation is JSON");
-        Self::Keys(federation, Secret(file.to_bytes().to_vec()))
+        Self::Keys(federation, keys.federation.amendments(), Secret(file.to_bytes().to_vec()))
     }
 }
 
 impl Secret {
-    pub fn into_keys(self, federation: &[u8]) -> Result<Keys, Error> {
-        let federation = serde_json::from_slice(federation).or(Err(Error::Malformed))?;
+    pub(crate) fn into_keys(self, federation: &[u8], chain: &Chain) -> Result<Keys, Error> {
+        let federation: Federation =
+            serde_json::from_slice(federation).or(Err(Error::Malformed))?;
+        federation.follow(&chain.0);
         let shares = GuardianKeys::from_bytes(&self.0).ok_or(Error::Malformed)?.shares;
         Ok(Keys::new(Arc::new(federation), shares))
     }
@@ -110,16 +124,15 @@ impl From<Report> for WireReport {
 }
 
 impl WireReport {
-    /// Takes the worker's word for the cryptography of `job`. The limits and sums are checked again.
-    pub fn about(self, job: &Job) -> Result<Report, Error> {
+    /// Takes the worker's word for the cryptography of `job`.
+    pub(crate) fn about(self, job: &Job) -> Result<Report, Error> {
         if self.outcomes.len() != job.tasks.len() {
             return Err(Error::Malformed);
         }
-        let outcome = |(task, (rejection, shares, hints)): (&Task, (Option<_>, _, _))| {
-            let verdict = |entry: &harbormint_protocol::Entry| {
-                rejection.map_or_else(|| vouched(&job.keys.federation, entry.clone()), Err)
-            };
-            Outcome { verdict: task.entry().map(verdict), shares, hints }
+        let outcome = |(task, (rejection, shares, hints)): (&Task, WireOutcome)| Outcome {
+            verdict: task.entry().map(|_| rejection.map_or(Ok(()), Err)),
+            shares,
+            hints,
         };
         let [verify, sign] =
             [self.verify_us, self.sign_us].map(|us| Duration::from_micros(us.into()));
@@ -129,7 +142,7 @@ impl WireReport {
 }
 
 /// A message is as many full frames as it takes, and then one that is not full.
-pub(crate) async fn send(
+pub async fn send(
     sender: &mut Sender<impl Sink>,
     message: &(impl BorshSerialize + Sync),
 ) -> Result<(), Error> {
@@ -148,9 +161,8 @@ async fn send_bytes(sender: &mut Sender<impl Sink>, bytes: Bytes) -> Result<(), 
     Ok(sender.send_many(frames).await?)
 }
 
-pub(crate) async fn recv<T: BorshDeserialize>(
-    receiver: &mut Receiver<impl Stream>,
-) -> Result<T, Error> {
+/// Reads what [`send`] wrote.
+pub async fn recv<T: BorshDeserialize>(receiver: &mut Receiver<impl Stream>) -> Result<T, Error> {
     let mut frame = receiver.recv().await?;
     let mut whole = Zeroizing::new(Vec::new());
     while frame.len() == FRAME_BYTES_MAX && whole.len() < MESSAGE_BYTES_MAX {

@@ -1,9 +1,11 @@
 """Runs a workload on this machine, and keeps its servers up for questions."""
 
+import ctypes
 import os
 import subprocess
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -28,6 +30,19 @@ class Bench:
 
     def has_begun(self) -> bool:
         return any(opening.stat().st_size for opening in self.record.rglob("opening.bin"))
+
+    @contextmanager
+    def beside_members(self) -> Iterator[None]:
+        """Waits for the run. On real packets, this thread then moves to the members' host."""
+        while not self.has_begun():
+            assert self.process.poll() is None, "the bench did not begin its run"
+            time.sleep(0.01)
+        paths = "/proc/thread-self/ns/net", f"/proc/{self.process.pid}/ns/net"
+        with open(paths[0]) as own, open(paths[1]) as host, ExitStack() as way_back:
+            if not os.path.samefile(*paths):
+                _enter(host)
+                way_back.callback(_enter, own)
+            yield
 
     def wait_for_end_of_run(self) -> bool:
         """Whether the servers are still there."""
@@ -60,3 +75,8 @@ def running(
             printed, _ = process.communicate()
             if log:
                 log.write(printed.decode())
+
+
+def _enter(namespace: IO) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0):
+        raise OSError(ctypes.get_errno(), "only root can watch a run on real packets")

@@ -2,17 +2,18 @@
 
 A head covers every change before it. So where they agree, the guardians' ledger holds exactly the
 requests that clients were told of, in that order. A position without a receipt must acknowledge the
-oldest payout that waits, unless an overdraft closed the keyset there.
+oldest payout that waits, unless an overdraft closed the keyset there or an amendment was carried.
 """
 
-from collections import deque
-from itertools import pairwise
+from collections.abc import Iterator
+from itertools import combinations, pairwise
 
 import duckdb
 
 from .wire import H
 
 RULE = "the signed heads follow from the receipts, position by position"
+AMENDMENTS_BETWEEN_HEADS_MAX = 3
 
 
 def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
@@ -26,25 +27,44 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
         database.sql("SELECT c.position, unhex(keyset) FROM closing c, openings").fetchall()
     )
 
-    confirmed, breaches, unpaid = 0, [], deque()
-    for (start, head), (end, signed) in pairwise(marks):
-        head = bytes.fromhex(head)
-        for position in range(start + 1, end + 1):
+    links = database.sql("SELECT DISTINCT link, unhex(id) FROM amendments ORDER BY link").fetchall()
+    payouts = [(at, id) for at, (id, has_payout) in sorted(accepted.items()) if has_payout]
+
+    def walk(head: bytes, stretch: range, paid: int, carried: dict) -> bytes:
+        """The head at the end of a stretch, before which so many payouts were acknowledged."""
+        for position in stretch:
             if position in accepted:
-                id, has_payout = accepted[position]
-                change = b"\0" + id
-                if has_payout:
-                    unpaid.append(id)
+                change = b"\0" + accepted[position][0]
             elif position in closed:
                 change = b"\2" + closed[position]
-            elif unpaid:
-                change = b"\1" + unpaid.popleft()
+            elif position in carried:
+                change = b"\3" + carried[position][1]
+            elif paid < len(payouts) and payouts[paid][0] < position:
+                change, paid = b"\1" + payouts[paid][1], paid + 1
             else:
-                head = b""
-                break
+                return b""
             head = H("head", head + change)
-        if head.hex() == signed:
-            confirmed += end - start
+        return head
+
+    confirmed, breaches, paid = 0, [], 0
+    for (start, head), (end, signed) in pairwise(marks):
+        stretch, head = range(start + 1, end + 1), bytes.fromhex(head)
+        for carried in _placings(links, [at for at in stretch if at not in accepted]):
+            if walk(head, stretch, paid, carried).hex() == signed:
+                confirmed += end - start
+                break
         else:
+            carried = {}
             breaches.append(f"from position {start} to {end}")
+        paid += sum(at not in accepted and at not in closed for at in stretch) - len(carried)
+        links = links[len(carried) :]
+        for position, (link, _) in carried.items():
+            database.execute("INSERT INTO carried VALUES (?, ?)", [link, position])
     return confirmed, breaches
+
+
+def _placings(links: list[tuple], gaps: list[int]) -> Iterator[dict[int, tuple]]:
+    """The ways in which the next amendments may fill some of these positions, fewest first."""
+    for count in range(min(len(links), AMENDMENTS_BETWEEN_HEADS_MAX) + 1):
+        for positions in combinations(gaps, count):
+            yield dict(zip(positions, links, strict=False))

@@ -65,7 +65,7 @@ class Chunk:
         try:
             request = decode(body, Reader.request)
         except Malformed:
-            self.rows.add("sent", *copy, 101, *[None] * 7)
+            self.rows.add("sent", *copy, 101, *[None] * 8)
             return
         id = request.summary.id(self.federation.id)
         flaw = (validity.flaw if is_suspect else validity.plain_flaw)(self.federation, request)
@@ -327,6 +327,7 @@ def _facts(request: Request) -> tuple:
     return (
         short(tag),
         gist(inputs_digest, keyset, denominations, payout),
+        keyset.hex(),
         len(outputs),
         validity.worth(outputs) - validity.worth(notes),
         _payout(payout),

@@ -38,9 +38,13 @@ def processes(per_core: int) -> ProcessPoolExecutor:
 def _opening(part: Part) -> dict[str, str]:
     rows, (number, parts, position, head, outstanding) = Rows(), part.opening
     guardians = part.federation.n, part.federation.f
-    [keyset] = part.federation.keysets
+    keyset = next(iter(part.federation.keysets))
     terms = keyset.hex(), part.federation.file["charter"]["epochs"]["blocks_max"]
     rows.add("openings", number, parts, *guardians, position, head.hex(), outstanding, *terms)
+    for link, (id, activates, retires) in enumerate(part.amendments):
+        rows.add("amendments", link, id.hex())
+        for keyset in activates + retires:
+            rows.add("keyset_changes", link, keyset.hex(), keyset in retires)
     return rows.as_csv()
 
 

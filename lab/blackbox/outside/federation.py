@@ -91,9 +91,11 @@ class Federation:
         )
 
     def endorses(self, heading: Heading, signers: list[tuple[int, bytes]], least: int) -> bool:
-        """Whether so many guardians, in ascending order, have signed a checkpoint's heading."""
+        return self.have_signed(H("checkpoint-heading", self.id + heading.raw), signers, least)
+
+    def have_signed(self, digest: bytes, signers: list[tuple[int, bytes]], least: int) -> bool:
+        """Whether so many guardians have, in ascending order."""
         guardians = [guardian for guardian, _ in signers]
-        digest = H("checkpoint-heading", self.id + heading.raw)
         return (
             len(guardians) >= least
             and guardians == sorted(set(guardians))

@@ -54,9 +54,9 @@ def judge(digests: list[Path]) -> tuple[list[Verdict], dict[str, object]]:
     with duckdb.connect() as database:
         _load(database, digests)
         database.execute(views)
+        cases, breaches = chain.follow(database)
         verdicts = [_ask(database, *rules[at : at + 3]) for at in range(0, len(rules), 3)]
         verdicts += _verified(database)
-        cases, breaches = chain.follow(database)
         verdicts.append(Verdict("3", chain.RULE, cases, len(breaches), breaches[:EXAMPLES_MAX]))
         return sorted(verdicts, key=lambda it: it.promise), _named(database.sql(FIGURES))[0]
 

@@ -6,7 +6,7 @@ from enum import IntEnum
 from pathlib import Path
 from typing import NamedTuple
 
-from . import proofs
+from . import amendments, proofs
 from .federation import Federation
 from .wire import U64, Reader, decode
 
@@ -56,6 +56,9 @@ class Part:
     def __init__(self, folder: Path):
         self.folder = folder
         self.federation = Federation((folder / "federation.json").read_bytes())
+        self.amendments = []
+        if (links := folder / "amendments.bin").exists():
+            self.amendments += amendments.follow(self.federation, links.read_bytes())
         self.opening = decode(
             (folder / "opening.bin").read_bytes(),
             lambda r: Opening(r.number(2), r.number(2), r.number(8), r.take(32), r.number(8)),

@@ -2,7 +2,7 @@
 
 -- The ledger, as the receipts show it.
 CREATE TABLE requests AS
-SELECT DISTINCT id, tag, filed, outputs, gain, payout, deposit FROM sent WHERE flaw IS NULL;
+SELECT DISTINCT id, tag, filed, keyset, outputs, gain, payout, deposit FROM sent WHERE flaw IS NULL;
 
 CREATE TABLE accepted AS
 SELECT id, any_value(whole_id) AS whole_id, min(position) AS position FROM receipts GROUP BY id;
@@ -28,11 +28,15 @@ CREATE TABLE closing AS
 SELECT min(position) + 1 AS position FROM (SELECT position FROM accepted UNION SELECT position FROM openings)
 WHERE position + 1 NOT IN (SELECT position FROM accepted) HAVING EXISTS (FROM overdrafts);
 
--- How many changes and payouts the members' requests account for. All other changes are acknowledgements.
-CREATE TABLE counted AS
+-- Where each amendment was carried. Only the heads show that, so chain.py fills it in.
+CREATE TABLE carried (link INT, position UBIGINT);
+
+-- How many changes and payouts the requests and amendments account for. All other changes are acknowledgements.
+CREATE VIEW counted AS
 SELECT position, (SELECT max(position) FROM openings) + sum(changes) OVER (ORDER BY position) AS explained,
        count(payout) OVER (ORDER BY position) AS payouts
 FROM (SELECT position, 1 AS changes, payout FROM accepted LEFT JOIN requests USING (id)
+      UNION ALL SELECT position, 1, NULL FROM carried
       UNION ALL SELECT position, 1, NULL FROM closing UNION ALL SELECT 0, 0, NULL);
 
 -- A lie can take as long to arrive as a member waits, which is 30 s.
@@ -93,7 +97,7 @@ SELECT id, conflict, CASE conflict
                          WHERE NOT of_tag AND t.id IS DISTINCT FROM s.id)
     WHEN 202 THEN id IN (SELECT r.id FROM requests r JOIN taken t ON t.key = r.tag
                          WHERE of_tag AND t.id != r.id) END AS kept
-FROM (SELECT DISTINCT id, conflict FROM refusals WHERE conflict NOT IN (203, 204));
+FROM (SELECT DISTINCT id, conflict FROM refusals WHERE conflict NOT IN (203, 204, 205));
 
 -- 1: the other notes of a refused request stay unspent
 SELECT key, NOT present AS kept FROM reads
@@ -207,6 +211,18 @@ FROM journal WHERE is_payout GROUP BY copy, key, content;
 -- 4: what the reserve calls paid is in its journal
 SELECT id, id IN (SELECT key FROM journal WHERE is_payout) AS kept FROM called_paid;
 
+-- rotation: every amendment has its place in the signed heads
+SELECT DISTINCT link, link IN (SELECT link FROM carried) AS kept FROM amendments;
+
+-- rotation: a keyset gives new notes only from its activation until its retirement
+SELECT id, bool_and((a.position < c.position) = is_retired) AS kept
+FROM accepted a JOIN requests USING (id) JOIN keyset_changes USING (keyset) JOIN carried c USING (link)
+WHERE outputs > 0 GROUP BY id;
+
+-- rotation: only a request for notes of a retired keyset is refused for that (205)
+SELECT DISTINCT id, outputs > 0 AND keyset IN (SELECT keyset FROM keyset_changes WHERE is_retired) AS kept
+FROM refusals LEFT JOIN sent USING (id) WHERE conflict = 205;
+
 -- payouts: the ledger never holds more than 11,428 that are unacknowledged
 SELECT position, payouts - (position::HUGEINT - explained) AS unpaid, unpaid <= 11_428 AS kept
 FROM counted WHERE position > 0;
@@ -269,8 +285,10 @@ SELECT key, signature NOT IN (SELECT signature FROM blind_signatures) AND key NO
 FROM inputs WHERE signature IS NOT NULL;
 
 -- 7: a valid request is never rejected, and a bad copy gets its error
-SELECT body, flaw, status, error, CASE WHEN status = 200 THEN flaw IS NULL ELSE error = flaw END AS kept
-FROM responses JOIN calls USING (clock, number) JOIN (SELECT DISTINCT body, flaw FROM sent) USING (body)
+-- A retired keyset decides a request by its id alone, so a copy with a false signature may get that refusal.
+SELECT body, flaw, status, error, CASE WHEN status != 200 THEN error = flaw
+       ELSE flaw IS NULL OR flaw IN (111, 112) AND id IN (SELECT id FROM refusals WHERE conflict = 205) END AS kept
+FROM responses JOIN calls USING (clock, number) JOIN (SELECT DISTINCT body, id, flaw FROM sent) USING (body)
 WHERE status IN (200, 400, 413);
 
 -- 7: only guardians that were made to cheat are accused
@@ -299,9 +317,16 @@ WHERE guardian IN (SELECT guardian FROM lost_disks) GROUP BY guardian;
 -- It goes on saying so until it restarts, so only each new alarm counts. That was raised after the status before it.
 -- Where a record has no times for a guardian's faults, any lost disk excuses it.
 -- Faults are noted as if the load began with the record. It begins with the first request, about a second later.
-WITH harms AS (
+-- A fault may also come late. If its guardian was serving when it was due, it lasts at least until that one is seen to stop.
+WITH planned AS (
     SELECT guardian, from_us + late_us AS from_us, until_us + late_us AS until_us
     FROM harmed_disks, (SELECT min(us) AS late_us FROM sent WHERE clock = 0)),
+stops AS (SELECT guardian, us FROM absences WHERE clock = -1),
+watched AS (SELECT guardian, us, true AS serves FROM books WHERE clock = -1 UNION ALL SELECT *, false FROM stops),
+harms AS (
+    SELECT p.guardian, from_us, if(serves, greatest(until_us, s.us), until_us) AS until_us
+    FROM planned p ASOF LEFT JOIN watched w ON p.guardian = w.guardian AND from_us >= w.us
+    ASOF LEFT JOIN stops s ON p.guardian = s.guardian AND from_us < s.us),
 looks AS (
     SELECT guardian, us, lag(us, 1, 0) OVER own AS before_us,
            lost_disk AND (NOT lag(lost_disk, 1, false) OVER own OR height < lag(height) OVER own) AS is_alarm

@@ -3,6 +3,8 @@
 
 CREATE TABLE openings (part INT, parts INT, guardians INT, f INT, position UBIGINT, head TEXT, outstanding UBIGINT,
                        keyset TEXT, epoch_blocks UBIGINT);
+CREATE TABLE amendments (link INT, id TEXT);
+CREATE TABLE keyset_changes (link INT, keyset TEXT, is_retired BOOL);
 CREATE TABLE spent_before (key UUID);
 CREATE TABLE cheats (clock INT, guardian INT, from_us HUGEINT, until_us HUGEINT);
 CREATE TABLE lost_disks (guardian INT);
@@ -11,8 +13,8 @@ CREATE TABLE harmed_disks (guardian INT, from_us BIGINT, until_us BIGINT);
 
 -- Each copy of a request that was sent. `flaw` is the error that it deserves. `filed` stands for
 -- what its record must hold, and `gain` is what it adds to the notes outstanding.
-CREATE TABLE sent (clock INT, us BIGINT, body UUID, flaw INT, id UUID, tag UUID, filed UUID, outputs INT,
-                   gain HUGEINT, payout UUID, deposit UUID);
+CREATE TABLE sent (clock INT, us BIGINT, body UUID, flaw INT, id UUID, tag UUID, filed UUID, keyset TEXT,
+                   outputs INT, gain HUGEINT, payout UUID, deposit UUID);
 -- `key` is a note's serial, or a deposit's transfer, which has no signature.
 CREATE TABLE inputs (id UUID, key UUID, signature UUID);
 CREATE TABLE calls (clock INT, called_us BIGINT, number UBIGINT, body UUID);

@@ -9,7 +9,7 @@ from blake3 import blake3
 
 U16, U32, U64 = (struct.Struct(form).pack for form in ("<H", "<I", "<Q"))
 DENOMINATIONS = 40
-CONFLICTS = range(201, 205)
+CONFLICTS = range(201, 206)
 
 # The size of what follows each case of a notice.
 NOTICE_BYTES = 33, 36, 32, 32, 1, 1, 32, 33

@@ -36,29 +36,46 @@ async def enact(s: Stage, *options: object) -> None:
     s.ok(60, "an amendment takes just t approvals", is_in_force == [False] * (T - 2) + [True], said)
 
 
+def read_change(r: Reader) -> bytes:
+    def line() -> None:
+        r.take(r.int(4))
+
+    start, kind = r.at, r.int(1)
+    r.take({0: 1, 5: 16, 6: 1, 7: 8, 8: 8, 9: 40}.get(kind, 0))
+    for _ in range(3 if kind == 0 else kind <= 4):
+        line()
+    if kind == 4:
+        r.opt(line)
+    if kind == 6:
+        r.vec(lambda: (r.take(96), r.rows(96)))
+        r.take(8)
+    return bytes(r.data[start : r.at])
+
+
+async def link(s: Stage, port: int, ids: list[bytes]) -> list[bytes]:
+    """The changes of any link after `ids`. It is verified, and its id is added."""
+    status, page, _ = await http(port, f"/amendments/{len(ids)}")
+    if status != 200:
+        return []
+    r = Reader(page)
+    previous, changes = r.take(32), list(r.vec(lambda: read_change(r)))
+    id = H("amendment", page[: r.at])
+    signers = [
+        row[0]
+        for row in r.rows(65)
+        if signed(s.mint.ids[row[0]], H("endorsement", s.mint.id, id), row[1:])
+    ]
+    is_sound = previous == ids[-1] and signers == sorted(set(signers)) and len(signers) >= T
+    s.ok(60, "a link extends the chain, with t endorsements", is_sound, port, len(ids))
+    ids.append(id)
+    return changes
+
+
 async def chain(s: Stage, port: int) -> list[str]:
-    """The ids of the amendments that this server shows. Each link is verified."""
+    """The ids of the amendments that this server shows."""
     ids = [s.mint.id]
-    while (page := await http(port, f"/amendments/{len(ids)}"))[0] == 200:
-        r = Reader(page[1])
-        previous = r.take(32)
-        for _ in range(r.int(4)):
-            kind = r.int(1)
-            r.take(kind == 0)
-            for _ in range(3 if kind == 0 else 1):
-                r.take(r.int(4))
-            if kind == 4 and r.int(1):
-                r.take(r.int(4))
-        id = H("amendment", page[1][: r.at])
-        rows = r.rows(65)
-        signers = [
-            row[0]
-            for row in rows
-            if signed(s.mint.ids[row[0]], H("endorsement", s.mint.id, id), row[1:])
-        ]
-        is_sound = previous == ids[-1] and signers == sorted(set(signers)) and len(signers) >= T
-        s.ok(60, "a link extends the chain, with t endorsements", is_sound, port, len(ids))
-        ids.append(id)
+    while await link(s, port, ids):
+        pass
     return [id.hex() for id in ids[1:]]
 
 

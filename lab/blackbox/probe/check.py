@@ -777,6 +777,7 @@ def main(folder):
     global FACTS
     FACTS = Facts(folder)
     ok = judge(FACTS)
+    ok.requests = len(FACTS.requests)
     if FACTS.halted:
         return ok
     with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:

@@ -165,6 +165,7 @@ async def copies_of_one_wallet(s):
                 error,
             )
     s.note(f"exit statuses: {sorted(Counter((c[0], c[2]) for c in family.commands).items())}")
+    s.ok.requests += len(family.commands)
 
     for w in (0, SHOP):
         if left := (await family.surely(w, "check"))["balance"]["spendable"]:

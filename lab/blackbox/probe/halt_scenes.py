@@ -1,4 +1,4 @@
-"""A mint that has lost history, and the way back, as "Lost history" of docs/operating.md has it."""
+"""A mint that has lost history, and the way back, as "Lost history" of docs/recovery.md has it."""
 
 import asyncio
 import glob
@@ -62,7 +62,7 @@ async def all_halt(s, what):
     return s.ok(33, "guardians halt on a receipt that they lack", await s.until(halted, 45), what)
 
 
-async def way_back(s, what, restored=EVERYONE, empty=()):
+def start_true_folders(s, restored=EVERYONE, empty=()) -> None:
     s.rig.kill(*EVERYONE)
     for g in restored:
         shutil.rmtree(s.rig.data(g))
@@ -70,6 +70,10 @@ async def way_back(s, what, restored=EVERYONE, empty=()):
     for g in empty:
         shutil.rmtree(s.rig.data(g))
     s.rig.start(*EVERYONE)
+
+
+async def way_back(s, what, restored=EVERYONE, empty=()):
+    start_true_folders(s, restored, empty)
     stuck = {g: s.rig.last_words(g)[-1][-200:] for g in await s.rig.unready(within=60)}
     if not s.ok(33, "with the true folders back, all go live", not stuck, what, stuck):
         return False
@@ -117,9 +121,8 @@ async def halt_on_a_payout(s):
     await way_back(s, what)
 
 
-@scene()
-async def halt_on_a_members_receipt(s):
-    """All seven go back to backups, and only a member's wallet knows better."""
+async def show_a_lost_receipt(s, open_s: int = 0):
+    """All go back to backups, and are open for so long. Returns the wallet that knew better."""
     await back_up(s)
     wallet = await joined(s, "member", 1000)
     await s.traffic(1, 10)
@@ -128,14 +131,22 @@ async def halt_on_a_members_receipt(s):
     await witnesses_forget(s)
     restore(s)
     await s.rig.unready(within=20)
+    await sleep(open_s)
     (deposit,) = (op for op in (await wallet("history"))["operations"] if op["kind"] == "deposit")
     with open(f"{s.rig.folder}/receipt.hex", "w") as out:
         print(deposit["receipts"][0]["bytes"], file=out)
     await s.run_command("proof", "show", "receipt.hex", "--federation", "federation.json")
+    return wallet
+
+
+@scene()
+async def halt_on_a_members_receipt(s):
+    """All seven go back to backups, and only a member's wallet knows better."""
+    wallet = await show_a_lost_receipt(s)
     if await all_halt(s, what := "a member's receipt"):
         await s.denies_nothing(33, what, 5)
-        await way_back(s, what, empty=s.some(F))
-        s.ok(51, "a wallet keeps its money through a halt", await wallet.spendable() == 1000)
+        if await way_back(s, what, empty=s.some(F)):
+            s.ok(51, "a wallet keeps its money through a halt", await wallet.spendable() == 1000)
 
 
 async def some_from_backups(s, count):

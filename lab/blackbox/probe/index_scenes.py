@@ -7,6 +7,7 @@ import shutil
 from asyncio import sleep
 from collections.abc import Iterator
 
+from disk import PAGE
 from disk_scenes import flip
 from power_scenes import cut_power, plug_in, power_scene
 from py_arkworks_bls12381 import G1Point
@@ -58,6 +59,11 @@ def index_files(s: Stage, g: int) -> list[str]:
     return list(s.files(f"{s.rig.data(g)}/index"))
 
 
+async def ask_apart(s: Stage, g: int, notes: list[Note]) -> tuple[int, int] | None:
+    """Asks on a thread of its own: making requests blocks our loop, and would use up the time."""
+    return await asyncio.to_thread(asyncio.run, s.ask(g, notes))
+
+
 async def answers_hold(s: Stage, what: str) -> bool:
     stuck = {g: s.rig.last_words(g)[-1][-200:] for g in await s.rig.unready()}
     if not s.ok(31, "harm to the index keeps no guardian closed", not stuck, what, stuck):
@@ -68,7 +74,7 @@ async def answers_hold(s: Stage, what: str) -> bool:
     async def ask_about_all(g: int) -> None:
         for start in range(0, SAMPLE + 256, 256):
             notes = (spent + unspent)[start : start + 256]
-            reading = await s.until(lambda notes=notes: s.ask(g, notes), 30)
+            reading = await s.until(lambda notes=notes: ask_apart(s, g, notes), 30)
             is_right = reading and reading[1] == 256 * (start == SAMPLE)
             s.ok(28, "harm to the index changes no reading", is_right, what, g, reading)
 
@@ -148,3 +154,47 @@ async def index_on_disk(s: Stage) -> None:
     s.nothing_exited(31, "harm to the index")
     for port in s.ports[:N]:
         s.ok(29, "harm to the index convicts nobody", await get_json(port + 2, "/proofs") == [])
+
+
+def harm_pages(s: Stage, path: str, how: str) -> None:
+    """Unlike a flipped bit, each of these leaves pages that are sound or blank by themselves."""
+    with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+        if (pages := os.fstat(file.fileno()).st_size // PAGE) < 3:
+            return
+        source, target = (PAGE * it for it in s.random.sample(range(1, pages), 2))
+        if how == "cut at a page":
+            file.truncate(target)
+        else:
+            page = os.pread(file.fileno(), PAGE, source) if how == "misplaced" else bytes(PAGE)
+            os.pwrite(file.fileno(), page, target)
+
+
+@power_scene(
+    epochs=dict(blocks_max=16, segment_entries_min=8192),
+    notes=1024,
+    before=little_memory,
+    limit=900,
+)
+async def index_harmed_under_load(s: Stage) -> None:
+    """While the ledger grows and its index is merged, pages of it are misplaced, blanked and cut
+    off at all seven. Afterwards every spent note is asked about."""
+    with growing(s, [s.live[start : start + 256] for start in range(0, 1024, 256)]):
+        for how in ("misplaced", "blank", "cut at a page"):
+            while not all(len(index_files(s, g)) >= 16 for g in EVERYONE):
+                await sleep(0.5)
+            for path in (it for g in EVERYONE for it in index_files(s, g)):
+                harm_pages(s, path, how)
+            goal = len(s.spent) + 30_000
+            has_grown = await s.until(lambda goal=goal: sleep(0, len(s.spent) >= goal), 180)
+            s.ok(96, "members are served while the index is harmed", has_grown, how)
+    spent = s.spent[:-2048]
+
+    async def ask_about_all(g: int) -> None:
+        for start in range(256 * g, len(spent), 256 * N):
+            reading = await s.until(lambda at=start: s.ask(g, spent[at : at + 256]), 60)
+            s.ok(96, "harm to the index hides no spent note", reading and not reading[1], reading)
+
+    await asyncio.gather(*map(ask_about_all, EVERYONE))
+    await answers_hold(s, "harm under load")
+    s.note(f"{len(spent)} spent notes, in at most {max(s.usage(g)[0] for g in EVERYONE)} MB")
+    s.nothing_exited(96, "harm to the index under load")

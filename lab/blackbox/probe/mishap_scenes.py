@@ -12,7 +12,7 @@ from signal import SIGCONT, SIGSTOP
 
 from rig import GATEWAYS, RESERVE, local, wire_port
 from stage import EVERYONE, TINY, scene
-from wire import ACCEPTED, H, N, T, get_json, http, opt, root, u8, u32, u64, unhex, vec
+from wire import ACCEPTED, H, N, T, get_json, http, now, opt, root, u8, u32, u64, unhex, vec
 
 
 async def leader(s, asked):
@@ -305,12 +305,23 @@ async def stuffing_leader(s):
     which is three times what a lane holds."""
     before = {g: s.usage(g)[0] for g in s.honest}
 
-    async def all_laid():
-        await s.timed(5)  # Lures ride on heartbeats, which a quiet mint lacks.
-        return s.deeds(s.bad, "stuff")["lured"] > 12 * len(s.honest)
+    async def all_laid_in_one_term(earlier):
+        """A new term empties the lanes, so the lures of earlier terms do not count."""
+        deadline = now() + 480
+        while s.deeds(s.bad, "stuff")["lured"] - earlier <= 12 * len(s.honest):
+            assert now() < deadline, "the cheat has laid too few lures"
+            await sleep(0.25)
+            await s.timed(5)  # Lures ride on heartbeats, which a quiet mint lacks.
+            if await leader(s, s.honest[0]) in s.honest:
+                return False
+        return True
 
     await lures(s, "stuff")
-    assert await s.until(all_laid, 480), "the cheat has laid too few lures"
+    earlier = 0
+    while not await all_laid_in_one_term(earlier):
+        s.note("the cheat lost its term, and began again")
+        await cheat_leads(s)
+        earlier = s.deeds(s.bad, "stuff")["lured"]
     grown = {g: s.usage(g)[0] - before[g] for g in s.honest}
     s.note(f"the honest grew by {sorted(grown.values())} MB")
     assert max(grown.values()) >= 32, "the junk has filled no lane"

@@ -1,5 +1,6 @@
 """A mint with nothing to order makes no views, so nothing here may lean on traffic."""
 
+import os
 import shutil
 import signal
 from asyncio import sleep
@@ -61,3 +62,20 @@ async def absences_in_a_quiet_mint(s: Stage) -> None:
     for g in EVERYONE:
         await has_whole_ledger(s, g, "a quorum is back")
     await s.serves(32, "service returns to a quiet mint")
+
+
+@scene()
+async def idle_mint(s: Stage) -> None:
+    """After some traffic, nobody asks for anything."""
+
+    def written(g: int) -> dict[str, int]:
+        return {path: os.stat(path).st_mtime_ns for path in s.files(s.rig.data(g))}
+
+    await s.traffic(2)
+    await sleep(3 * QUIET_AFTER_S)
+    before = [written(g) for g in EVERYONE]
+    await sleep(10)
+    for g in EVERYONE:
+        changed = [path for path, _ in written(g).items() - before[g].items()]
+        s.ok(97, "an idle guardian writes nothing", not changed, g, changed[:3])
+    await s.serves(97, "an idle mint wakes for a request")

@@ -1,4 +1,4 @@
-"""The gate, the signed restart and the pinned reserve, by the steps of docs/operating.md."""
+"""The gate, the signed restart and the pinned reserve, by the steps of docs/recovery.md."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,16 @@ import re
 import shutil
 from asyncio import sleep
 
-from halt_scenes import back_up, gateways_forget, redeem, restore, way_back
+from halt_scenes import (
+    all_halt,
+    back_up,
+    gateways_forget,
+    redeem,
+    restore,
+    show_a_lost_receipt,
+    start_true_folders,
+    way_back,
+)
 from rig import RESERVE, local
 from stage import EVERYONE, TINY, scene
 from wallet_scenes import Wallet, joined
@@ -164,6 +173,21 @@ async def restart_without_history(s):
     s.rig.start(g)
     if await approve(s, s.some(T), "seal", 0) and await approve(s, s.some(T), "restart", 0):
         await is_sound(s, what)
+
+
+@scene()
+async def halt_after_reopening(s) -> None:
+    """All go back to backups, and have been open for 4 s when a receipt halts them. The reserve
+    then has rows of their history, so the true folders need a signed restart."""
+    wallet = await show_a_lost_receipt(s, open_s=4)
+    if not await all_halt(s, what := "rows of the backups"):
+        return
+    start_true_folders(s)
+    for words in (["seal", 0], ["restart", 0, "--accept-loss"]):
+        if not await approve(s, s.some(T), *words):
+            return
+    if await is_sound(s, what):
+        s.ok(51, "a wallet keeps its money through a halt", await wallet.spendable() == 1000)
 
 
 @scene(epochs=TINY, limit=600)

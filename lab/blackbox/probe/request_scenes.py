@@ -14,10 +14,14 @@ NOTE_BYTES = 8 + 1 + 32 + 48
 PRICE = 1250
 
 
+def decode(code: str) -> bytes:
+    """The value in a text form, without its version."""
+    bits = "".join(f"{ALPHABET.index(it):05b}" for it in code.rsplit("1", 1)[1][:-6])
+    return bytes(int(bits[at : at + 8], 2) for at in range(8, len(bits) - 7, 8))
+
+
 def notes_of(token: str) -> list[bytes]:
-    bits = "".join(f"{ALPHABET.index(it):05b}" for it in token.rsplit("1", 1)[1][:-6])
-    data = bytes(int(bits[at : at + 8], 2) for at in range(0, len(bits) - 7, 8))
-    return list(Reader(data[33:]).rows(NOTE_BYTES))
+    return list(Reader(decode(token)[32:]).rows(NOTE_BYTES))
 
 
 class Shop:
@@ -82,6 +86,9 @@ async def dishonest_shops(s: Stage) -> None:
         if ending == (3,) and answer in ("falsely paid", "nothing", "pending"):
             shop.conduct[request] = ["all", "paid"]
             await payer("check")
+        elif paid["code"] == 722:  # The refusal came too late for `pay`, so `check` reports it.
+            late = await payer("check")
+            s.ok(52, "`check` tells of a shop that took notes", late["code"] == 201, what, late)
         if shop.conduct[request][1] == "paid":
             proof = (await payer("proof", again["operation"]["number"])).get("proof", "none")
             holds = not (await shop.till("proof", proof))["exit"]

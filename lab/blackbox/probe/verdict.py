@@ -38,7 +38,7 @@ TITLES = dict(
             "old or empty disks",
             "damaged or missing files",
             "service returns unaided",
-            "beyond f disks it halts, and keeps what is left",
+            "beyond f lost disks it closes, and keeps the rest",
             "a failed write stops it cleanly",
             "the key file is the whole backup",
             "logs are pruned",
@@ -66,6 +66,46 @@ TITLES = dict(
             "the wallet's folder",
             "the web wallet",
             "the documents are enough, and true",
+            "the quarantine",
+            "an overdraft closes its keyset",
+            "lost history halts the mint",
+            "no checkpoint, no growth",
+            "peers are policed",
+            "a forged note takes t",
+            "fewer than t learn no key",
+            "the reserve's folder",
+            "the gate",
+            "a signed restart",
+            "the pin",
+            "the keeper's entries",
+            "restore notices",
+            "a copy of a wallet pays nobody",
+            "a payment with a key is made once",
+            "wages",
+            "a request in person is final offline",
+            "a request is paid once, with a proof",
+            "the wallet is discreet",
+            "text and amounts as people give them",
+            "at the shop, a token pays one order",
+            "the shop's calls are safe to repeat",
+            "the shop's events",
+            "the shop's keys",
+            "amendments",
+            "rotation",
+            "a retired keyset",
+            "changing and paying out fees",
+            "moving and winding down",
+            "workers may fail",
+            "only listed workers",
+            "QUIC, and the way back",
+            "strangers' datagrams",
+            "a full link is overload",
+            "memory",
+            "a damaged index",
+            "an idle mint is silent",
+            "the upgrade",
+            "certificates and proxies",
+            "gateways: listed, and with a bad disk",
         ],
         1,
     )
@@ -73,20 +113,51 @@ TITLES = dict(
 OUT_OF_REACH = {
     18: "needs peak load",
     19: "needs separate machines",
-    20: "by inspection",
+    20: "needs inspection",
     59: "needs a browser",
+    66: "needs cheats that vouch for each other",
+    67: "needs a cheating dealer",
+    94: "needs peak load",
+    98: "needs the released program's data",
+    100: "needs peak load",
+}
+# Every rule of these scenes also counts for the promise that the whole scene is about.
+SUBJECTS = {
+    63: ("halt_and_back", "halt_on_a_payout", "halt_on_a_members_receipt"),
+    64: ("pause_and_return",),
+    69: (
+        *("backups_under_load", "starts_without_reserve", "all_disks_lost", "first_start_empty"),
+        *("three_from_backups", "five_from_backups", "six_from_backups", "all_from_backups"),
+        *("all_from_backups_unseen", "all_from_backups_rebooted"),
+    ),
+    70: ("signed_restarts", "restart_without_history", "restart_with_a_loss"),
+    71: ("reserve_from_a_backup",),
+    74: ("copies_of_one_wallet", "copies_across_rotations"),
+    78: ("dishonest_shops",),
+    85: ("rival_amendments", "false_ballots"),
+    86: ("rotations_amid_kills", "rotations_past_cheats", "rotations_without_power"),
+    89: ("guardians_move", "reserve_moves_and_mint_ends"),
+    90: ("workers_fail", "rotations_past_cheats"),
+    92: ("lossy_links",),
+    93: ("junk_datagrams",),
+    95: ("index_on_disk", "index_harmed_under_load"),
+    96: ("index_on_disk", "index_harmed_under_load"),
+    97: ("absences_in_a_quiet_mint",),
 }
 NEED_POWER_CUTS = (3, 32, 47, 51)
 IN_PART = {
-    11: "no matcher of amounts or times",
-    13: "only the cheats that the binary offers",
+    11: "amounts and times are not matched",
+    13: "only the cheats of `harbormint-lab`",
     14: "not at full size or rate",
     17: "not at full size",
     36: "not up to the 2 GiB that a cheat can make others keep",
-    39: "of a cheat's junk, only lures are sent until memory levels off",
+    39: "of a cheat's junk, only decoy proposals are sent until memory levels off",
     45: "no cheating founder",
-    49: "from one address",
+    49: "all redemptions come from one address",
     60: "only the protocol and some commands",
+    86: "no cheating dealer",
+    92: "not at a high rate",
+    95: "right answers with the least memory, but no bound on it",
 }
 
 
@@ -100,6 +171,8 @@ class Verdict:
         # The probe's own: something did not run to its end, or a doctored record passed.
         self.troubles = []
         self.unchecked = []  # scenes that this machine cannot play
+        self.requests = 0  # to the mint or a shop, and wallets' commands
+        self.requests_for = Counter()  # those of the parts that judge each promise
 
     def __call__(self, promise, rule, kept, *detail):
         self.counts[promise, rule] += 1
@@ -118,18 +191,35 @@ class Verdict:
         return not self.broken and not self.troubles
 
     def add(self, name, other):
+        subjects = {promise for promise, names in SUBJECTS.items() if name in names}
+        for subject in subjects:
+            for promise, rule in [key for key in other.counts if key[0] != subject]:
+                self.counts[subject, rule] += other.counts[promise, rule]
+                for case in other.broken.get((promise, rule), []):
+                    self.broken[subject, rule].append([name, *case])
+        for promise in subjects | {promise for promise, _ in other.counts}:
+            self.requests_for[promise] += other.requests
+        self.requests += other.requests
         self.counts.update(other.counts)
         for key, cases in other.broken.items():
             self.broken[key] += [[name, *case] for case in cases]
         self.troubles += [f"{name}: {trouble}" for trouble in other.troubles]
         self.unchecked += [f"{name}: {why}" for why in other.unchecked]
 
+    def summary(self):
+        """{promise: [its cases, the broken ones]}"""
+        found = defaultdict(lambda: [0, 0])
+        for key, count in sorted(self.counts.items()):
+            found[key[0]][0] += count
+            found[key[0]][1] += len(self.broken.get(key, []))
+        return dict(found)
+
     def show(self, only_broken=False):
         for key, count in sorted(self.counts.items()):
             cases = self.broken.get(key)
             if cases or not only_broken:
                 print(
-                    f"P{key[0]:<3}{key[1]:<88}{count:>9}  "
+                    f"P{key[0]:<4}{key[1]:<88}{count:>9}  "
                     f"{f'BROKEN {len(cases)}x' if cases else 'kept'}"
                 )
             examples = {}  # of a whole run, one for each part and situation
@@ -145,10 +235,10 @@ class Verdict:
             print("NOT CHECKED", why)
 
     def table(self):
-        print(f"{'promise':<55}{'result':<13}cases")
+        print(f"{'promise':<55}{'result':<13}{'requests':<10}cases")
+        summary = self.summary()
         for promise, title in TITLES.items():
-            cases = sum(count for key, count in self.counts.items() if key[0] == promise)
-            broken = sum(len(some) for key, some in self.broken.items() if key[0] == promise)
+            cases, broken = summary.get(promise, (0, 0))
             result = "BROKEN" if broken else "kept" if cases else "not checked"
             remark = (
                 f"in part: {IN_PART[promise]}"
@@ -162,4 +252,5 @@ class Verdict:
             ):
                 remark = "in part: no real power cut"
             count = f"{broken} of {cases}" if broken else cases or ""
-            print(f"P{promise:<3} {title:<50}{result:<13}{count:<16}{remark}".rstrip())
+            sent = self.requests_for[promise] or ""
+            print(f"P{promise:<3} {title:<50}{result:<13}{sent:<10}{count:<16}{remark}".rstrip())

@@ -1,4 +1,4 @@
-"""Workers, as "A worker" of docs/operating.md has them."""
+"""Workers, as "A worker" of docs/servers.md has them."""
 
 import asyncio
 import os
@@ -9,6 +9,12 @@ from asyncio import sleep
 from rig import GATEWAYS
 from stage import EVERYONE, NEVER, TINY, Stage, scene
 from wire import BROKEN, Key, N, Reader, Session, get_json, text, u8, u32, u64, vec
+
+
+def worker_key(s: Stage, name: str) -> str:
+    """The public key that this worker has logged, or "" if it has not yet."""
+    with open(f"{s.rig.folder}/{name}.log") as log:
+        return "".join(re.findall(r"\b[0-9a-f]{64}\b", log.read())[:1])
 
 
 def list_workers(s: Stage, g: int, keys: list[str]) -> None:
@@ -53,13 +59,12 @@ async def workers_fail(s: Stage) -> None:
     names = [f"worker{g}-{i}" for g in EVERYONE for i in "ab"]
     s.rig.start(*names)
     await sleep(3)
-    s.ok(46, "a worker that is not listed is given no work", await have_workers(s, 0))
+    s.ok(91, "a worker that is not listed is given no work", await have_workers(s, 0))
     rogue = Key()
     for g in EVERYONE:
-        logs = [open(f"{s.rig.folder}/worker{g}-{i}.log").read() for i in "ab"]
-        keys = [re.findall(r"\b[0-9a-f]{64}\b", log)[0] for log in logs]
+        keys = [worker_key(s, f"worker{g}-{i}") for i in "ab"]
         list_workers(s, g, [*keys, rogue.public.hex()])
-    s.ok(60, "a worker that is listed joins", await have_workers(s, 2))
+    s.ok(91, "a worker that is listed joins", await have_workers(s, 2))
 
     traffic = s.background(s.traffic(30, 30, within=20))
     while not traffic.done():
@@ -79,7 +84,7 @@ async def workers_fail(s: Stage) -> None:
     s.ok(32, "workers come back unaided", await have_workers(s, 2))
     for g in EVERYONE:
         list_workers(s, g, [])
-    s.ok(46, "taking a key off the list ends its links", await have_workers(s, 0))
+    s.ok(91, "taking a key off the list ends its links", await have_workers(s, 0))
     await s.serves(13, "members are served once the workers are gone")
     await s.ledger_is_whole(3, "workers that fail")
     s.nothing_exited(13, "workers that fail")

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .mint import PATIENCE_S, Mint
+from .mint import PATIENCE_S, Mint, until
 
 FIXTURES = Path(__file__).parents[2] / "fixtures"
+SPENT = 201
 
 
 @dataclass
@@ -38,6 +39,22 @@ class Wallet:
         status, printed = self.attempt(*words, given=given)
         assert status == 0, f"{self.command[2]} {words[0]}: {printed}"
         return printed
+
+
+def finish(wallet: Wallet) -> None:
+    def is_finished() -> bool:
+        status, printed = wallet.attempt("check")
+        assert status in (0, 3), f"{wallet.command[2]}: {printed}"
+        return status == 0
+
+    until(f"{wallet.command[2]} has nothing pending", is_finished)
+
+
+def redeem_all(wallet: Wallet) -> int:
+    """Returns what the member then has at the reserve."""
+    wallet.attempt("redeem", wallet("balance")["balance"]["spendable"])
+    finish(wallet)
+    return int(until("the reserve answers", lambda: wallet("account")["amount"]))
 
 
 def bundle(web: Path, folder: Path) -> Path:

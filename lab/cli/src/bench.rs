@@ -78,6 +78,13 @@ pub struct Command {
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     generators: u8,
 
+    /// Have every guardian list every gateway, as operators can. The first release has no such list.
+    // Gain: a step from no load to the full rate is served from its first second. Off, since the
+    // workloads are harder without it. Turn it on to measure a mint that lists its gateways. See
+    // journal/one-rule-for-the-limit.md.
+    #[arg(long)]
+    list_gateways: bool,
+
     /// On real packets, let sockets ask for BBR, as root may on most systems.
     // Gain: shows what BBR is worth where UDP is blocked. Off, since an ordinary user cannot have
     // it. Turn it on with `--block-udp`. See journal/quic.md.
@@ -163,7 +170,7 @@ struct Machines {
     /// Add no delay, loss or limit from the workload, because the network has its own.
     // Gain: the delay is not paid twice (not measured). Off, since machines in one room have too
     // little of their own. Turn it on if the guardians are really far apart. It has no journal
-    // entry, but docs/benchmarks.md has its use.
+    // entry, but docs/benchmarking.md has its use.
     #[arg(long, requires = "parts")]
     real_network: bool,
 
@@ -308,6 +315,7 @@ impl Command {
             record: self.record.clone(),
             real_network: self.machines.real_network,
             outside_faults: self.machines.outside_faults,
+            lists_gateways: self.list_gateways,
             connections: self.connections,
         };
         Run::prepare(setup, machine)

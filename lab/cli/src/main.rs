@@ -1,10 +1,11 @@
 //! The command line of the lab: benchmarks, the history checker and guardians that cheat.
 
 mod bench;
+mod bench_core;
 mod cheat;
 mod verify_history;
 
-use std::process::ExitCode;
+use std::{env, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -13,6 +14,7 @@ use harbormint::{
     allocator::{self, Allocator},
     process,
 };
+use harbormint_testkit::{bench::Payments, local::companion};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -32,12 +34,15 @@ struct Options {
 #[derive(Subcommand)]
 enum Command {
     Bench(Box<bench::Command>),
+    BenchCore(bench_core::Command),
     BenchMerge(bench::Merge),
+    BenchPayments(Payments),
     VerifyHistory(verify_history::Command),
     Cheat(Box<cheat::Command>),
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages(false);
     allocator::keep_freed_memory();
     if let Err(error) = run() {
         process::report(&error);
@@ -54,7 +59,11 @@ fn run() -> Result<()> {
     process::prepare(tethered);
     match command {
         Command::Bench(command) => command.run(),
+        Command::BenchCore(command) => command.run(),
         Command::BenchMerge(command) => command.run(),
+        Command::BenchPayments(command) => {
+            command.run(&companion(&env::current_exe()?, "harbormint")?)
+        }
         Command::VerifyHistory(command) => command.run(),
         Command::Cheat(command) => command.run(),
     }

@@ -161,6 +161,8 @@ fn assert_alerts_name_real_metrics(metrics: &str) {
         "histogram_quantile",
         "predict_linear",
         "node_filesystem_avail_bytes",
+        // Only a server with a certificate has it.
+        "harbormint_tls_expiry_timestamp_seconds",
         "turned_away",
         "no_payout_room",
         "not_live",

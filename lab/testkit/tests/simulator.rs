@@ -53,7 +53,7 @@ fn two_twins_and_a_partition_cannot_fork_the_ledger() {
 
 #[test]
 fn f_forgers_cannot_vouch_their_notes_in() {
-    endure(Ordeal::Forgers, 2..4, "attack: ForgedBatches false_voucher");
+    endure(Ordeal::Forgers, 2..4, "attack: ForgedBatches false_attestation");
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn hoarded_endorsements_strand_nobody_while_guardians_come_and_go() {
 
 #[test]
 fn fees_neither_make_nor_lose_money() {
-    endure(Ordeal::Fees, 0..4, "errand: Redeem");
+    endure(Ordeal::Fees, 0..4, "action: Redeem");
 }
 
 #[test]
@@ -142,4 +142,9 @@ fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
     let sweep = sweep(ordeal, seeds, NZUsize!(2), |_, _| ());
     assert!(sweep.failures.is_empty(), "{:#?}\n{sweep}", sweep.failures);
     assert!(sweep.reached.keys().any(|(_, reached)| reached == line), "{sweep}");
+}
+
+#[test]
+fn keys_are_rotated_amid_any_faults() {
+    endure(Ordeal::Rotations, 0..4, "signing in a later keyset");
 }

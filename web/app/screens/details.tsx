@@ -97,6 +97,7 @@ function Details({ wallet, operation }: Props & { operation: Operation }) {
       )}
       {status === "offered" && <Offer wallet={wallet} restore={operation} />}
       {token && <Copy label="Token" text={token} />}
+      {token && wallet.mint.hasRotated && <MintUpdate wallet={wallet} />}
       {token && !isUndelivered && (
         <Form task={checking} action="See if it is collected" isMinor onSubmit={check}>
           {isStillThere && <small class="centred">{unspentWording(operation)}</small>}
@@ -139,6 +140,25 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
         <small>Until you move it, it stays on the device that had it.</small>
       </Form>
     </section>
+  );
+}
+
+/** It is long, so it is made only when it is asked for. */
+function MintUpdate({ wallet }: { wallet: Wallet }) {
+  const [text, setText] = useState<string>();
+  return (
+    <details
+      class="card"
+      onToggle={(event) => setText(event.currentTarget.open ? wallet.mintUpdate() : undefined)}
+    >
+      <summary>Mint update</summary>
+      <p class="quiet">
+        The mint has new keys. A payee who has been offline since then needs this before the
+        payment. It holds no money, and is quicker to paste than to scan.
+      </p>
+      {text && <Qr text={text} />}
+      {text && <Copy label="Mint update" text={text} />}
+    </details>
   );
 }
 

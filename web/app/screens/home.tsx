@@ -1,12 +1,5 @@
 import { useState } from "preact/hooks";
-import {
-  cashedOut,
-  Code,
-  Problem,
-  worth,
-  type Operation,
-  type WindDown,
-} from "../../core/index.ts";
+import { cashedOut, isSilence, worth, type Operation, type WindDown } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useLoaded } from "../hooks.ts";
 import { Copy, Headline, Icon, Offline } from "../parts/layout.tsx";
@@ -68,6 +61,7 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
       {trouble instanceof Error && !isSilence(trouble) && (
         <p class="notice bad">{trouble.message} What is waiting goes on once it can.</p>
       )}
+      {props.blocked && <p class="notice bad">{props.blocked}</p>}
       {isOnline && isMintSilent && (
         <p class="notice wait">
           The mint is not answering. Nothing is lost, and the wallet keeps trying.
@@ -119,15 +113,13 @@ export function Closing({ windDown: { notice, successor } }: { windDown: WindDow
   );
 }
 
-/** The history shows what waits for an answer. */
-function isSilence(error: Error): boolean {
-  return error instanceof Problem && error.code === Code.noAnswer;
-}
-
 /** Says why money is missing, until the member does something else. */
 export function News({ operations }: Pick<Props, "operations">) {
   // The locked payments that a restore finds come after it.
-  const last = operations.findLast((it) => isWorthShowing(it) && !(it.kind === "lock" && it.known));
+  const lines = operations.filter((it) => isWorthShowing(it) && !(it.kind === "lock" && it.known));
+  // So does a payment that finds notes spent by a copy, and is then made from the rest.
+  const isPaidFromRest = lines.at(-1)?.kind === "send" && lines.at(-2)?.isByRestore === false;
+  const last = lines.at(isPaidFromRest ? -2 : -1);
   if (!last) return null;
   const { explanation, warning } = wordingOf(last);
   if (last.kind === "overtaken" || last.kind === "gone")

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
+import { Code, findAll, Problem, Repeated, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { CodeField } from "../parts/fields.tsx";
 import { Copy, Screen } from "../parts/layout.tsx";
@@ -30,6 +30,7 @@ export function Receive({ wallet }: Props) {
 /** With a `request`, the token is held against that. */
 export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request?: string }) {
   const [token, setToken] = useState("");
+  const [isUpdated, setIsUpdated] = useState(false);
   const [review, recovery] = [useReview(), useReview()];
   const { task } = review;
   const show = (by: Review, { number }: Operation) => by.task.go(`history/${number}`, "replace");
@@ -38,7 +39,19 @@ export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request
     const quote = await wallet.quoteToken(text);
     return { title: `Receive ${figure(quote.amount)}?`, facts: gains(quote), yes: "Receive it" };
   };
-  const receive = async (text: string): Promise<Proposal> => ({
+  const receive = async (text: string): Promise<Proposal> => {
+    setIsUpdated(false);
+    const hasToken = findAll(text, "hmtoken", "hmlocked").length > 0;
+    if (hasToken || findAll(text, "hmupdate").length === 0) return take(text);
+    return {
+      async carryOut() {
+        await wallet.takeUpdate(text);
+        setToken("");
+        setIsUpdated(true);
+      },
+    };
+  };
+  const take = async (text: string): Promise<Proposal> => ({
     question: await question(text),
     async carryOut() {
       const operation = await wallet.accept(text, request);
@@ -59,6 +72,11 @@ export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request
   return (
     <>
       <ReviewedForm review={review} action="Receive" propose={() => receive(token)}>
+        {isUpdated && (
+          <p class="notice good" role="status">
+            The wallet has the mint update. Now scan or paste the payment.
+          </p>
+        )}
         <CodeField
           label="The payer's token"
           placeholder="Paste it here, or scan it"

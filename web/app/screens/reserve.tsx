@@ -15,7 +15,7 @@ import { Closing } from "./home.tsx";
 const PLAY_MONEY = 10_000n;
 const RESERVE_PAUSE_MS = 2000;
 
-export function Deposit({ wallet, operations, windDown }: Props) {
+export function Deposit({ wallet, operations, windDown, blocked }: Props) {
   const [typed, setTyped] = useState("");
   const review = useReview();
   const deposit = async (): Promise<Proposal> => {
@@ -35,6 +35,7 @@ export function Deposit({ wallet, operations, windDown }: Props) {
   };
   return (
     <Screen title="Deposit">
+      {blocked && <p class="notice bad">{blocked}</p>}
       {windDown && <Closing windDown={windDown} />}
       <Account {...{ wallet, operations }} />
       {!review.question && <PlayMoney {...{ wallet, operations }} />}

@@ -9,7 +9,7 @@ import {
   READ_ITEMS_MAX,
   READS_AT_ONCE_MAX,
 } from "../limits.ts";
-import { Link, verifyLink, type Amendment } from "../protocol/amendments.ts";
+import { Link, verifyLink } from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Listing, Question, ReadKind } from "../protocol/readings.ts";
@@ -104,17 +104,18 @@ export class Gateways {
   }
 
   /** A gateway can withhold the next amendment, but not forge one. */
-  amendmentAfter(chain: Amendment[]): Promise<Amendment | undefined> {
-    const patienceMs = this.connection.patienceMs / IMPATIENCE;
+  nextLink(known?: "exists"): Promise<Link | undefined> {
+    const count = this.mint.chain.length;
+    const patienceMs = this.connection.patienceMs / (known ? 1 : IMPATIENCE);
     // Even a gateway that is cut off from the mint can say "none", so that earns it no place at the front.
     return ask({ ...this.connection, patienceMs }, [...this.urls], {
-      path: `/amendments/${chain.length + 1}`,
-      mayBeAbsent: true,
+      path: `/amendments/${count + 1}`,
+      mayBeAbsent: !known,
       verify: (bytes) => {
-        if (bytes.length === 0) return undefined;
+        if (bytes.length === 0 && !known) return undefined;
         const link = decode(Link, bytes);
-        verifyLink(this.mint, chain, link);
-        return link.amendment;
+        verifyLink(this.mint, count, link);
+        return link;
       },
     });
   }
@@ -168,6 +169,16 @@ export class Gateways {
       await this.#believeSince(since, "found", question, bytes);
       return this.crew.run("readFind", this.mint.roster, question, bytes);
     });
+  }
+
+  /** Of a tag that is known to be taken. Guardians that show none are behind. */
+  async recordOf(tag: Hex): Promise<Record> {
+    const [record] = await this.#read("/find", [tag], async (question, bytes) => {
+      const [found] = await this.crew.run("readFind", this.mint.roster, question, bytes);
+      believe(found, "some guardians are behind");
+      return [found];
+    });
+    return record!;
   }
 
   /** A tag that has no memo had none at the position `since`. */

@@ -3,6 +3,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
 import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
+import { whyBlocked } from "./routes.ts";
 
 export interface Connection {
   fetch: typeof fetch;
@@ -111,6 +112,8 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   } catch {
     const [delay] = delayed.values();
     if (delay) throw new Delay(delay);
+    const blocked = whyBlocked(call.party ?? "mint", urls);
+    if (blocked) throw new Problem(Code.noAnswer, `${blocked} No money has moved.`);
     const cause = connection.isOffline()
       ? "You are offline"
       : `The ${call.party ?? "mint"} is not answering`;

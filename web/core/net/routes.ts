@@ -21,6 +21,17 @@ export function checkUrl(url: string, party: "gateway" | "shop" = "gateway"): vo
   throw new Problem(Code.badRoute, message[party]);
 }
 
+/** What to tell the member if this is a page on HTTPS, whose browser will call none of a party's addresses. */
+export function whyBlocked(party: string, urls: string[]): string | undefined {
+  const isPlain = (url?: URL) =>
+    url?.protocol === "http:" &&
+    !LOOPBACK.test(url.hostname) &&
+    !/\.(onion|localhost)$/.test(url.hostname);
+  if (globalThis.location?.protocol !== "https:" || !urls.map(parse).every(isPlain))
+    return undefined;
+  return `The ${party}'s address ${urls[0]!.slice(0, 100)} is not encrypted, so the browser blocks it. Ask its operators for an https:// address.`;
+}
+
 /** Node's `fetch` passes over a proxy that the environment names, and would show the member's address. */
 export function checkProxy({ hasOwnFetch }: Pick<Connection, "hasOwnFetch">, url: string): void {
   const proxy = PROXY_VARIABLES.find((name) => globalThis.process?.env[name]);

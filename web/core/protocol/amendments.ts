@@ -1,11 +1,13 @@
 // The chain of changes that a mint's operators have signed. See `docs/amendments.md`.
 
 import { believe } from "../errors.ts";
-import { CHANGES_MAX, LINE_BYTES_MAX } from "../limits.ts";
-import { bytes32, list, oneOf, option, string, struct, u8, where } from "./borsh.ts";
+import { CHANGES_MAX, LINE_BYTES_MAX, NOTICE_S_MIN } from "../limits.ts";
+import { bytes32, list, oneOf, option, string, struct, u32, u8, where } from "./borsh.ts";
 import type { Hex, Value } from "./borsh.ts";
 import type { Federation } from "./federation.ts";
+import { Keyset, KeysetId, NoteFee } from "./keysets.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
+import { Payout } from "./statements.ts";
 
 const Line = where(
   string,
@@ -18,6 +20,15 @@ const Change = oneOf({
   addGateway: Line,
   removeGateway: Line,
   windDown: WindDown,
+  rotateKeys: struct({
+    noteFee: NoteFee,
+    noticeS: where(u32, (it) => it >= NOTICE_S_MIN),
+    overlapS: u32,
+  }),
+  announceKeyset: struct({ keyset: Keyset, noteFee: NoteFee }),
+  activateKeyset: KeysetId,
+  retireBefore: KeysetId,
+  payFees: where(Payout, ({ amount }) => amount > 0n),
 });
 const Amendment = struct({
   previous: bytes32,
@@ -49,11 +60,10 @@ export function endorsed(mint: Federation, amendment: Amendment): Hex {
   return hash("endorsement", bytes32.write(mint.id), bytes32.write(amendmentId(amendment)));
 }
 
-/** Throws unless the link comes next after the chain. */
-export function verifyLink(mint: Federation, chain: Amendment[], link: Link): void {
+/** Throws unless the link comes next after the first `count` of the chain. */
+export function verifyLink(mint: Federation, count: number, link: Link): void {
   const [{ amendment, endorsements }, { guardians }] = [link, mint.charter];
-  const last = chain.at(-1);
-  believe(amendment.previous === (last ? amendmentId(last) : mint.id), "it is of another chain");
+  believe(amendment.previous === idAfter(mint, count), "it is of another chain");
   believe(endorsements.length >= mint.t, "too few have endorsed it");
   const digest = endorsed(mint, amendment);
   for (const [i, { guardian, signature }] of endorsements.entries()) {
@@ -64,8 +74,33 @@ export function verifyLink(mint: Federation, chain: Amendment[], link: Link): vo
     );
     believe(isSigned(key, digest, signature), "an endorsement is forged");
   }
-  for (const { kind, value } of amendment.changes)
-    believe(kind !== "moveGuardian" || value.guardian < mint.n, "it moves a stranger");
+  // Another call may have taken this very link meanwhile, with its keys.
+  if (hasFollowed(mint, link)) return;
+  const isAlone = amendment.changes.length === 1;
+  for (const { kind, value } of amendment.changes) {
+    if (kind === "moveGuardian") believe(value.guardian < mint.n, "it moves a stranger");
+    if (kind === "announceKeyset")
+      believe(isAlone && mint.keysets.areNew(value.keyset), "it repeats a key");
+    if (kind === "activateKeyset" || kind === "retireBefore")
+      believe(isAlone && mint.keysets.has(value), "its keyset is unknown");
+  }
+}
+
+/** Adds a verified link, and returns true, unless the chain has moved past its place. */
+export function extend(mint: Federation, link: Link): boolean {
+  const { amendment } = link;
+  if (amendment.previous !== idAfter(mint, mint.chain.length)) return false;
+  mint.chain.push({ id: amendmentId(amendment), link });
+  for (const { kind, value } of amendment.changes) {
+    if (kind === "announceKeyset") mint.keysets.announce(value.keyset, value.noteFee);
+    if (kind === "activateKeyset") mint.keysets.activate(value);
+  }
+  return true;
+}
+
+export function hasFollowed(mint: Federation, { amendment }: Link): boolean {
+  const id = amendmentId(amendment);
+  return mint.chain.some((it) => it.id === id);
 }
 
 export function amended({ charter }: Federation, invited: string[], chain: Amendment[]): Amended {
@@ -75,7 +110,7 @@ export function amended({ charter }: Federation, invited: string[], chain: Amend
     if (kind === "moveGuardian") guardians[value.guardian] = value.url;
     else if (kind === "moveReserve") now.reserve = value;
     else if (kind === "windDown") now.windDown = value;
-    else {
+    else if (kind === "addGateway" || kind === "removeGateway") {
       const others = now.gateways.filter((url) => bare(url) !== bare(value));
       if (kind === "removeGateway") now.gateways = others;
       else if (others.length === now.gateways.length) now.gateways.push(value);
@@ -84,4 +119,5 @@ export function amended({ charter }: Federation, invited: string[], chain: Amend
   return now;
 }
 
+const idAfter = (mint: Federation, count: number) => mint.chain[count - 1]?.id ?? mint.id;
 const bare = (url: string) => url.replace(/\/+$/, "");

@@ -4,7 +4,7 @@ import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Hex } from "./borsh.ts";
-import { SUITE } from "./federation.ts";
+import { SUITE } from "./keysets.ts";
 
 /** A point of G1's subgroup, as plain data. Infinity is (0, 0). */
 export type Point = { x: bigint; y: bigint };

@@ -1,21 +1,13 @@
 // The federation file: the one thing that a wallet trusts, because its invite code pins it.
 
-import { Code, Problem } from "../errors.ts";
+import { CHARTER_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX } from "../limits.ts";
+import type { Link } from "./amendments.ts";
 import {
-  CHARTER_BYTES_MAX,
-  DENOMINATIONS,
-  GUARDIANS_MAX,
-  GUARDIANS_MIN,
-  MOVES_MAX,
-} from "../limits.ts";
-import {
-  bytes,
   bytes32,
   decodeJson,
   equal,
   isObject,
   list,
-  named,
   omittable,
   string,
   struct,
@@ -24,17 +16,10 @@ import {
   where,
 } from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
+import { Keyset, Keysets, NoteFee, repeatNoKey } from "./keysets.ts";
 import { hash } from "./signing.ts";
 import { Unit } from "./unit.ts";
 
-export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
-export const KeysetId = bytes(8);
-
-const G2 = bytes(96);
-const Keyset = struct({
-  suite: named(SUITE),
-  denominations: list(struct({ mint: G2, shares: list(G2) })),
-});
 const Epochs = struct({ blocks_max: u64, batch_bytes_max: u64, segment_entries_min: u64 });
 const Guardian = struct({
   name: string,
@@ -48,7 +33,7 @@ export const Charter = struct({
   guardians: list(Guardian),
   reserve: struct({ identity: bytes32, url: string }),
   epochs: Epochs,
-  note_fee: u64,
+  note_fee: NoteFee,
   unit: omittable(Unit),
 });
 export const FederationFile = where(
@@ -57,18 +42,12 @@ export const FederationFile = where(
     charter: Charter,
     keysets: list(Keyset),
   }),
-  ({ charter: { guardians, note_fee }, keysets }) => {
-    const mintKeys = keysets.flatMap(({ denominations }) => denominations.map(({ mint }) => mint));
-    return (
-      guardians.length >= GUARDIANS_MIN &&
-      guardians.length <= GUARDIANS_MAX &&
-      guardians.every(({ identity }, i) => identity > (guardians[i - 1]?.identity ?? "")) &&
-      note_fee <= 2n ** 32n &&
-      keysets.length > 0 &&
-      keysets.every(({ denominations }) => denominations.length === DENOMINATIONS) &&
-      new Set(mintKeys).size === mintKeys.length
-    );
-  },
+  ({ charter: { guardians }, keysets }) =>
+    guardians.length >= GUARDIANS_MIN &&
+    guardians.length <= GUARDIANS_MAX &&
+    guardians.every(({ identity }, i) => identity > (guardians[i - 1]?.identity ?? "")) &&
+    keysets.length > 0 &&
+    repeatNoKey(keysets),
 );
 export type FederationFile = Value<typeof FederationFile>;
 
@@ -106,16 +85,17 @@ export function pinnedBy(fingerprint: Hex, json: string): Federation | undefined
   }
 }
 
+/** The file, and the amendments that have been followed from it. Those grow while a wallet is open. */
 export class Federation {
   readonly charter: FederationFile["charter"];
   readonly id: Hex;
   readonly fingerprint: Hex;
-  /** The keyset in which new notes are asked for. */
-  readonly keyset: Hex;
+  readonly keysets = new Keysets();
+  /** Oldest first, each with its amendment's id. */
+  readonly chain: { id: Hex; link: Link }[] = [];
   readonly n: number;
   readonly f: number;
   readonly t: number;
-  readonly #keysets: Map<Hex, Value<typeof Keyset>>;
 
   constructor(readonly file: FederationFile) {
     const { charter, keysets } = file;
@@ -131,10 +111,7 @@ export class Federation {
       list(Keyset).write(keysets.slice(0, 1)),
       omittable(Unit).write(charter.unit),
     );
-    this.#keysets = new Map(
-      keysets.map((it) => [hash("keyset", Keyset.write(it)).slice(0, 16), it]),
-    );
-    this.keyset = [...this.#keysets.keys()].at(-1)!;
+    for (const it of keysets) this.keysets.activate(this.keysets.announce(it, charter.note_fee));
     this.n = charter.guardians.length;
     this.f = Math.floor((this.n - 1) / 3);
     this.t = this.n - this.f;
@@ -145,9 +122,14 @@ export class Federation {
     return { id, charter, n, f, t };
   }
 
-  /** What each new note costs. */
+  /** What each new note costs now. */
   get noteFee(): bigint {
-    return this.charter.note_fee;
+    return this.keysets.feeOf(this.keysets.active);
+  }
+
+  /** Whether it has announced keys that its file lacks. */
+  get hasRotated(): boolean {
+    return this.keysets.count > this.file.keysets.length;
   }
 
   /** A mint with none counts in plain whole numbers. */
@@ -158,11 +140,5 @@ export class Federation {
   /** Whether the other file is this one, addresses aside. */
   hasKeysOf(other: Federation): boolean {
     return this.id === other.id && equal(list(Keyset), this.file.keysets, other.file.keysets);
-  }
-
-  mintKey(keyset: Hex, denomination: number): Hex {
-    const key = this.#keysets.get(keyset)?.denominations[denomination]?.mint;
-    if (!key) throw new Problem(Code.unknownKeyset, "The mint has no such keys.");
-    return key;
   }
 }

@@ -4,6 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { SOUND_KEYS_MAX } from "../limits.ts";
 import { bytes, bytes32, struct, u8, where, type Hex, type Value } from "./borsh.ts";
 import { hash, message } from "./signing.ts";
 
@@ -57,11 +58,18 @@ function scalar(littleEndian: Uint8Array): bigint {
   return Fn.create(bytesToNumberLE(littleEndian));
 }
 
+/** The test takes milliseconds, and a payee is encoded for each of its notes and at each look at its request. */
+const soundKeys = new Set<Hex>();
+
 function isSoundKey(key: Hex): boolean {
+  if (soundKeys.has(key)) return true;
   try {
     const point = Point.fromHex(key);
-    return point.toHex() === key && point.isTorsionFree() && !point.is0();
+    if (point.toHex() !== key || !point.isTorsionFree() || point.is0()) return false;
   } catch {
     return false;
   }
+  if (soundKeys.size >= SOUND_KEYS_MAX) soundKeys.clear();
+  soundKeys.add(key);
+  return true;
 }

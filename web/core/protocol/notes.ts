@@ -8,7 +8,8 @@ import { Code, Problem } from "../errors.ts";
 import { DENOMINATIONS } from "../limits.ts";
 import { bytes, bytes32, struct, u8, where, type Hex, type Value } from "./borsh.ts";
 import { curve, type Point } from "./curve.ts";
-import { KeysetId, type Federation } from "./federation.ts";
+import type { Federation } from "./federation.ts";
+import { KeysetId } from "./keysets.ts";
 
 export const G1 = bytes(96);
 export const ShortG1 = bytes(48);
@@ -57,13 +58,23 @@ export const lengthen = (signature: Hex): Hex => toG1(point(signature));
 
 /** Throws unless the mint has signed every one of the notes. */
 export function verifyNotes(mint: Federation, notes: readonly Note[]): void {
-  verifySigned(
-    notes.map(({ keyset, denomination, serial, signature }) => ({
-      key: mint.mintKey(keyset, denomination),
-      signature: point(signature),
-      hashed: hashToG1(serial),
-    })),
-  );
+  verifyKeyed(keyed(mint, notes));
+}
+
+/** What it takes to verify the notes, as plain data. */
+export function keyed({ keysets }: Federation, notes: readonly Note[]) {
+  return notes.map(({ keyset, denomination, serial, signature }) => {
+    return { key: keysets.mintKey(keyset, denomination), serial, signature };
+  });
+}
+
+/** Takes signatures of either length, and returns them long. Throws unless all verify. */
+export function verifyKeyed(notes: ReturnType<typeof keyed>): Hex[] {
+  const signed = notes.map(({ key, serial, signature }) => {
+    return { key, signature: point(signature), hashed: hashToG1(serial) };
+  });
+  verifySigned(signed);
+  return signed.map(({ signature }) => toG1(signature));
 }
 
 /**

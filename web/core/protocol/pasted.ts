@@ -11,6 +11,7 @@ export const CODE_NAMES = {
   hmlocked: "a locked token",
   hmrequest: "a payment request",
   hmproof: "a proof of payment",
+  hmupdate: "a mint update",
 };
 export type Prefix = keyof typeof CODE_NAMES;
 

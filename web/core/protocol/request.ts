@@ -2,7 +2,7 @@
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
-import { KeysetId } from "./federation.ts";
+import { KeysetId } from "./keysets.ts";
 import { signLocked } from "./locks.ts";
 import { Denomination, G1, Note, worth } from "./notes.ts";
 import { hash, sign, Signature } from "./signing.ts";

@@ -8,6 +8,19 @@ import { bytes, string, type Hex } from "./borsh.ts";
 
 export const Signature = bytes(64);
 
+/** What this thread's own Ed25519 is good for. */
+interface Platform {
+  importsKeysQuickly: boolean;
+  /** By RFC 8032. That accepts less than ZIP 215 does, so only its yes is taken. */
+  verify?(signature: Uint8Array, message: Uint8Array, key: Uint8Array): boolean;
+}
+
+let platform: Platform = { importsKeysQuickly: true };
+
+export function usePlatform(other: Platform): void {
+  platform = other;
+}
+
 /** `H(name, value)`, where the value is given as its encoded parts. */
 export function hash(name: string, ...parts: Uint8Array[]): Hex {
   return bytesToHex(blake3(concatBytes(string.write(`harbormint/1/${name}`), ...parts)));
@@ -17,8 +30,9 @@ export function publicKey(secret: Hex): Hex {
   return bytesToHex(ed25519.getPublicKey(hexToBytes(secret)));
 }
 
-/** The same as `publicKey` on each. The platform's Ed25519, where there is one, is four times faster. */
+/** The same as `publicKey` on each. A browser's own Ed25519, where it has one, is four times faster. */
 export async function publicKeys(secrets: Hex[]): Promise<Hex[]> {
+  if (!platform.importsKeysQuickly) return secrets.map(publicKey);
   const native = async (secret: Hex) => {
     const wrapped = hexToBytes(PKCS8_PREFIX + secret);
     const key = await crypto.subtle.importKey("pkcs8", wrapped, "Ed25519", true, ["sign"]);
@@ -32,7 +46,8 @@ export function sign(secret: Hex, digest: Hex): Hex {
 }
 
 export function isSigned(key: Hex, digest: Hex, signature: Hex): boolean {
-  return ed25519.verify(hexToBytes(signature), message(digest), hexToBytes(key), { zip215: true });
+  const signed = [hexToBytes(signature), message(digest), hexToBytes(key)] as const;
+  return platform.verify?.(...signed) || ed25519.verify(...signed, { zip215: true });
 }
 
 /** The 43 bytes that a key signs in place of a hash. */

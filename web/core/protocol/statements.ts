@@ -18,7 +18,8 @@ import {
   where,
 } from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
-import { KeysetId, type Roster } from "./federation.ts";
+import type { Roster } from "./federation.ts";
+import { KeysetId } from "./keysets.ts";
 import { Denomination, G1 } from "./notes.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
 
@@ -27,7 +28,7 @@ export const Deposit = struct({ transfer: bytes32, amount: u64, claim: bytes32 }
 export const Acceptance = struct({ id: bytes32, position: u64, payout: option(Payout) });
 export const Refusal = struct({
   id: bytes32,
-  conflict: where(u8, (code) => code >= 201 && code <= 204),
+  conflict: where(u8, (code) => code >= 201 && code <= 205),
 });
 export const Record = struct({
   acceptance: Acceptance,

@@ -4,8 +4,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { Code, Problem } from "../errors.ts";
 import { TOKEN_NOTES_MAX } from "../limits.ts";
+import { Link } from "./amendments.ts";
 import { bytes32, decode, list, string, struct, u8, where, type Codec } from "./borsh.ts";
-import { KeysetId } from "./federation.ts";
+import { KeysetId } from "./keysets.ts";
 import { Payee } from "./locks.ts";
 import { Denomination, ShortG1 } from "./notes.ts";
 import { CODE_NAMES, findCode, type Prefix } from "./pasted.ts";
@@ -31,6 +32,7 @@ export const LockedNotes = notes(
   struct({ keyset: KeysetId, denomination: Denomination, nonce: bytes32, signature: ShortG1 }),
 );
 export const LockedTokenText = textForm("hmlocked", struct({ payee: Payee, notes: LockedNotes }));
+export const UpdateText = textForm("hmupdate", list(Link));
 
 export function textForm<T>(prefix: Prefix, codec: Codec<T>) {
   const name = CODE_NAMES[prefix];

@@ -44,16 +44,18 @@ function read(text: string, decimals: number, point: string, group: string): big
   // India groups by two above the first thousand.
   const marks = [group, " ", "'"].map((mark) => `([${mark}]\\d{3})+`).join("|");
   const wholes = `\\d*|[1-9]\\d{0,2}(${marks})|[1-9]\\d?(,\\d\\d)+,\\d{3}`;
-  const match = new RegExp(`^(?<whole>${wholes})([${point}](?<part>\\d+))?$`).exec(text);
+  const match = new RegExp(`^(?<whole>${wholes})([${point}]((?<part>\\d+)|[-–—]{1,2}))?$`).exec(
+    text,
+  );
   const { whole = "", part = "" } = match?.groups ?? {};
   if (whole + part === "" || whole.includes(point) || part.length > decimals) return undefined;
   return BigInt(whole.replace(/\D/g, "") + part.padEnd(decimals, "0"));
 }
 
-/** In ASCII, and without the unit's code. */
+/** In ASCII, and without the unit's code or symbol. */
 function plain(typed: string, unit: Unit | undefined, locale: string | undefined): string {
   const digits = new Intl.NumberFormat(locale, { useGrouping: false }).format(9876543210);
-  const code = unit ? new RegExp(`^${unit.code}|${unit.code}$`, "i") : "";
+  const names = unit && `(${unit.code}|${symbolOf(unit).replace(/[$.]/g, "\\$&")})`;
   return typed
     .normalize("NFKC")
     .replace(/\p{Cf}/gu, "")
@@ -61,8 +63,16 @@ function plain(typed: string, unit: Unit | undefined, locale: string | undefined
     .replaceAll("\u066b", ".")
     .replaceAll("\u2019", "'")
     .trim()
-    .replace(code, "")
+    .replace(names ? new RegExp(`^${names}|${names}$`, "i") : "", "")
     .trim();
+}
+
+/** Such as `€`. A unit that is no known currency has only its code. */
+function symbolOf({ code }: Unit): string {
+  if (code.length !== 3) return code;
+  const options = { style: "currency", currency: code, currencyDisplay: "narrowSymbol" } as const;
+  const parts = new Intl.NumberFormat("en", options).formatToParts(0);
+  return parts.find(({ type }) => type === "currency")?.value ?? code;
 }
 
 function formatOf(locale: string | undefined, decimals: number): Intl.NumberFormat {

@@ -5,7 +5,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import mcl from "mcl-wasm";
 import { remembering, type Curve, type Point } from "./curve.ts";
-import { SUITE } from "./federation.ts";
+import { SUITE } from "./keysets.ts";
 
 /** It rejects where WebAssembly is switched off. */
 export async function loadWasmCurve(): Promise<Curve> {

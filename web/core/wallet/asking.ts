@@ -61,8 +61,8 @@ export class Till {
 
   /** A token is held against the request that is `shown`, even if it is locked to an earlier and cheaper one. */
   async accept(token: string, shown?: string): Promise<Operation> {
-    const { mint, secrets } = this.context;
-    const { notes, salt } = openToken(mint, secrets, token);
+    const { mint } = this.context;
+    const { notes, salt } = await openToken(this.context, token);
     const meant = shown === undefined ? undefined : this.#own(RequestText.parse(shown));
     if (meant?.deliverTo) {
       const message = "That request is paid by a delivery, so give its token to `takeDelivery`.";
@@ -85,16 +85,16 @@ export class Till {
   }
 
   async takeDelivery(body: unknown, isOpen: (terms: Terms) => boolean): Promise<Delivery> {
-    const { mint, secrets } = this.context;
+    const { secrets } = this.context;
     let [terms, notes]: [Terms?, Held[]?] = [];
     try {
       const { request, token } = isObject(body) ? body : {};
       terms = this.#own(RequestText.parse(request as string));
-      const opened = openToken(mint, secrets, token as string, DELIVERED_NOTES_MAX);
+      const opened = await openToken(this.context, token as string, DELIVERED_NOTES_MAX);
       if (opened.salt || !terms.deliverTo) return { answer: { status: "invalid" }, terms };
       notes = opened.notes;
     } catch (error) {
-      if (!(error instanceof Problem)) throw error;
+      if (!(error instanceof Problem) || OF_THE_STORE.includes(error.code)) throw error;
       const status = error.code === Code.otherMint ? "other_mint" : "invalid";
       return { answer: { status }, terms };
     }
@@ -125,6 +125,8 @@ export class Till {
     };
     return this.runner.update(take).catch((error: unknown) => {
       if (error instanceof Problem && error.code === Code.seenBefore) return "spent" as const;
+      // The fee has risen past the price since the request was made.
+      if (error instanceof Problem && error.code === Code.badAmount) return "too_little" as const;
       throw error;
     });
   }
@@ -135,6 +137,8 @@ export class Till {
     throw new Problem(Code.badRequest, "That request is someone else's.");
   }
 }
+
+const OF_THE_STORE: number[] = [Code.noWallet, Code.storage, Code.otherWords, Code.unfinished];
 
 function checked({ amount, id = "", memo = "", expires, deliverTo }: Wish): Omit<Terms, "payee"> {
   const refuse = (message: string) => new Problem(Code.badRequest, message);

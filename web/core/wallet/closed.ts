@@ -6,11 +6,12 @@ import type { Context } from "./context.ts";
 import { cashingOut, type Draft } from "./drafts.ts";
 import { fail } from "./endings.ts";
 import { isAllOrNothing } from "./operation.ts";
+import { isOverdrawn, noteOverdraft } from "./overdrafts.ts";
 import { release } from "./purse.ts";
 import type { Consequence } from "./steps.ts";
 
 /**
- * Acts on a refusal with error 203 or 204.
+ * Acts on a refusal with error 204, or with 203 while no later keyset is active.
  *
  * The wallet's own notes go back to its balance. What was on its way in has no other way to become
  * the member's alone, so it is asked for again as a payout. If the mint has too little left for
@@ -19,6 +20,7 @@ import type { Consequence } from "./steps.ts";
 export function meetClosedKeyset(context: Context, draft: Draft, code: number): Consequence {
   return (purse, operation) => {
     purse.isKeysetClosed ||= code === Code.keysetClosed;
+    if (code === Code.overdraft) noteOverdraft(purse, draft);
     release(purse, operation, operation.padding ?? []);
     delete operation.padding;
     if (code === Code.keysetClosed && operation.step !== "spending") {
@@ -29,6 +31,12 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
       operation.lost = worth(operation.notes.splice(0));
       return fail(purse, operation, code, "The mint has less money left than this.");
     }
+    if (operation.step !== "spending" && !operation.notes.every((it) => isOverdrawn(purse, it))) {
+      // The next request leaves the overdrawn keyset out.
+      delete operation.draft;
+      return;
+    }
+    const isOlder = operation.notes.some(({ keyset }) => keyset !== context.mint.keysets.active);
     for (const note of operation.notes) {
       if (operation.kind === "receive" || operation.kind === "send") note.isExposed = true;
       if (operation.kind === "restore") note.isShared = true;
@@ -43,16 +51,14 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
     const why =
       code === Code.keysetClosed
         ? "The mint has stopped making change."
-        : "The mint has less money left than this.";
-    fail(
-      purse,
-      operation,
-      code,
-      `${why} ${operation.notes.length > 0 ? LOCKED_IS_STUCK : WHAT_IS_LEFT}`,
-    );
+        : `The mint has less money left ${isOlder ? "for notes of its older keys " : ""}than this.`;
+    const left = isOlder && code === Code.overdraft ? OTHERS_FIRST : WHAT_IS_LEFT;
+    fail(purse, operation, code, `${why} ${operation.notes.length > 0 ? LOCKED_IS_STUCK : left}`);
   };
 }
 
 const WHAT_IS_LEFT =
   "The money is in your balance. You can redeem amounts that need no change, while the mint's money lasts. If this was the first refusal, try to redeem again.";
+const OTHERS_FIRST =
+  "The money is in your balance. From now on the wallet spends your other notes first.";
 const LOCKED_IS_STUCK = "This wallet cannot redeem a part of a locked payment.";

@@ -4,7 +4,7 @@ import type { Connection } from "../net/http.ts";
 import { Reserve } from "../net/reserve.ts";
 import { checkProxy, connectionTo, isFit } from "../net/routes.ts";
 import { amended, type Amended } from "../protocol/amendments.ts";
-import { Federation } from "../protocol/federation.ts";
+import type { Federation } from "../protocol/federation.ts";
 import type { Purse } from "./purse.ts";
 import { Secrets } from "./secrets.ts";
 import type { RecordStore, Store } from "./store.ts";
@@ -25,11 +25,15 @@ export interface Context {
   crew: Crew;
 }
 
-export function contextOf(stored: Store | RecordStore, purse: Purse, options: Options): Context {
+export function contextOf(
+  stored: Store | RecordStore,
+  purse: Purse,
+  mint: Federation,
+  options: Options,
+): Context {
   const { crew = ALONE } = options;
-  const mint = new Federation(purse.file);
   const connection = connectionTo([], options);
-  const store = new Vault(stored, purse.id);
+  const store = new Vault(stored, { id: purse.id, mint });
   const secrets = new Secrets(purse.words, mint.id);
   return { store, crew, mint, secrets, ...routes(connection, mint, purse, crew) };
 }
@@ -48,7 +52,8 @@ export function amendedFor(
   mint: Federation,
   { gateways: invited, amendments = [] }: Purse,
 ): Amended {
-  const now = amended(mint, invited, amendments);
+  const chain = mint.chain.map(({ link }) => link.amendment);
+  const now = amended(mint, invited, [...chain, ...amendments.slice(chain.length)]);
   const gateways = now.gateways.filter((url) => invited.includes(url) || isFit(url));
   return { ...now, gateways: gateways.length > 0 ? gateways : [...invited] };
 }

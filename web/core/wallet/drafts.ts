@@ -10,8 +10,9 @@ import { fewest } from "./change.ts";
 import type { Context } from "./context.ts";
 import { takeAfter, takeContested, takeOwn } from "./counters.ts";
 import { couldBeLocked, memoOf } from "./memos.ts";
-import { isPayment, paidOut, type Operation } from "./operation.ts";
+import { isAllOrNothing, isPayment, paidOut, type Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
+import { bySoundness } from "./overdrafts.ts";
 import { outputsFor } from "./plan.ts";
 import { begin, newSalt, type Beginning, type Held, type Purse } from "./purse.ts";
 
@@ -44,9 +45,12 @@ export function nextDraft(
   operation: Operation,
   deposit?: AttestedDeposit,
 ): Draft {
-  const { keyset, noteFee } = context.mint;
-  const source = deposit ?? nextNotes(operation);
+  const { keysets, noteFee } = context.mint;
+  const [keyset, source] = [keysets.active, deposit ?? nextNotes(purse, operation)];
   const total = Array.isArray(source) ? worth(source) : source.fact.amount - noteFee;
+  // The fee has risen past a deposit since it was made, so only an earlier keyset's fee leaves anything.
+  if (total <= 0n)
+    return payingOut(context, purse, operation, { keyset: keysets.cheapest, source });
   const owed = owedOf(operation, total);
   // Where change is free, a redemption shows nothing of what the wallet holds.
   const kept = operation.payout && noteFee === 0n ? [] : purse.notes;
@@ -68,14 +72,14 @@ export function nextPart(
   last: Draft,
   id: Hex,
 ): Draft {
-  const source = nextNotes(operation);
+  const source = nextNotes(purse, operation);
   const paid = owedOf(operation, worth(source));
   return compose(context, operation, {
     counter: takeAfter(purse, last.counter),
     salt: id.slice(0, last.salt.length),
     keyset: last.keyset,
     source,
-    denominations: fewest(worth(source) - paid, context.mint.noteFee),
+    denominations: fewest(worth(source) - paid, context.mint.keysets.feeOf(last.keyset)),
     paid,
   });
 }
@@ -100,10 +104,7 @@ export function cashingOut(
   operation: Operation,
   draft: Draft,
 ): Draft {
-  const { keyset, source } = recipeOf(operation, draft);
-  const paid = Array.isArray(source) ? worth(source) : source.fact.amount - context.mint.noteFee;
-  const recipe = { keyset, source, denominations: [], paid };
-  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+  return payingOut(context, purse, operation, recipeOf(operation, draft));
 }
 
 /** The operation's notes and padding that the draft names, in the draft's order. */
@@ -112,10 +113,11 @@ export function handedIn({ notes, padding = [] }: Operation, { inputs }: Draft):
   return notesIn(inputs).flatMap(({ serial }) => held.get(serial) ?? []);
 }
 
-/** Whether the record is of the operation's draft, or of a payment's as a copy made it under a later tag. */
+/** Whether the record is of the operation's draft, or of a payment's as a copy made it with another tag or keyset. */
 export function isInFlight(context: Context, operation: Operation, record: Outline): boolean {
   const { draft } = operation;
-  if (!draft || !(draft.counter === record.counter || isPayment(operation))) return false;
+  const isSame = draft?.counter === record.counter && draft.keyset === record.keyset;
+  if (!draft || !(isSame || isPayment(operation))) return false;
   const { inputs, denominations } = withCounter(context, operation, draft, record.counter);
   return (
     inputsDigest(inputs) === record.inputsDigest &&
@@ -127,6 +129,18 @@ interface Recipe extends Pick<Draft, "counter" | "salt" | "keyset" | "denominati
   source: Held[] | AttestedDeposit;
   /** The payout's amount, or 0 for none. */
   paid: bigint;
+}
+
+function payingOut(
+  context: Context,
+  purse: Purse,
+  operation: Operation,
+  { keyset, source }: Pick<Recipe, "keyset" | "source">,
+): Draft {
+  const fee = context.mint.keysets.feeOf(keyset);
+  const paid = Array.isArray(source) ? worth(source) : source.fact.amount - fee;
+  const recipe = { keyset, source, denominations: [], paid };
+  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
 }
 
 function compose(context: Context, operation: Operation, recipe: Recipe): Draft {
@@ -188,8 +202,11 @@ function distinction(purse: Purse, { kind }: Operation): Pick<Draft, "counter" |
   return { counter: isContested ? takeContested(purse) : takeOwn(purse), salt: newSalt() };
 }
 
-function nextNotes({ notes, padding = [] }: Operation): Held[] {
-  return [...notes.slice(0, INPUT_NOTES_MAX), ...padding];
+function nextNotes(purse: Purse, operation: Operation): Held[] {
+  const { notes, padding = [], step } = operation;
+  const areOneLot = step === "spending" || isAllOrNothing(operation);
+  const [first = []] = areOneLot ? [notes] : bySoundness(purse, notes);
+  return [...first.slice(0, INPUT_NOTES_MAX), ...padding];
 }
 
 /** A redemption of several requests pays out each one's whole worth, until the last pays the rest. */

@@ -39,7 +39,7 @@ export async function join(
   const fresh = newPurse(words ?? newWords(), mint.file, urls);
   if (words) Object.assign(fresh, drawSeries(new Set()));
   const count = fresh.words.split(" ").length;
-  if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, options)))) {
+  if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, mint, options)))) {
     throw new Problem(
       Code.badWords,
       `These ${count} words have never been used at this mint. Its backups have ${WORDS_COUNT} words.`,

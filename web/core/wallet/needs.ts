@@ -11,8 +11,9 @@ import { worth } from "../protocol/notes.ts";
 import { atLeast, fewest, price, upTo, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
+import { bySoundness } from "./overdrafts.ts";
 import { nextNumber } from "./past.ts";
-import { split, without, type Plan } from "./plan.ts";
+import { split, splitForMany, without, type Plan } from "./plan.ts";
 import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
 
 export interface Need {
@@ -73,6 +74,16 @@ export function mayBring(purse: Purse, { amount }: Need): (operation: Operation)
     (kind === "change" || own + (transfer || payout ? locked + unconfirmed : 0n) < amount);
 }
 
+/** The notes to pay from. Those of a keyset that may be overdrawn are among them only if the rest are too few. */
+export function usable(purse: Purse, need: Need, fee: bigint): Held[] {
+  const lots = purse.overdrafts ? bySoundness(purse, purse.notes) : [];
+  for (let count = 1; count < lots.length; count++) {
+    const notes = lots.slice(0, count).flat();
+    if (afterChange(notes, need, fee)) return notes;
+  }
+  return purse.notes;
+}
+
 export function choose<T extends Coin>(
   held: T[],
   { amount, isExact, isDiscreet, isShort, freshFrom, countMax }: Need,
@@ -97,10 +108,14 @@ export function isFresh({ issuedTo = -1 }: Coin, from = -1): boolean {
  * Begins a reissue that breaks a large note, or merges small ones. It may be the first of several, so
  * all are played through first. Or else the wallet could pay for one, and then lack that very fee.
  */
-export function changeFor(purse: Purse, need: Need, fee: bigint): Operation {
+export function changeFor(purse: Purse, need: Need, fee: bigint, waiting: Need[] = []): Operation {
   if (worth(purse.notes) < need.amount) throw notEnough(purse);
-  if (!afterChange(purse.notes, need, fee)) throw noneLeftForFee();
-  return beginChange(purse, nextPlan(purse.notes, need, fee)!);
+  const notes = usable(purse, need, fee);
+  if (!afterChange(notes, need, fee)) throw noneLeftForFee();
+  // A fee makes it cheaper for a lock to buy only what it lacks.
+  const isSharing = (it: Need) => it.isExact && (fee === 0n || it.freshFrom !== undefined);
+  const amounts = isSharing(need) ? waiting.filter(isSharing).map(({ amount }) => amount) : [];
+  return beginChange(purse, splitForMany(notes, amounts, fee) ?? nextPlan(notes, need, fee)!);
 }
 
 /** What the wallet would hold once it has made all the change that it needs, if the fees leave enough. */
@@ -136,8 +151,8 @@ export function noneLeftForFee(): Problem {
 }
 
 /** Says what can be paid with no network. */
-export function noExactNotes(purse: Purse, amount: bigint): Problem {
-  const { notes } = purse;
+export function noExactNotes(purse: Purse, need: Need, fee: bigint): Problem {
+  const [notes, { amount }] = [usable(purse, need, fee), need];
   if (worth(notes) < amount) return notEnough(purse);
   const [below, all] = [worth(upTo(notes, amount)), worth(notes)];
   const nearest = [below, all - worth(upTo(notes, all - amount))].filter((it) => it > 0n);

@@ -61,7 +61,7 @@ export class Outputs {
     const wanted = this.outputs
       .map((it, i) => ({
         ...it,
-        key: mint.mintKey(keyset, it.denomination),
+        key: mint.keysets.mintKey(keyset, it.denomination),
         blindSignature: blindSignatures[i]!,
       }))
       .filter(({ serial }) => isWanted(serial));

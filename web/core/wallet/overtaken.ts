@@ -4,6 +4,7 @@ import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.
 import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
+import { follow } from "./following.ts";
 import { nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
@@ -26,9 +27,11 @@ export async function catchUpBriefly(context: Context): Promise<boolean> {
   const gateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
   const reading = readNotices({ ...context, gateways });
   const settling = succeeds(reading.then(() => settleDoubt(context)));
+  const following = succeeds(follow(context));
   let timer;
   const late = new Promise<false>((end) => (timer = setTimeout(end, NOTICES_WAIT_MS, false)));
   const isAnswered = await Promise.race([succeeds(reading), late]);
+  if (isAnswered) await Promise.race([following, late]);
   clearTimeout(timer);
   return isAnswered && settling;
 }

@@ -3,7 +3,9 @@
 // One record, the head, has the notes at hand and the operations that are still open. Each ended operation and each
 // serial that the wallet has had is a record of its own. A transaction fetches those that it asks for.
 
+import { extend, type Link } from "../protocol/amendments.ts";
 import type { Hex } from "../protocol/borsh.ts";
+import type { Federation } from "../protocol/federation.ts";
 import { digestOf } from "../protocol/payments.ts";
 import { hasPaidNobody, type Operation } from "./operation.ts";
 import { gather, pileUp } from "./pile.ts";
@@ -17,10 +19,11 @@ export const HEAD = "purse";
 export const FILE = "federation";
 
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
-export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast"> {
+export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast" | "linkCount"> {
   version: typeof WHOLE_VERSION;
   /** The serial of every note that this wallet has had. */
   seen: Set<Hex>;
+  links?: Link[];
 }
 
 /** What a purse has outside its head. It can be used only in the transaction that has read the purse. */
@@ -88,6 +91,20 @@ export function markSeen({ past }: Purse, serials: Iterable<Hex>): void {
   for (const serial of serials) past.added.set(SEEN + serial, true);
 }
 
+/**
+ * Gives the mint and the purse the links that only the other has. Each transaction begins so. A tab therefore
+ * knows every keyset that another has used, and no draft or note is stored without its keyset.
+ */
+export function shareLinks(purse: Purse, mint: Federation): void {
+  for (const link of linksFrom(purse, mint.chain.length)) extend(mint, link);
+  for (const { link } of mint.chain.slice(purse.linkCount)) {
+    addLink(purse, link);
+    if (link.amendment.changes.some(({ kind }) => kind === "activateKeyset"))
+      purse.isKeysetClosed = false;
+    if (purse.linkCount === purse.amendments?.length) delete purse.amendments;
+  }
+}
+
 /** The purse in records of today's version. */
 export function load(get: Get): Purse | undefined {
   const [head, file] = get([HEAD, FILE]) as [Head | undefined, Purse["file"]];
@@ -116,19 +133,25 @@ export function save(purse: Purse): Records {
 }
 
 export function split(whole: WholePurse): Records {
-  const { version: _, seen, ...fields } = whole;
+  const { version: _, seen, links = [], ...fields } = whole;
   const purse = { ...fields, unclaimedInPast: 0, past: new Past() };
   markSeen(purse, seen);
+  for (const link of links) addLink(purse, link);
   return save(purse);
 }
 
 export function unite(records: Records): WholePurse {
   const purse = gather(load(getFrom(records))!);
   operationsBetween(purse, 0);
-  const { past: _, unclaimedInPast: __, ...fields } = purse;
+  const { past: _, unclaimedInPast: __, linkCount, ...fields } = purse;
   const marks = [...records.keys()].filter((key) => key.startsWith(SEEN));
   const seen = new Set(marks.map((key) => key.slice(SEEN.length)));
-  return { ...fields, version: WHOLE_VERSION, seen };
+  return {
+    ...fields,
+    version: WHOLE_VERSION,
+    seen,
+    ...(linkCount && { links: linksFrom(purse, 0) }),
+  };
 }
 
 export function getFrom(records: Records): Get {
@@ -139,6 +162,17 @@ type Head = Omit<Purse, "past" | "file"> & { version: typeof HEAD_VERSION };
 
 const OPERATION = "operation/";
 const SEEN = "seen/";
+const LINK = "link/";
+
+function linksFrom({ past, linkCount = 0 }: Purse, start: number): Link[] {
+  const keys = Array.from({ length: linkCount - start }, (_, i) => LINK + (start + i + 1));
+  return past.get(keys) as Link[];
+}
+
+function addLink(purse: Purse, link: Link): void {
+  purse.linkCount = (purse.linkCount ?? 0) + 1;
+  purse.past.added.set(LINK + purse.linkCount, link);
+}
 
 /** Whether the balance, the backup or `resume` needs it. */
 function isOpen({ status, notes, lacksMemo, isUndelivered }: Operation): boolean {

@@ -2,15 +2,19 @@
 
 import { Code, Problem } from "../errors.ts";
 import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
+import type { Federation } from "../protocol/federation.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
-import { noExactNotes, notEnough, type Need, type PaymentKind } from "./needs.ts";
+import { noExactNotes, notEnough, usable, type Need, type PaymentKind } from "./needs.ts";
 import type { Operation } from "./operation.ts";
+import { isOverdrawn } from "./overdrafts.ts";
 import { settleDoubt } from "./overtaken.ts";
 import { gather } from "./pile.ts";
-import { toTidy } from "./plan.ts";
+import { toMove, toTidy, type Plan } from "./plan.ts";
 import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
+import { checkAmount } from "./quotes.ts";
+import { FEE_CHANGED } from "./rotation.ts";
 import type { Runner } from "./runner.ts";
 
 export interface Payment {
@@ -28,26 +32,38 @@ export interface Payment {
 export async function pay(context: Context, runner: Runner, payment: Payment): Promise<Operation> {
   const { kind, amount, isOnline } = payment;
   const { best, least } = needsOf(kind, amount, await runner.read(), context);
-  const need = isOnline ? best : least;
-  return withNotes(context, runner, payment, need).catch((error: unknown) => {
+  const [need, fee] = [isOnline ? best : least, context.mint.noteFee];
+  // The wallet may only just have learned of a higher fee.
+  checkAmount(kind, amount, context.mint);
+  runner.needs.add(need);
+  try {
+    return await withNotes(context, runner, payment, need, fee);
+  } catch (error) {
     if (need === least || !(error instanceof Problem && NO_CHANGE.includes(error.code)))
       throw error;
-    return withNotes(context, runner, payment, least);
-  });
+  } finally {
+    runner.needs.delete(need);
+  }
+  return withNotes(context, runner, payment, least, fee);
 }
 
-/** Breaks the notes that stand in the way of paying offline, and merges spare ones. */
+/** Moves notes into the active keyset, breaks those that stand in the way of paying offline, and merges spare ones. */
 export async function tidy({ mint, gateways, store }: Context, runner: Runner): Promise<void> {
-  // Where notes cost a fee, the wallet does not spend it unasked.
-  if (mint.noteFee > 0n || (await runner.read()).isKeysetClosed) return;
-  while (toTidy((await store.readAll()).notes)) {
+  while (await store.look((purse) => nextTidying(purse, mint))) {
     await gateways.ping();
     const change = await runner.update((purse) => {
-      const plan = toTidy(gather(purse).notes);
+      const plan = nextTidying(purse, mint);
       return plan && beginChange(purse, plan);
     });
     if (!change || (await runner.finish(change)).status !== "done") return;
   }
+}
+
+function nextTidying(purse: Purse, mint: Federation): Plan<Held> | undefined {
+  // Where notes cost a fee, the wallet does not spend it unasked.
+  if (mint.noteFee > 0n || purse.isKeysetClosed) return undefined;
+  const notes = gather(purse).notes.filter((note) => !isOverdrawn(purse, note));
+  return toMove(notes, mint.keysets.active) ?? toTidy(notes);
 }
 
 const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNotes];
@@ -57,39 +73,46 @@ async function withNotes(
   runner: Runner,
   { kind, signal, begin }: Payment,
   need: Need,
+  fee: bigint,
 ): Promise<Operation> {
+  const chosenFrom = (purse: Purse) => {
+    // What a payment needs, and what the member has agreed to, both follow from the fee.
+    if (context.mint.noteFee !== fee) throw new Problem(Code.keysetRetired, FEE_CHANGED);
+    return choose(usable(purse, need, fee), need);
+  };
   // No part of a redemption is paid if a later one is bound to fail. The payouts link these notes anyway.
-  const chosen =
-    kind === "redeem" ? choose((await context.store.readAll()).notes, need) : undefined;
+  const chosen = kind === "redeem" ? chosenFrom(await context.store.readAll()) : undefined;
   if (chosen && chosen.length > INPUT_NOTES_MAX) await dropSpent(context, chosen);
-  let mayWait = true;
+  let [mayWait, overdrafts] = [true, 0];
   for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
     const operation = await runner.record((purse) => {
       signal?.throwIfAborted();
       gather(purse);
       const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
       if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
-      const notes = mayBeSpent(purse) ? undefined : choose(purse.notes, need);
+      const notes = mayBeSpent(purse) ? undefined : chosenFrom(purse);
       return notes && begin(purse, withdraw(purse, notes));
     });
     if (operation) return operation;
 
     // Fresh notes are wanted only when the mint has just answered.
     if (round > 0 || need.freshFrom === undefined)
-      await context.gateways.ping().catch(async () => {
-        const purse = await context.store.readAll();
-        if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
-        throw noExactNotes(purse, need.amount);
-      });
+      await runner
+        .once("ping", () => context.gateways.ping())
+        .catch(async () => {
+          const purse = await context.store.readAll();
+          if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
+          throw noExactNotes(purse, need, fee);
+        });
     await settleDoubt(context);
     const isAwaited = mayBring(await runner.read(), need);
     const change = await runner.update((purse) => {
       signal?.throwIfAborted();
       gather(purse);
       const shouldWait = mayWait && purse.operations.some(isAwaited);
-      return shouldWait || choose(purse.notes, need)
+      return shouldWait || chosenFrom(purse)
         ? undefined
-        : changeFor(purse, need, context.mint.noteFee);
+        : changeFor(purse, need, fee, [...runner.needs]);
     });
     if (!change) {
       mayWait &&= await runner.finishAll(isAwaited);
@@ -98,6 +121,13 @@ async function withNotes(
     const { status, problem } = await runner.finish(change).catch(() => change);
     // The next round drops what another device has spent, and pays a token from the rest.
     if (problem?.code === Code.spent && need.freshFrom !== undefined) continue;
+    // Or it leaves out the keyset that may be overdrawn.
+    if (problem?.code === Code.overdraft && ++overdrafts < context.mint.keysets.count) {
+      const keysets = new Set(
+        usable(await context.store.readAll(), need, fee).map((it) => it.keyset),
+      );
+      if (change.notes.some(({ keyset }) => !keysets.has(keyset))) continue;
+    }
     if (problem) throw new Problem(problem.code, problem.message);
     if (status === "pending") break;
   }

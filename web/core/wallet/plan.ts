@@ -5,6 +5,7 @@
 
 import {
   DENOMINATIONS,
+  INPUT_NOTES_MAX,
   LOT_NOTES,
   REORDER_PAYMENTS,
   REQUEST_NOTES_MAX,
@@ -14,7 +15,8 @@ import {
   STOCK_PER_DENOMINATION,
   SWEPT_NOTES_MAX,
 } from "../limits.ts";
-import { worth } from "../protocol/notes.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import { worth, type Note } from "../protocol/notes.ts";
 import { atLeast, fewest, firstTooLarge, price, upTo, value, type Coin } from "./change.ts";
 
 /** A request that exchanges some of the wallet's own notes for others. */
@@ -52,6 +54,39 @@ export function split<T extends Coin>(
   // Only a fee can leave a stock too small for this. Then the request must show what is missing.
   const others = outputsFor(worth(inputs) - cost, fee, without(notes, inputs));
   return { inputs, outputs: [...others, ...fewest(missing)] };
+}
+
+/**
+ * The exact notes for more payments than a stock would make, as many of the first as one request holds.
+ * With a stock each, they would take turns at the one large note that they all come from.
+ */
+export function splitForMany<T extends Coin>(
+  notes: T[],
+  amounts: bigint[],
+  fee: bigint,
+): Plan<T> | undefined {
+  for (
+    let count = Math.min(amounts.length, REQUEST_NOTES_MAX);
+    count > STOCK_PER_DENOMINATION;
+    count >>= 1
+  ) {
+    const exact = amounts.slice(0, count).flatMap((amount) => fewest(amount));
+    const cost = worth(coins(exact)) + fee * BigInt(exact.length);
+    const inputs = atLeast(notes, cost);
+    if (!inputs || inputs.length > INPUT_NOTES_MAX) continue;
+    const outputs = [...exact, ...fewest(worth(inputs) - cost, fee)];
+    if (outputs.length <= REQUEST_NOTES_MAX) return { inputs, outputs };
+  }
+  return undefined;
+}
+
+/** The notes of one older keyset, to be reissued in the active one at a mint with no fee. */
+export function toMove<T extends Note>(notes: T[], active: Hex): Plan<T> | undefined {
+  const of = (wanted: Hex) => notes.filter(({ keyset }) => keyset === wanted);
+  const old = notes.find(({ keyset }) => keyset !== active);
+  if (!old) return undefined;
+  const inputs = of(old.keyset).slice(0, INPUT_NOTES_MAX);
+  return { inputs, outputs: outputsFor(worth(inputs), 0n, of(active)) };
 }
 
 /**

@@ -3,12 +3,13 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Amendment } from "../protocol/amendments.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
-import type { FederationFile } from "../protocol/federation.ts";
+import type { Federation, FederationFile } from "../protocol/federation.ts";
 import { worth, type Note } from "../protocol/notes.ts";
 import { formatAmount } from "../protocol/unit.ts";
 import { startOf, type Counters } from "./counters.ts";
 import { paidOut } from "./operation.ts";
 import type { Kind, Line, Operation, State, Subject } from "./operation.ts";
+import type { Overdrafts } from "./overdrafts.ts";
 import { markSeen, nextNumber, Past, unseen } from "./past.ts";
 import { worthOfPile, type Pile } from "./pile.ts";
 
@@ -23,10 +24,13 @@ export interface Purse extends Counters {
   file: FederationFile;
   /** Those of the invite, before any amendment. */
   gateways: string[];
-  /** The chain that it has verified, oldest first. */
+  /** How many links of the mint's chain its past holds. */
+  linkCount?: number;
+  /** A chain that was stored without its endorsements. It gives the addresses until the links reach as far. */
   amendments?: Amendment[];
-  /** A request for new notes has been refused for good, as any other would be. */
+  /** A request for notes in the active keyset has been refused for good, as any other would be. */
   isKeysetClosed: boolean;
+  overdrafts?: Overdrafts;
   /** Of this device's address for locked notes. */
   salt: Hex;
   /** The member's payout accounts, each with the inputs digest that gives its key. */
@@ -127,6 +131,10 @@ export function begin(purse: Purse, fields: Beginning): Operation {
 
 /** The state of an operation that is in this step. */
 export const at = <const Name>(step: Name) => ({ status: "pending", step }) as const;
+
+export function inActiveKeyset({ notes }: Purse, { keysets }: Federation): Held[] {
+  return notes.filter(({ keyset }) => keyset === keysets.active);
+}
 
 export function withdraw(purse: Purse, notes: Held[]): Held[] {
   const taken = new Set(notes);

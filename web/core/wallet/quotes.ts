@@ -7,9 +7,9 @@ import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
-import type { PaymentKind } from "./needs.ts";
+import { usable, type PaymentKind } from "./needs.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
-import { figure, type Purse } from "./purse.ts";
+import { figure, inActiveKeyset, type Purse } from "./purse.ts";
 
 /** What an operation would do if it began now, and nothing else did. */
 export interface Quote {
@@ -51,20 +51,22 @@ export function quotePayment(
   const { noteFee } = context.mint;
   // A payment waits for change that is under way.
   const coming = purse.operations.flatMap((it) => (it.status === "pending" && it.wanted) || []);
-  const notes = [...purse.notes, ...coins(coming)];
-  if (worth(notes) < amount) throw notEnough(purse);
+  const total = worth(purse.notes) + worth(coins(coming));
+  if (total < amount) throw notEnough(purse);
   const { best, least } = needsOf(kind, amount, purse, context);
   const makesNoChange = isOffline && kind === "send";
-  if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
+  if (makesNoChange && !choose(usable(purse, least, noteFee), least))
+    throw noExactNotes(purse, least, noteFee);
   for (const need of makesNoChange ? [least] : [best, least]) {
+    const notes = [...usable(purse, need, noteFee), ...coins(coming)];
     const held = afterChange(notes, need, noteFee);
     if (!held) continue;
     const paid = choose(held, need)!;
     const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
     const isInParts = paid.length > INPUT_NOTES_MAX;
     const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
-    const spendable = worth(kept) + worth(coins(change));
-    return { amount, fee: worth(notes) - amount - spendable, spendable };
+    const fee = worth(notes) - amount - worth(kept) - worth(coins(change));
+    return { amount, fee, spendable: total - amount - fee };
   }
   throw noneLeftForFee();
 }
@@ -74,14 +76,23 @@ export function quoteDeposit(amount: bigint, { notes }: Purse, noteFee: bigint):
   return { amount, fee: amount - gained, spendable: worth(notes) + gained };
 }
 
+export function quoteToken(
+  notes: Coin[],
+  isLocked: boolean,
+  purse: Purse,
+  mint: Federation,
+): Quote {
+  const padding = isLocked ? paddingFor(notes, inActiveKeyset(purse, mint), mint.noteFee) : [];
+  return quoteReissue(notes, purse.notes, mint.noteFee, padding);
+}
+
 /** For the notes of a token or of a restore, in a wallet that also has `held`. */
 export function quoteReissue(
   notes: Coin[],
   held: Coin[],
   noteFee: bigint,
-  isLocked = false,
+  padding: Coin[] = [],
 ): Quote {
-  const padding = isLocked ? paddingFor(notes, held, noteFee) : [];
   const fee = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
   return { amount: worth(notes), fee, spendable: worth(held) + worth(notes) - fee };
 }

@@ -4,6 +4,7 @@ import { atOnce } from "../crew.ts";
 import { Code, Delay, Problem } from "../errors.ts";
 import { OPERATIONS_AT_ONCE_MAX } from "../limits.ts";
 import type { Context } from "./context.ts";
+import type { Need } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { nextNumber, operationAt } from "./past.ts";
 import type { Purse } from "./purse.ts";
@@ -11,6 +12,8 @@ import { step } from "./steps.ts";
 import { unwritable } from "./store.ts";
 
 export class Runner {
+  /** Of the payments that are looking for their notes. */
+  readonly needs = new Set<Need>();
   /** By the name of a job, or the number of an operation. */
   readonly #running = new Map<string | number, Promise<unknown>>();
   /** The operations that wait for a counter. */

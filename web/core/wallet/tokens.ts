@@ -1,17 +1,22 @@
-// Notes into tokens, and tokens into verified notes. None of it needs a network.
+// Notes into tokens, and tokens into verified notes. Only a token of an unknown keyset needs a network.
 
+import { inParts } from "../crew.ts";
 import { Code, Problem } from "../errors.ts";
-import { TOKEN_NOTES_MAX } from "../limits.ts";
+import { PART_NOTES_MIN, TOKEN_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { lock, type Payee } from "../protocol/locks.ts";
-import { lengthen, shorten, verifyNotes } from "../protocol/notes.ts";
-import { findCode } from "../protocol/pasted.ts";
+import { keyed, shorten } from "../protocol/notes.ts";
+import { findAll, findCode } from "../protocol/pasted.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { LockedTokenText, PayeeText, TokenText } from "../protocol/text.ts";
+import type { Context } from "./context.ts";
+import { followAny, takeUpdate } from "./following.ts";
 import type { Unclaimed } from "./operation.ts";
 import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
+
+type Opened = { notes: Held[]; salt?: Hex };
 
 /** The state of a payment whose token holds these notes. Locked ones have a nonce as their `secret`. */
 export function handOver(mint: Federation, notes: Held[], payee?: Payee): Unclaimed {
@@ -33,13 +38,30 @@ export function handOver(mint: Federation, notes: Held[], payee?: Payee): Unclai
 /**
  * The notes of a token, if the mint signed them and these secrets can spend them. A locked token
  * also gives the salt of the address that it is for. Whether a note is fresh is not decided here.
+ * A mint update in the same text is followed.
  */
-export function openToken(
+export async function openToken(
+  context: Context,
+  text: string,
+  countMax?: number,
+): Promise<Opened> {
+  const { mint, secrets, crew } = context;
+  const opened = readToken(mint, secrets, text, countMax);
+  if (findAll(text, "hmupdate").length > 0) await takeUpdate(context, text);
+  await followAny(context, () => opened.notes.every(({ keyset }) => mint.keysets.has(keyset)));
+  const signatures = await inParts(crew, keyed(mint, opened.notes), PART_NOTES_MIN, (part) =>
+    crew.run("verifyKeyed", part),
+  );
+  return { ...opened, notes: opened.notes.map((it, i) => ({ ...it, signature: signatures[i]! })) };
+}
+
+/** The notes' signatures are still short, and nothing has verified them. */
+export function readToken(
   mint: Federation,
   secrets: Secrets,
   text: string,
   countMax = TOKEN_NOTES_MAX,
-): { notes: Held[]; salt?: Hex } {
+): Opened {
   const token = findCode(text, "hmtoken", "hmlocked");
   const form = LockedTokenText.matches(token) ? LockedTokenText : TokenText;
   if (form.parse(token).notes.length > countMax)
@@ -50,7 +72,6 @@ export function openToken(
   if (new Set(opened.notes.map(({ serial }) => serial)).size < opened.notes.length) {
     throw new Problem(Code.duplicateNote, "This token holds the same note twice.");
   }
-  verifyNotes(mint, opened.notes);
   return opened;
 }
 
@@ -68,7 +89,6 @@ function openPlain(mint: Federation, text: string) {
     notes: notes.map((note) => ({
       ...note,
       serial: publicKey(note.secret),
-      signature: lengthen(note.signature),
     })),
   };
 }
@@ -82,7 +102,7 @@ function openLocked(mint: Federation, secrets: Secrets, text: string) {
   const secret = secrets.payee(payee.salt);
   const held = notes.map((note) => {
     const { keyset, denomination, signature } = note;
-    return { keyset, denomination, secret, ...lock(payee, note), signature: lengthen(signature) };
+    return { keyset, denomination, secret, ...lock(payee, note), signature };
   });
   return { notes: held, salt: payee.salt };
 }

@@ -1,8 +1,9 @@
 // What a wallet does by itself: it carries on with what is pending, and keeps up with the mint.
 
-import { Code, Problem } from "../errors.ts";
+import { isSilence } from "../errors.ts";
 import { NOTICES_INTERVAL_MS } from "../limits.ts";
-import { reroute, type Context } from "./context.ts";
+import type { Context } from "./context.ts";
+import { follow } from "./following.ts";
 import type { Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
 import { tidy } from "./paying.ts";
@@ -22,7 +23,10 @@ export class Upkeep {
   /** Before money moves. It throws unless a quorum answers. */
   async catchUp(): Promise<void> {
     await this.runner.sync();
-    await allOf([catchUp(this.context), this.runner.once("amendments", () => this.#follow())]);
+    await allOf([
+      catchUp(this.context),
+      this.runner.once("amendments", () => follow(this.context)),
+    ]);
     this.#caughtUpMs = Date.now();
     this.isMintSilent = false;
   }
@@ -57,25 +61,4 @@ export class Upkeep {
     const undelivered = (await runner.read()).operations.filter((it) => it.isUndelivered);
     await allOf(undelivered.map((payment) => carry(context, runner, payment)));
   }
-
-  /** Fetches and keeps the amendments that are new. A gateway that gives no answer holds up nothing else. */
-  async #follow(): Promise<void> {
-    for (;;) {
-      const purse = await this.runner.read();
-      // Another tab may have followed them.
-      reroute(this.context, purse);
-      const { amendments: chain = [] } = purse;
-      const next = await this.context.gateways.amendmentAfter(chain).catch((error: unknown) => {
-        if (!isSilence(error)) throw error;
-      });
-      if (!next) return;
-      await this.runner.update((it) => {
-        if ((it.amendments ?? []).length === chain.length) it.amendments = [...chain, next];
-      });
-    }
-  }
-}
-
-function isSilence(error: unknown): boolean {
-  return error instanceof Problem && error.code === Code.noAnswer;
 }

@@ -3,10 +3,11 @@
 import { Code, Problem } from "../errors.ts";
 import { SCAN_OPERATIONS_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
+import { Federation } from "../protocol/federation.ts";
 import { migrate } from "./migration.ts";
 import type { Operation } from "./operation.ts";
 import { getFrom, HEAD, HEAD_VERSION, load, operationsBetween } from "./past.ts";
-import { save, split, unite } from "./past.ts";
+import { save, shareLinks, split, unite } from "./past.ts";
 import { gather } from "./pile.ts";
 import type { Purse } from "./purse.ts";
 import type { Get, Records, RecordStore, Store } from "./store.ts";
@@ -15,18 +16,24 @@ export class Vault {
   readonly isNeverCopied: boolean;
   readonly #store: RecordStore;
 
-  /** With an `id` it is for that purse alone. A tab may outlive its own, and must not use the next with its keys. */
+  /** With an `owner` it is for that purse alone. A tab may outlive its own, and must not use the next with its keys. */
   constructor(
     store: Store | RecordStore,
-    private readonly id?: Hex,
+    private readonly owner?: { id: Hex; mint: Federation },
   ) {
     this.isNeverCopied = store.isNeverCopied ?? false;
     this.#store = "transact" in store ? store : asRecords(store);
   }
 
-  /** The purse, if there is one. Its `past` is not to be used. */
-  peek(): Promise<Purse | undefined> {
-    return this.#store.look((get) => this.#open(get).purse);
+  /** The purse and its mint, if there is one. Its `past` is not to be used. */
+  peek(): Promise<{ purse: Purse; mint: Federation } | undefined> {
+    return this.#store.look((get) => {
+      const { purse } = this.#open(get);
+      if (!purse) return undefined;
+      const mint = new Federation(purse.file);
+      shareLinks(purse, mint);
+      return { purse, mint };
+    });
   }
 
   read(): Promise<Purse> {
@@ -78,8 +85,9 @@ export class Vault {
     const isOld = stored && stored.version !== HEAD_VERSION;
     const migrated = isOld ? split(migrate(stored)) : new Map();
     const purse = load(isOld ? getFrom(migrated) : get);
-    if (purse && this.id && purse.id !== this.id)
+    if (purse && this.owner && purse.id !== this.owner.id)
       throw new Problem(Code.otherWords, "Another wallet has taken the place of this one.");
+    if (purse && this.owner) shareLinks(purse, this.owner.mint);
     return { purse, migrated };
   }
 }

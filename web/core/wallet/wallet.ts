@@ -1,12 +1,13 @@
 import { Code, Problem } from "../errors.ts";
 import { RECENT_OPERATIONS } from "../limits.ts";
 import type { Terms as ReserveTerms } from "../net/reserve.ts";
+import { whyBlocked } from "../net/routes.ts";
 import type { WindDown } from "../protocol/amendments.ts";
 import { random32 } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import type { Terms } from "../protocol/payments.ts";
 import { publicKey } from "../protocol/signing.ts";
-import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
+import { AccountText, InviteText, PayeeText, UpdateText } from "../protocol/text.ts";
 import { accountsOf, fundingFor, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
 import { openRequest } from "./answering.ts";
 import { Till, type Delivery, type Wish } from "./asking.ts";
@@ -15,6 +16,7 @@ import { ascending, reach } from "./change.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
 import { beginPayment } from "./drafts.ts";
+import { follow, takeUpdate } from "./following.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
 import type { PaymentKind } from "./needs.ts";
 import { started, type Operation, type Started } from "./operation.ts";
@@ -24,7 +26,7 @@ import { pay, type Payment } from "./paying.ts";
 import { gather } from "./pile.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
-import type { Quote } from "./quotes.ts";
+import { quoteToken, type Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning } from "./receiving.ts";
 import { beginRestore, takeUpOffer } from "./restore.ts";
 import { Runner } from "./runner.ts";
@@ -53,6 +55,8 @@ export interface Overview {
   isSeekingDeposits: boolean;
   /** The mint is closing, and takes no more deposits. */
   windDown: WindDown | undefined;
+  /** Why this page cannot call the mint or the reserve, in words for the member. */
+  blocked: string | undefined;
 }
 
 /**
@@ -74,8 +78,8 @@ export class Wallet {
   /** For the backup alone, which is needed most when the store fails. */
   #lastRead: Purse;
 
-  private constructor(store: Store | RecordStore, purse: Purse, options: Options) {
-    this.#context = contextOf(store, purse, options);
+  private constructor(context: Context, purse: Purse) {
+    this.#context = context;
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
     this.#till = new Till(this.#context, this.#runner);
@@ -88,8 +92,8 @@ export class Wallet {
     store: Store | RecordStore,
     options: Options = {},
   ): Promise<Wallet | undefined> {
-    const purse = await new Vault(store).peek();
-    return purse && new Wallet(store, purse, options);
+    const found = await new Vault(store).peek();
+    return found && new Wallet(contextOf(store, found.purse, found.mint, options), found.purse);
   }
 
   /** Makes a wallet. One that exists keeps its money, and takes the invite's addresses. */
@@ -99,7 +103,10 @@ export class Wallet {
     options: JoinOptions = {},
   ): Promise<Wallet> {
     await join(store, invite, options);
-    return (await Wallet.open(store, options))!;
+    const wallet = (await Wallet.open(store, options))!;
+    // It has joined, so nothing may throw. `resume` follows them too.
+    await follow(wallet.#context).catch(() => {});
+    return wallet;
   }
 
   /** It throws while the store has taken no write, since a power cut might undo what it would show. */
@@ -110,6 +117,7 @@ export class Wallet {
       return it;
     });
     const { operations, isBackedUp } = purse;
+    const { windDown, gateways, reserve } = amendedFor(this.mint, purse);
     return {
       balance: balanceOf(purse),
       offlineReach: reach(purse.notes, purse.pile?.counts),
@@ -120,7 +128,8 @@ export class Wallet {
       isMintSilent: this.#upkeep.isMintSilent,
       isRestoring: operations.some(({ search }) => search),
       isSeekingDeposits: operations.some(({ claimed }) => claimed),
-      windDown: amendedFor(this.mint, purse).windDown,
+      windDown,
+      blocked: whyBlocked("mint", gateways) ?? whyBlocked("reserve", [reserve]),
     };
   }
 
@@ -174,14 +183,13 @@ export class Wallet {
 
   /** What that call would cost now, or what it would throw. Only a deposit's needs a network. */
   async quote(kind: PaymentKind | "deposit", amount: bigint): Promise<Quote> {
-    const { noteFee } = this.mint;
     checkAmount(kind, amount, this.mint);
     const purse = await (kind === "deposit" ? this.#read() : this.#look(gather));
     const isOffline = this.#context.gateways.connection.isOffline();
     if (kind !== "deposit") return quotePayment(kind, amount, purse, this.#context, isOffline);
     const funding = await fundingFor(this.#context, purse, amount);
     if (!funding) throw tooLittleAtReserve();
-    return { ...quoteDeposit(amount, purse, noteFee), reserveFee: funding.fees };
+    return { ...quoteDeposit(amount, purse, this.mint.noteFee), reserveFee: funding.fees };
   }
 
   /** The same for `pay`, with what the request says. */
@@ -194,8 +202,8 @@ export class Wallet {
 
   /** The same for receiving or recovering a token, whether or not it is a new payment. */
   async quoteToken(token: string): Promise<Quote> {
-    const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
-    return quoteReissue(notes, (await this.#read()).notes, this.mint.noteFee, !!salt);
+    const { notes, salt } = await openToken(this.#context, token);
+    return quoteToken(notes, !!salt, await this.#read(), this.mint);
   }
 
   /** The same for `takeBack` or `approve`. With no operation it is for a restore that finds nothing new. */
@@ -223,6 +231,8 @@ export class Wallet {
   async deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("deposit", amount, this.mint);
     await this.#upkeep.catchUp();
+    // The wallet may only just have learned of a higher fee.
+    checkAmount("deposit", amount, this.mint);
     return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
   }
 
@@ -307,9 +317,23 @@ export class Wallet {
     return this.finish(await this.accept(token, request));
   }
 
+  /**
+   * What an offline payee needs to verify notes of keys that it has not heard of, once the mint has such keys.
+   * One that is known to have a `mint.chain` of some length needs only the links `after` that.
+   */
+  mintUpdate({ after = 0 } = {}): string | undefined {
+    const { chain, hasRotated } = this.mint;
+    return hasRotated ? UpdateText.format(chain.slice(after).map(({ link }) => link)) : undefined;
+  }
+
+  /** Follows a payer's `mintUpdate`, with no network. `accept` does so with one in the token's text. */
+  takeUpdate(text: string): Promise<void> {
+    return takeUpdate(this.#context, text);
+  }
+
   /** Reissues a token that `accept` refuses with error 718. Another device may have counted on it. */
   async recover(token: string): Promise<Started> {
-    const { notes } = openToken(this.mint, this.#context.secrets, token);
+    const { notes } = await openToken(this.#context, token);
     await this.#upkeep.catchUp();
     return this.#run((purse) => beginRecovering(purse, notes, this.mint.noteFee));
   }

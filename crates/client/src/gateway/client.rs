@@ -199,7 +199,14 @@ impl Response {
     }
 
     fn garbled(&self) -> Error {
-        Error::Unknown(format!("the gateway's response makes no sense (status {})", self.status))
+        Error::Unknown(match self.status {
+            404 => {
+                "status 404: the gateway is of an older release and must be upgraded, or this URL \
+                    is not a gateway's"
+                    .into()
+            }
+            status => format!("the gateway's response makes no sense (status {status})"),
+        })
     }
 }
 

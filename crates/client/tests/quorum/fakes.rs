@@ -76,6 +76,8 @@ pub struct State {
     pub era: [u32; 7],
     /// How long each guardian's replies take.
     pub delay: [Duration; 7],
+    /// How long each guardian says that work waits for its cores.
+    pub wait_ms: [u32; 7],
     /// From a guardian's taking a request to the block that holds it.
     pub ordering: Duration,
     pub stalled: bool,
@@ -102,6 +104,7 @@ impl Fakes {
             conduct: [Conduct::Honest; 7],
             era: [0; 7],
             delay: [Duration::from_millis(40); 7],
+            wait_ms: [0; 7],
             ordering: Duration::from_millis(190),
             stalled: false,
             queries: Vec::new(),
@@ -195,7 +198,12 @@ impl State {
 
     fn ask(&mut self, me: usize, query: Query) {
         let is_ping = matches!(&query, Query::Check { serials, .. } if serials.is_empty());
-        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses | Query::DivideShares) {
+        if !is_ping
+            && !matches!(
+                query,
+                Query::Ready | Query::Load | Query::ExplainPauses | Query::DivideShares
+            )
+        {
             self.queries.push((me, query.clone()));
         }
         let conduct = self.conduct[me];
@@ -239,6 +247,7 @@ impl State {
             | Query::ExplainPauses
             | Query::DivideShares
             | Query::Recall { .. } => {}
+            Query::Load => self.notify(me, Notice::Load { wait_ms: self.wait_ms[me] }),
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }

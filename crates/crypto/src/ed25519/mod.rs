@@ -4,19 +4,14 @@
 //! single and batch checks agree on every input. ZIP-215 accepts keys of small order, for which
 //! anyone can sign. Such a key harms only the one who chose it.
 //!
-//! `ed25519-zebra` signs and checks. Batches go to commonware's faster and younger library where the
-//! processor has AVX-512 IFMA, and to `avx2` where it has only that. [`find_invalid`] refuses nothing
-//! on the word of either. `HARBORMINT_CURVE` rules them out as it does for BLS.
+//! `ed25519-zebra` signs and checks. Batches go to `vector` where the processor has AVX-512 IFMA or AVX2.
+//! [`find_invalid`] refuses nothing on its word. `HARBORMINT_CURVE` rules it out as it does for BLS.
 
 #[cfg(target_arch = "x86_64")]
-mod avx2;
+mod vector;
 
 use std::fmt;
 
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing as wide;
-use commonware_parallel::Sequential;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
@@ -99,15 +94,13 @@ pub fn all_valid(items: &[Signed], rng: &mut impl CryptoRng) -> bool {
     // How much is drawn depends on the library, and on a hash map's order. With a generator of
     // its own, neither can make a seeded simulation take another course.
     let rng = ChaCha20Rng::from_rng(rng);
-    // The younger library runs anywhere, but is worth trusting only where it is much faster.
-    let check = match Backend::best() {
+    match Backend::best() {
         #[cfg(target_arch = "x86_64")]
-        Backend::Ifma(_) => wide_batch,
+        Backend::Ifma(_) => vector::all_valid::<vector::IfmaField>(items, rng),
         #[cfg(target_arch = "x86_64")]
-        Backend::Avx2(_) if items.len() >= avx2::ITEMS_MIN => avx2::all_valid,
-        _ => plain_batch,
-    };
-    items.is_empty() || check(items, rng)
+        Backend::Avx2(_) => vector::all_valid::<vector::Avx2Field>(items, rng),
+        Backend::Blst(_) => plain_batch(items, rng),
+    }
 }
 
 /// The indices, ascending, of the items that [`PublicKey::verify`] refuses.
@@ -146,52 +139,5 @@ fn plain_batch(items: &[Signed], rng: ChaCha20Rng) -> bool {
     for Signed { key, message, signature } in items {
         verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &prefixed(message)));
     }
-    verifier.verify(rng).is_ok()
-}
-
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "it is not timed there"))]
-fn wide_batch(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
-    let convert = |Signed { key, message, signature }: &Signed| {
-        let key = wide::VerifyingKey::decode(Copying(&key.0)).ok()?;
-        Some((key, *message, wide::Signature::decode(Copying(&signature.0)).ok()?))
-    };
-    // Later releases of the library refuse a key that is off the curve while decoding it.
-    let Some(items) = items.iter().map(convert).collect::<Option<Vec<_>>>() else { return false };
-    wide::VerifyingKey::verify_batch(
-        &mut rng,
-        &items,
-        // The library puts the length in front of the name.
-        |_, (public_key, message, signature)| BatchEntry {
-            namespace: &PREFIX[1..],
-            message,
-            public_key,
-            signature,
-        },
-        &Sequential,
-    )
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The other tests reach the second only on a machine with IFMA.
-    #[test]
-    fn both_batch_checks_accept_what_is_signed_and_nothing_else() {
-        let key = SigningKey::from_seed([1; 32]);
-        let sound = Signed { key: key.public(), message: [2; 32], signature: key.sign(&[2; 32]) };
-        for check in [plain_batch, wide_batch] {
-            assert!(check(&[sound; 2], ChaCha20Rng::seed_from_u64(0)));
-            // No point has y = 2.
-            let off_curve = PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 }));
-            assert!(!check(
-                &[sound, Signed { key: off_curve, ..sound }],
-                ChaCha20Rng::seed_from_u64(0)
-            ));
-            assert!(!check(
-                &[sound, Signed { message: [3; 32], ..sound }],
-                ChaCha20Rng::seed_from_u64(0)
-            ));
-        }
-    }
+    items.is_empty() || verifier.verify(rng).is_ok()
 }

@@ -15,7 +15,7 @@ use harbormint_store::{
 };
 use tokio::sync::Mutex as AsyncMutex;
 
-use super::{Certified, Checkpoint, notary::Desk, shelf::Shelf};
+use super::{Certified, Checkpoint, certifier::Desk, store::CheckpointStore};
 use crate::{
     Error, Phase, Runtime,
     guardian::Guardian,
@@ -25,7 +25,7 @@ use crate::{
 pub(crate) struct CatchUp<E: Runtime, S: Sender> {
     pub guardian: Arc<Guardian<E>>,
     pub desk: Desk,
-    pub shelf: Arc<AsyncMutex<Shelf<E>>>,
+    pub checkpoints: Arc<AsyncMutex<CheckpointStore<E>>>,
     pub fetcher: Fetcher<E, S>,
 }
 
@@ -33,10 +33,10 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     /// Loads the state on our own disk, with the peers' help if it is damaged.
     pub async fn restore(&self) -> Result<Checkpoint, Error> {
         let own = {
-            let shelf = self.shelf.lock().await;
-            shelf.show(&self.guardian);
-            let height = shelf.ordering.first_height();
-            shelf.kept.iter().rfind(|kept| kept.checkpoint.anchor.height() == height).cloned()
+            let checkpoints = self.checkpoints.lock().await;
+            checkpoints.show(&self.guardian);
+            let height = checkpoints.ordering.first_height();
+            checkpoints.kept.iter().rfind(|kept| kept.checkpoint.anchor.height() == height).cloned()
         };
         let Some(own) = own else { return Ok(Checkpoint::genesis(&self.guardian.federation)) };
         if self.install(&own.checkpoint).await? {
@@ -67,7 +67,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         mut target: Option<Certified>,
         offer_patience: Duration,
     ) -> Result<Option<Checkpoint>, Error> {
-        let mut shelf = self.shelf.lock().await;
+        let mut checkpoints = self.checkpoints.lock().await;
         let mut patience = SUPERSEDED_PATIENCE;
         let unloaded_epoch = target.as_ref().map(|own| own.checkpoint.epoch);
         let certified = loop {
@@ -85,7 +85,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                     },
                 };
                 // The store checks this too, but only against a state that it could load.
-                if !shelf.leads_to(&certified.checkpoint) {
+                if !checkpoints.leads_to(&certified.checkpoint) {
                     return Err(Error::LostByOthers(epoch));
                 }
                 let is_here = self.fetch(&certified.checkpoint, offer_patience).await?;
@@ -109,11 +109,11 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         };
         let checkpoint = certified.checkpoint.clone();
         if unloaded_epoch.is_some_and(|epoch| epoch < checkpoint.epoch) {
-            shelf.set_aside(&self.guardian.context, &checkpoint).await?;
+            checkpoints.set_aside(&self.guardian.context, &checkpoint).await?;
         }
-        // The shelf first: once ordering has jumped, no restart may begin from an older anchor.
-        shelf.keep(&self.guardian, certified).await?;
-        shelf.ordering.jump(checkpoint.anchor.clone());
+        // The checkpoint store first: once ordering has jumped, no restart may begin from an older anchor.
+        checkpoints.keep(&self.guardian, certified).await?;
+        checkpoints.ordering.jump(checkpoint.anchor.clone());
         tracing::info!(epoch = checkpoint.epoch, position = %checkpoint.books.mark().position, "caught up to a checkpoint");
         Ok(Some(checkpoint))
     }

@@ -1,14 +1,14 @@
 //! Checkpoints: the whole state at the end of an epoch, named by hash and signed by t guardians.
 //!
-//! `notary.rs` gathers the signatures and `votes.rs` counts them. `shelf.rs` keeps the result and
+//! `certifier.rs` gathers the signatures and `votes.rs` counts them. `store.rs` keeps the result and
 //! prunes behind it, `offers.rs` holds back what peers still need, and `catch_up.rs` turns another
 //! guardian's checkpoint into this one's state.
 
 pub(crate) mod catch_up;
+pub(crate) mod certifier;
 mod download;
-pub(crate) mod notary;
 pub(crate) mod offers;
-pub(crate) mod shelf;
+pub(crate) mod store;
 mod votes;
 pub mod wire;
 

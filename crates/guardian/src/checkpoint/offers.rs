@@ -17,16 +17,16 @@ use crate::limits::{
 };
 
 pub(crate) struct Offers {
-    /// Those on the shelf, ours or fetched.
+    /// Those in the checkpoint store, ours or fetched.
     shelved: Vec<Offer>,
-    /// Ours, oldest first. Others may certify one that never reaches our shelf.
+    /// Ours, oldest first. Others may certify one that never reaches our checkpoint store.
     made: VecDeque<Offer>,
     made_bytes: usize,
     /// The height that each peer last claimed, and when.
     peers: Vec<Option<(u64, SystemTime)>>,
 }
 
-/// What must stay on disk besides the shelf.
+/// What must stay on disk besides the checkpoint store.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Hold {
     /// The blocks above this height,
@@ -43,9 +43,9 @@ struct Offer {
 }
 
 impl Offers {
-    pub fn new(guardians: usize, shelf: &VecDeque<Certified>) -> Self {
+    pub fn new(guardians: usize, checkpoints: &VecDeque<Certified>) -> Self {
         let (made, peers) = (VecDeque::new(), vec![None; guardians]);
-        Self { shelved: offer_all(shelf), made, made_bytes: 0, peers }
+        Self { shelved: offer_all(checkpoints), made, made_bytes: 0, peers }
     }
 
     /// Offers a checkpoint that we have just made.
@@ -71,14 +71,14 @@ impl Offers {
         Some(rest.chunks(CHECKPOINT_PART_BYTES).next()?.to_vec())
     }
 
-    /// Follows a change of the shelf, and withdraws what no peer needs.
+    /// Follows a change of the checkpoint store, and withdraws what no peer needs.
     pub fn renew(
         &mut self,
-        shelf: &VecDeque<Certified>,
+        checkpoints: &VecDeque<Certified>,
         Extent { blocks, bytes: log_bytes }: Extent,
         now: SystemTime,
     ) -> Hold {
-        self.shelved = offer_all(shelf);
+        self.shelved = offer_all(checkpoints);
         let newest = self.shelved.last().map_or(0, |offer| offer.height);
         let running = self.peers.iter().flatten().filter(|(_, heard)| now < *heard + HOLD_PATIENCE);
         let mut height = running.map(|(height, _)| *height).fold(newest, u64::min);
@@ -114,8 +114,8 @@ impl Offer {
     }
 }
 
-fn offer_all(shelf: &VecDeque<Certified>) -> Vec<Offer> {
-    shelf.iter().map(|kept| Offer::new(&kept.checkpoint)).collect()
+fn offer_all(checkpoints: &VecDeque<Certified>) -> Vec<Offer> {
+    checkpoints.iter().map(|kept| Offer::new(&kept.checkpoint)).collect()
 }
 
 #[cfg(test)]
@@ -130,7 +130,7 @@ mod tests {
     const NOW: SystemTime = SystemTime::UNIX_EPOCH;
     const SHORT: Extent = Extent { blocks: 10, bytes: 0 };
 
-    /// Ten checkpoints at heights 1 to 10, of which the last is on the shelf. Peer 1 is at 3.
+    /// Ten checkpoints at heights 1 to 10, of which the last is in the checkpoint store. Peer 1 is at 3.
     fn offers(tail_bytes: u64) -> (Offers, VecDeque<Certified>, Vec<Checkpoint>) {
         let Dealt { federation, .. } =
             Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
@@ -151,15 +151,15 @@ mod tests {
 
     #[test]
     fn all_that_is_ahead_of_a_peer_stays_until_it_falls_silent() {
-        let (mut offers, shelf, made) = offers(1);
+        let (mut offers, checkpoints, made) = offers(1);
         let offered = |offers: &Offers| {
             made.iter().filter(|it| offers.part(it.heading().digest, 0) == Some(encode(it))).count()
         };
         let tails = made[3..9].iter().filter_map(|it| it.manifest.tail).collect();
-        assert_eq!(offers.renew(&shelf, SHORT, NOW), Hold { height: 3, tails });
+        assert_eq!(offers.renew(&checkpoints, SHORT, NOW), Hold { height: 3, tails });
         assert_eq!(offered(&offers), 7);
         assert_eq!(
-            offers.renew(&shelf, SHORT, NOW + HOLD_PATIENCE),
+            offers.renew(&checkpoints, SHORT, NOW + HOLD_PATIENCE),
             Hold { height: 10, tails: Vec::new() }
         );
         assert_eq!((offered(&offers), offers.made_bytes), (1, 0));
@@ -170,8 +170,11 @@ mod tests {
         let many = Extent { blocks: HELD_BLOCKS_MAX + 1, ..SHORT };
         let large = Extent { bytes: HELD_DISK_BYTES_MAX, ..SHORT };
         for (log, tail_bytes) in [(many, 1), (large, 1), (SHORT, HELD_DISK_BYTES_MAX / 4)] {
-            let (mut offers, shelf, _) = offers(tail_bytes);
-            assert_eq!(offers.renew(&shelf, log, NOW), Hold { height: 10, tails: Vec::new() });
+            let (mut offers, checkpoints, _) = offers(tail_bytes);
+            assert_eq!(
+                offers.renew(&checkpoints, log, NOW),
+                Hold { height: 10, tails: Vec::new() }
+            );
         }
     }
 }

@@ -49,7 +49,7 @@ impl<E: Runtime> Gossip<E> {
             let later = eras.extends(&ours, &federation).then_some(eras);
             (later, highest.filter(|it| it.verify(&federation)))
         };
-        let (later, highest) = self.guardian.pool.run(Stage::Chore, verify).await;
+        let (later, highest) = self.guardian.pool.run(Stage::Background, verify).await;
         if let Some(later) = later {
             // If it is full, the guardian is about to start again.
             let _ = self.later.try_send(later);

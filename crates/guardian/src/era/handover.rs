@@ -11,7 +11,7 @@ use harbormint_reserve::Board;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, RunFile, Runtime, checkpoint::shelf, guardian::Guardian, lifecycle::lineage,
+    Error, RunFile, Runtime, checkpoint::store, guardian::Guardian, lifecycle::lineage,
     limits::BOARD_INTERVAL, lost_history,
 };
 
@@ -58,7 +58,7 @@ impl EraFile {
             run_file.clear()?;
         }
         if let Some(Handover { height, is_new_voter }) = handover {
-            shelf::set_aside_void(context, quarantine, federation, &eras).await?;
+            store::set_aside_void(context, quarantine, federation, &eras).await?;
             lineage::forget_above(context, quarantine, height).await?;
             lost_history::end_halt_before(context, quarantine, eras.start()).await?;
             ordering::hand_over(context.child("handover"), quarantine, height, is_new_voter)

@@ -36,7 +36,7 @@ async fn read<E: Runtime>(
         match guardian.ask_reserve(reserve.rows()).await {
             Ok(mut rows) => {
                 let federation = guardian.federation.clone();
-                let valid = guardian.pool.run(Stage::Chore, move |_| {
+                let valid = guardian.pool.run(Stage::Background, move |_| {
                     rows.rows.retain(|it| it.block.era == rows.era && it.block.verify(&federation));
                     rows
                 });

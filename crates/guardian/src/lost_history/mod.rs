@@ -127,7 +127,7 @@ impl<E: Runtime> Guardian<E> {
             return false;
         }
         let (federation, copy) = (self.federation.clone(), shown.clone());
-        if !self.pool.run(Stage::Chore, move |_| copy.verify(&federation)).await {
+        if !self.pool.run(Stage::Background, move |_| copy.verify(&federation)).await {
             return false;
         }
         if is_ahead {

@@ -14,23 +14,23 @@ use harbormint_ordering::Timing;
 use harbormint_protocol::{Federation, FederationId, GuardianId};
 use harbormint_reserve::HttpReserve;
 use harbormint_store::transfer::DONATE_BYTES_PER_S;
-use harbormint_transport::{address::every_interface, descriptors_max};
-use serde::Deserialize;
+use harbormint_transport::{address::every_interface, descriptors_max, http};
 use zeroize::Zeroizing;
 
 use super::{
-    dashboard::Door,
+    dashboard::{Door, Settings, user_folder},
     secrets::{self, Passphrase},
     worker_list,
 };
 use crate::{
     Error, Folder, Memory, Monitor, RunFile, Setup,
-    limits::{FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSION_UNCOUNTED_BYTES, SESSIONS_MAX},
+    limits::{
+        DESCRIPTORS_MIN, FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSION_UNCOUNTED_BYTES, SESSIONS_MAX,
+    },
 };
 
-/// A guardian's folders and addresses.
-#[derive(Clone, Debug, Default, Deserialize, clap::Args)]
-#[serde(deny_unknown_fields)]
+/// Run one guardian.
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Config {
     /// The federation file [default: the one from the ceremony, which the key file holds].
     #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
@@ -67,12 +67,24 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_LISTEN_HTTP", value_name = "IP:PORT")]
     pub listen_http: Option<SocketAddr>,
 
-    /// A file with the dashboard's password [default: none, and only this machine may look].
+    /// A file with the dashboard's password [default: one that `harbormint status` finds by itself].
     // Gain: the dashboard can be seen from other machines. There is nothing to measure. Off, since
-    // the port is public and plain HTTP. Turn it on behind a proxy with TLS. See
+    // the port is public and plain HTTP. Turn it on together with TLS. See
     // journal/dashboard.md.
     #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
     pub dashboard_password_file: Option<PathBuf>,
+
+    /// The link or code from `harbormint setup invite`, for the dashboard to print.
+    #[arg(long, value_name = "LINK")]
+    pub invite: Option<String>,
+
+    /// The program's, which it tells anyone who asks.
+    #[arg(skip = env!("CARGO_PKG_VERSION"))]
+    pub version: &'static str,
+
+    /// TLS, proxies and metrics. The roster has an `http://` URL, so the port serves that too.
+    #[command(flatten)]
+    pub http: http::Options,
 
     /// Where to dial each guardian, in roster order [default: as in the federation file].
     #[arg(long, env = "HARBORMINT_PEERS", value_name = "HOST:PORT,...", value_delimiter = ',')]
@@ -84,10 +96,9 @@ pub struct Config {
 
     /// The public keys of gateways that get their full rate at once, also in a flood [default: none].
     #[arg(long, env = "HARBORMINT_GATEWAY_KEYS", value_name = "KEY,...", value_delimiter = ',')]
-    #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,
 
-    /// How many cores to use [default: all].
+    /// How many cores to use, as far as `memory-mb` has room for them [default: all].
     #[arg(long, env = "HARBORMINT_THREADS")]
     pub threads: Option<NonZeroUsize>,
 
@@ -113,6 +124,13 @@ pub struct Config {
 impl Config {
     /// Reads the files. Also returns where to serve HTTP.
     pub(super) fn load(&self) -> Result<(Setup<HttpReserve>, SocketAddr), Error> {
+        if descriptors_max() < DESCRIPTORS_MIN {
+            return Err(Error::Config(format!(
+                "a guardian needs {DESCRIPTORS_MIN} open files, and may have {}: raise \
+                 `ulimit -Hn` or LimitNOFILE",
+                descriptors_max()
+            )));
+        }
         let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
         let (founded, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
         let federation = match &self.federation {
@@ -134,8 +152,12 @@ impl Config {
             )));
         }
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        let cores = self.threads.unwrap_or_else(all_cores);
         let memory = Memory::of(self.memory_mb)?;
+        let wanted_cores = self.threads.unwrap_or_else(all_cores);
+        let cores = wanted_cores.min(memory.cores_max());
+        if cores < wanted_cores {
+            tracing::info!("`memory-mb` has room for only {cores} of {wanted_cores} cores");
+        }
         let sessions_max = memory.part(3, usize::MAX) / SESSION_UNCOUNTED_BYTES;
         let listen_http = listen(self.listen_http, &public.url, "listen-http")?;
         tracing::info!(guardian = %me, name = public.name, curve = bls::backend_name(), federation = %federation.id(), "starting");
@@ -168,8 +190,7 @@ impl Config {
     }
 
     fn run_file(&self, owner: (FederationId, GuardianId)) -> Result<RunFile, Error> {
-        let usual = format!("/dev/shm/harbormint-{}", rustix::process::geteuid().as_raw());
-        let folder = self.run.clone().unwrap_or(usual.into());
+        let folder = self.run.clone().unwrap_or_else(user_folder);
         RunFile::open(&folder, &self.data, owner).or_else(|error| {
             let why = format!("cannot keep the run file in {}: {error}", folder.display());
             if self.run.is_some() {
@@ -182,11 +203,13 @@ impl Config {
         })
     }
 
-    pub(super) fn door(&self) -> Result<Door, Error> {
-        match &self.dashboard_password_file {
-            Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end()),
-            None => Ok(Door::ThisMachine),
-        }
+    pub(super) fn dashboard(&self, port: u16) -> Result<Settings, Error> {
+        let door = match &self.dashboard_password_file {
+            Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end())?,
+            None => Door::local(&user_folder(), port),
+        };
+        let run_folder = self.run.clone().unwrap_or_else(user_folder);
+        Ok(Settings { door, version: self.version, invite: self.invite.clone(), run_folder })
     }
 }
 

@@ -2,28 +2,50 @@
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::SystemTime};
 
-use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
-use commonware_runtime::{Metrics, telemetry::metrics::MetricsExt};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, header::CONNECTION},
+    routing::get,
+};
+use commonware_runtime::{Clock, Metrics, telemetry::metrics::MetricsExt};
 use commonware_utils::SystemTimeExt;
 use harbormint_protocol::{Federation, encode};
 use harbormint_transport::{descriptors_max, http};
 use serde_json::json;
 
+use super::dashboard::VERSION_PATH;
 use crate::{
     Conviction, Error, Monitor, Phase,
-    limits::{HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX, HTTP_TIME_PER_SECOND},
+    limits::{FLUSH_PATIENCE, HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX, HTTP_TIME_PER_SECOND},
 };
+
+/// Where and how the pages are served.
+#[derive(Clone)]
+pub(super) struct Port(pub SocketAddr, pub http::Options);
+
+const FLUSHING: &str = "starting: waiting until the disk has saved what was written before";
+
+/// Says why a start is slow, in the log and to every caller, until it is dropped.
+pub(super) async fn explain_flush(clock: impl Clock, port: Port) -> Result<Infallible, Error> {
+    clock.sleep(FLUSH_PATIENCE).await;
+    tracing::warn!("{FLUSHING}. Other programs that write to the same disk slow this down");
+    let why = async || {
+        (StatusCode::SERVICE_UNAVAILABLE, [(CONNECTION, "close")], format!("{FLUSHING}\n"))
+    };
+    port.serve(Router::new().fallback(why).into()).await
+}
 
 pub(super) async fn serve(
     context: impl Metrics,
-    address: SocketAddr,
+    port: Port,
+    version: &'static str,
     federation: Arc<Federation>,
     monitor: Monitor,
     others: Router,
 ) -> Result<Infallible, Error> {
     let wall_clock = context.gauge("wall_clock_ms", "Unix time here, which only the log goes by");
-    let context = Arc::new(context);
-    let metrics = async move || {
+    let metrics = move || {
         #[expect(clippy::disallowed_methods, reason = "it is only shown")]
         wall_clock.set(SystemTime::now().epoch_millis().cast_signed());
         context.encode()
@@ -33,21 +55,26 @@ pub(super) async fn serve(
         .route("/ready", get(async |State(monitor)| ready(&monitor)))
         .route("/status", get(async |State::<Monitor>(monitor)| Json(monitor.status())))
         .route("/proofs", get(async |State(monitor)| proofs(&monitor)))
-        .route("/metrics", get(metrics))
+        .route(VERSION_PATH, get(async move || version))
         .route("/federation", get(async move || ([("content-type", "application/json")], file)))
         .with_state(monitor)
         .merge(others);
+    port.serve(http::Site::from(pages).with_metrics(metrics)).await
+}
 
-    let listener =
-        http::listen(address).map_err(|error| Error::Listen(address, error.to_string()))?;
-    let connections = HTTP_CONNECTIONS_MAX.min(descriptors_max() / 16);
-    let capacity = http::Capacity {
-        connections,
-        bytes: HTTP_BYTES_MAX,
-        time_per_second: HTTP_TIME_PER_SECOND,
-    };
-    Ok(http::serve(listener, pages, capacity, |caller, allowance| (caller, allowance.clone()))
-        .await)
+impl Port {
+    async fn serve(self, site: http::Site) -> Result<Infallible, Error> {
+        let Self(address, options) = self;
+        let entrance = options.open(address).map_err(|error| Error::Config(error.to_string()))?;
+        let entrance = http::Entrance { is_plain_too: true, ..entrance };
+        let capacity = http::Capacity {
+            connections: HTTP_CONNECTIONS_MAX.min(descriptors_max() / 16),
+            bytes: HTTP_BYTES_MAX,
+            time_per_second: HTTP_TIME_PER_SECOND,
+        };
+        Ok(http::serve(entrance, site, capacity, |caller, allowance| (caller, allowance.clone()))
+            .await)
+    }
 }
 
 fn ready(monitor: &Monitor) -> (StatusCode, String) {

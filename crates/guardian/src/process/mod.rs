@@ -19,7 +19,7 @@ use std::{
 };
 
 use commonware_macros::select;
-use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
+use commonware_runtime::{Runner, Spawner, Supervisor};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime::{self as runtime, Context};
@@ -35,7 +35,7 @@ use space::Space;
 
 use crate::{
     Certified, Error, Monitor, Setup, connect, initialize_folder,
-    limits::{FLUSH_PATIENCE, FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
+    limits::{FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
     readiness::watchdog,
     run_on,
 };
@@ -53,7 +53,7 @@ pub fn initialize(data: &Path, federation: &Federation) -> Result<(), Error> {
     runner(data, 1).start(|context| initialize_folder(context, federation, None))
 }
 
-/// Makes a first data folder with a made-up past, for a benchmark. The caller adds the segments.
+/// Makes a first data folder with a past, for a conversion or a benchmark. The caller adds the segments.
 pub fn initialize_from(
     data: &Path,
     federation: &Federation,
@@ -71,13 +71,13 @@ impl Config {
         run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
-        let door = self.door()?;
+        let settings = self.dashboard(listen_http.port())?;
         let data = self.data.clone();
         let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
         let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
         loop {
             let setup = Setup { monitor: Monitor::new(&setup.federation), ..setup.clone() };
-            match self.serve_once(setup, (listen_http, door), space, &run) {
+            match self.serve_once(setup, (listen_http, &settings), space, &run) {
                 Err(Error::Handover | Error::NoSpace) => {}
                 failure => return failure,
             }
@@ -88,7 +88,7 @@ impl Config {
     fn serve_once(
         &self,
         setup: Setup<HttpReserve>,
-        (listen_http, door): (SocketAddr, dashboard::Door),
+        (listen_http, settings): (SocketAddr, &dashboard::Settings),
         space: impl Fn() -> Space,
         run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
@@ -97,24 +97,26 @@ impl Config {
         TcpListener::bind(setup.listen_peers).map_err(|error| {
             Error::Config(format!("cannot listen for guardians on {}: {error}", setup.listen_peers))
         })?;
-        let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
-        let (front, end_front) = start_front((threads / 2).max(2))?;
-        // The runtime begins by flushing the folder's whole file system, with others' files too.
-        let flushing = front.child("flush").spawn(async |clock| {
-            clock.sleep(FLUSH_PATIENCE).await;
-            tracing::warn!(
-                "waiting until the disk has saved all that any program has written to the data \
-                 folder's file system. Give the folder a file system of its own"
-            );
+        // With workers, all its cores may be needed for bytes and the ledger.
+        let threads = setup.cores.get().clamp(2, 8);
+        let (front, end_front) = start_front((setup.cores.get() / 4).clamp(2, 4))?;
+        let port = http::Port(listen_http, self.http.clone());
+        // The runtime begins by flushing the data folder.
+        let flushing = front.child("flush").spawn({
+            let port = port.clone();
+            |clock| http::explain_flush(clock, port)
         });
         let failure = runner(&self.data, threads).start(|context| async move {
             flushing.abort();
+            // It may hold the port.
+            _ = flushing.await;
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
-            let dashboard = dashboard::start(context.child("harbormint"), &setup, door);
+            let dashboard = dashboard::start(context.child("harbormint"), &setup, settings);
             let pages = http::serve(
                 context.child("harbormint"),
-                listen_http,
+                port,
+                settings.version,
                 setup.federation.clone(),
                 setup.monitor.clone(),
                 dashboard.merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.monitor)),

@@ -88,7 +88,7 @@ mod tests {
             let space = || {
                 let (disk_free_bytes, disk_bytes) =
                     (Some(free_mb.get() * 1_000_000), Some(1 << 40));
-                Space::of(Headroom { disk_free_bytes, disk_bytes, memory_used_percent: None }, None)
+                Space::of(Headroom { disk_free_bytes, disk_bytes, ..Headroom::default() }, None)
             };
             let guarded = guard(context.child("guard"), monitor.clone(), space, async {
                 has_started.set(true);

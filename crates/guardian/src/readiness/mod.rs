@@ -57,7 +57,8 @@ pub(crate) async fn run<E: Runtime>(
         monitor.update(|status| status.readiness = readiness);
         gauges.show(&readiness);
         log_change(&before, readiness);
-        if readiness.is_ready() {
+        // The mint may fall quiet while our own ledger is stuck.
+        if readiness.is_ready() && before.height >= lanes.finalized_height {
             guardian.lag.pause(context, READINESS_INTERVAL).await;
         } else {
             context.sleep(READINESS_INTERVAL).await;

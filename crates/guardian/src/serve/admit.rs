@@ -1,62 +1,70 @@
 //! Verifies the requests that clients hand to this guardian. Garbage stops here.
 //!
-//! Each request has a reservation on it, which its session gets back if it is accepted. Batches pay for
-//! their pairings, so sessions that have earned enough share theirs, and reserve also what a forgery
-//! would cost the others. Any other session is verified in small batches of its own.
+//! A request is turned away at the door or not at all, so that no work on it is wasted. It then waits
+//! in its session's one queue until its reservation is paid, which the session gets back if it is accepted.
+//!
+//! Jobs pay for their pairings. So a request is pooled with all other work if the session's earnings
+//! also cover what a forgery would cost the others. While they do not, the session has one small job
+//! of its own at a time.
 
 use std::{
-    convert::Infallible,
+    collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
 
-use futures::StreamExt;
-use harbormint_protocol::{Entry, Inputs, Notice, Request, RequestId, Topic, price};
-use harbormint_transport::{Permit, batches::batches, fair::Reservation};
-use harbormint_worker::{Class, JOB_NOTES_TARGET, weigh};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use commonware_macros::select;
+use commonware_utils::sync::Mutex;
+use futures::{FutureExt, StreamExt, stream};
+use harbormint_protocol::{Entry, Inputs, Notice, Rejection, Request, RequestId, Topic, price};
+use harbormint_transport::{Permit, fair::Reservation};
+use harbormint_worker::{Begun, Class, Sound};
+use tokio::sync::Notify;
 
 use super::reply::Outbox;
 use crate::{
-    Error, Runtime,
+    Runtime,
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
-        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, SHARED_QUEUE_REQUESTS_MAX, VERIFY_GAP,
+        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, UNPOOLED_EARNINGS, VERIFY_GAP,
     },
     pin::claims::Claim,
     spread::Admitted,
 };
 
-/// One session's requests, waiting to be verified.
+/// One session's requests, waiting to be paid for.
 pub(crate) struct Queue {
     outbox: Outbox,
-    candidates: mpsc::Sender<Candidate>,
-    bytes: Arc<Semaphore>,
+    waiting: Mutex<Waiting>,
+    filled: Notify,
 }
 
-pub(crate) struct Candidate {
-    outbox: Outbox,
+#[derive(Default)]
+struct Waiting {
+    candidates: VecDeque<Candidate>,
+    bytes: usize,
+}
+
+struct Candidate {
     id: RequestId,
     request: Arc<Request>,
     since: SystemTime,
-    _bytes: OwnedSemaphorePermit,
-    _permit: Permit,
+    bytes: usize,
+    _memory: Permit,
 }
 
 /// A candidate whose reservation is paid.
-pub(crate) struct Reserved(Candidate, Reservation);
+struct Reserved(Candidate, Reservation);
 
 impl Queue {
-    pub fn new(outbox: Outbox) -> (Self, mpsc::Receiver<Candidate>) {
-        let (candidates, receiver) = mpsc::channel(ADMIT_QUEUE_REQUESTS_MAX);
-        let bytes = Arc::new(Semaphore::new(ADMIT_QUEUE_BYTES_MAX));
-        (Self { outbox, candidates, bytes }, receiver)
+    pub fn new(outbox: Outbox) -> Self {
+        Self { outbox, waiting: Mutex::default(), filled: Notify::new() }
     }
 
     /// Queues a request, or turns it away at once.
     pub fn offer<E: Runtime>(&self, guardian: &Guardian<E>, id: RequestId, request: Arc<Request>) {
-        let since = guardian.context.current();
+        let (since, resources) = (guardian.context.current(), self.outbox.resources());
         if guardian.watches.lock().is_admitted(id, since) {
             return;
         }
@@ -65,102 +73,142 @@ impl Queue {
         if needs_reserve && guardian.is_paused() {
             return self.outbox.put_off(Topic::Request(id), true);
         }
-        let source = self.outbox.resources().holder.source();
+        let source = resources.holder.source();
         if request.terms.payout.is_some() && !guardian.payout_room.is_open_to(source) {
             return no_payout_room(guardian, &self.outbox, id);
         }
-        let enqueue = || {
-            let (len, resources) = (borsh::object_length(&request).ok()?, self.outbox.resources());
-            let _bytes = self.bytes.clone().try_acquire_many_owned(len.try_into().ok()?).ok()?;
-            let (outbox, _permit) = (self.outbox.clone(), resources.hold(len));
-            let candidate =
-                Candidate { outbox, id, request: request.clone(), since, _bytes, _permit };
-            let shared = candidate.reservation() + price::SEARCH;
-            match resources.requests.pay_leaving(shared, Duration::ZERO) {
-                Some(reservation) => {
-                    let sent = guardian.shared_batches.try_send(Reserved(candidate, reservation));
-                    sent.map_err(|full| full.into_inner().1.refund()).ok()
-                }
-                None => self.candidates.try_send(candidate).ok(),
-            }
-        };
-        if let Some(cause) = shortage(guardian).or_else(|| enqueue().is_none().then_some("session"))
-        {
-            turn_away(guardian, &self.outbox, id, cause);
+        let bytes = borsh::object_length(&request).expect("it was decoded");
+        let mut waiting = self.waiting.lock();
+        let is_full = waiting.candidates.len() >= ADMIT_QUEUE_REQUESTS_MAX
+            || waiting.bytes + bytes > ADMIT_QUEUE_BYTES_MAX;
+        if let Some(cause) = shortage(guardian, since).or(is_full.then_some("session")) {
+            return turn_away(guardian, &self.outbox, id, cause);
         }
+        let _memory = resources.hold(bytes);
+        waiting.bytes += bytes;
+        waiting.candidates.push_back(Candidate { id, request, since, bytes, _memory });
+        self.filled.notify_one();
+    }
+
+    /// Waits for a request, and returns what it takes to have the oldest pooled.
+    async fn next_price(&self) -> Duration {
+        loop {
+            if let Some(oldest) = self.waiting.lock().candidates.front() {
+                return oldest.pooled_price() + UNPOOLED_EARNINGS;
+            }
+            self.filled.notified().await;
+        }
+    }
+
+    /// Takes the oldest requests, for as long as `accept` has something for them.
+    fn take<T>(&self, mut accept: impl FnMut(&Candidate) -> Option<T>) -> Vec<(Candidate, T)> {
+        let Waiting { candidates, bytes } = &mut *self.waiting.lock();
+        let accepted: Vec<_> = candidates.iter().map_while(&mut accept).collect();
+        let taken = candidates.drain(..accepted.len()).inspect(|it| *bytes -= it.bytes);
+        let taken = taken.zip(accepted).collect();
+        // Or an idle session would keep, uncounted, the room that its longest queue took.
+        if candidates.is_empty() {
+            candidates.shrink_to_fit();
+        }
+        taken
     }
 }
 
 impl Candidate {
-    fn reservation(&self) -> Duration {
-        price::reservation(&self.request)
-    }
-
-    fn is_late(&self, now: SystemTime) -> bool {
-        now > self.since + ADMIT_WAIT_MAX
+    fn pooled_price(&self) -> Duration {
+        price::reservation(&self.request) + price::SEARCH
     }
 }
 
-/// Verifies one session's own batches.
-pub(crate) async fn run<E: Runtime>(
-    guardian: &Guardian<E>,
-    Queue { outbox, .. }: &Queue,
-    candidates: mpsc::Receiver<Candidate>,
-) {
-    let target = || OWN_BATCH_RESERVATION_TARGET.as_micros() as usize;
-    let weigh = |candidate: &Candidate| candidate.reservation().as_micros() as usize;
-    let each = async |mut batch: Vec<Candidate>| {
+/// Has a session's requests paid for and verified, in whichever way is open to the oldest first.
+pub(crate) async fn run<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) {
+    let (earnings, own_job) = (&queue.outbox.resources().requests, tokio::sync::Mutex::new(()));
+    let next = async |()| {
+        let price = queue.next_price().await;
+        let own_turn = select! {
+            () = earnings.has_earned(price) => None,
+            turn = own_job.lock() => Some(turn),
+        };
         let now = guardian.context.current();
-        batch
-            .extract_if(.., |it| it.is_late(now))
-            .for_each(|late| turn_away(guardian, outbox, late.id, "session"));
-        if batch.is_empty() {
+        for (late, ()) in queue.take(|it| (now > it.since + ADMIT_WAIT_MAX).then_some(())) {
+            turn_away(guardian, &queue.outbox, late.id, "session");
+        }
+        let job = match own_turn {
+            None => verify_pooled(guardian, queue).left_future(),
+            Some(turn) => verify_apart(guardian, queue).map(|()| drop(turn)).right_future(),
+        };
+        Some((job, ()))
+    };
+    stream::unfold((), next).for_each_concurrent(None, |job| job).await;
+}
+
+/// Takes at once all the requests that the session's earnings cover.
+fn verify_pooled<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) -> impl Future<Output = ()> {
+    let earnings = &queue.outbox.resources().requests;
+    let paid = queue.take(|it| earnings.pay_leaving(it.pooled_price(), UNPOOLED_EARNINGS));
+    guardian.metrics.count("shared", paid.len());
+    async move {
+        let verdicts = verify(guardian, Class::Admit, &paid).await;
+        let settle = |((candidate, mut paid), verdict): ((_, Reservation), &Result<_, _>)| {
+            let search = paid.split_off(price::SEARCH);
+            if verdict.is_ok() {
+                search.refund();
+            }
+            Reserved(candidate, paid)
+        };
+        let batch = paid.into_iter().zip(&verdicts).map(settle).collect();
+        spread(guardian, &queue.outbox, batch, verdicts).await;
+    }
+}
+
+/// Takes at once the requests for a job of the session's own, which may have to wait for free time.
+fn verify_apart<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) -> impl Future<Output = ()> {
+    let (resources, began) = (queue.outbox.resources(), guardian.context.current());
+    // Free time is a part of the guardian's own cores. This work takes the same part of its workers'.
+    let own_part =
+        guardian.own_cores as f64 / guardian.workers.cores().max(guardian.own_cores) as f64;
+    let mut total = Duration::ZERO;
+    let priced = queue.take(|candidate| {
+        let price = price::reservation(&candidate.request).mul_f64(own_part);
+        (total < OWN_BATCH_RESERVATION_TARGET).then_some(price).inspect(|price| total += *price)
+    });
+    async move {
+        if priced.is_empty() {
             return;
         }
-        // A batch keeps its turn however late that comes, or a crowd could keep a newcomer out.
-        let price = price::BATCH + batch.iter().map(Candidate::reservation).sum::<Duration>();
-        let mut payment = outbox.resources().requests.pay(price).await;
-        let reservation = |candidate: Candidate| {
-            let reservation = payment.split_off(candidate.reservation());
-            Reserved(candidate, reservation)
-        };
-        verify(guardian, Class::Stranger, batch.into_iter().map(reservation).collect()).await;
-    };
-    batches(&guardian.context, candidates, || VERIFY_GAP, target, weigh).for_each(each).await;
+        // A job keeps its turn however late that comes, or a crowd could keep a newcomer out.
+        let mut payment = resources.requests.pay(price::BATCH + total).await;
+        let verdicts = verify(guardian, Class::Stranger, &priced).await;
+        let reserve = |(candidate, price)| Reserved(candidate, payment.split_off(price));
+        let batch = priced.into_iter().map(reserve).collect();
+        drop(payment);
+        spread(guardian, &queue.outbox, batch, verdicts).await;
+        if total < OWN_BATCH_RESERVATION_TARGET {
+            guardian.context.sleep_until(began + VERIFY_GAP).await;
+        }
+    }
 }
 
-/// Verifies the requests of established sessions. The workers pool them with all other work.
-pub(crate) async fn run_shared<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
-    reserved: mpsc::Receiver<Reserved>,
-) -> Result<Infallible, Error> {
-    let weigh =
-        |Reserved(candidate, _): &Reserved| weigh(&Entry::Request(candidate.request.clone()));
-    let clock = &guardian.context;
-    let batches = batches(clock, reserved, || Duration::ZERO, || JOB_NOTES_TARGET, weigh);
-    let each = |mut batch: Vec<Reserved>| async {
-        let since = clock.current();
-        for Reserved(late, reservation) in batch.extract_if(.., |it| it.0.is_late(since)) {
-            reservation.refund();
-            turn_away(&guardian, &late.outbox, late.id, "cores");
-        }
-        guardian.metrics.count("shared", batch.len());
-        verify(&guardian, Class::Admit, batch).await;
-    };
-    batches.for_each_concurrent(SHARED_QUEUE_REQUESTS_MAX, each).await;
-    Err(Error::Stopped)
+async fn verify<E: Runtime, T>(
+    guardian: &Guardian<E>,
+    class: Class,
+    batch: &[(Candidate, T)],
+) -> Vec<Result<Sound, Rejection>> {
+    let entries = batch.iter().map(|(it, _)| Entry::Request(it.request.clone())).collect();
+    guardian.signer.verify(class, entries, &Begun::default()).await
 }
 
 /// Puts the sound requests in our lane. A forgery forfeits its reservation.
-async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Reserved>) {
+async fn spread<E: Runtime>(
+    guardian: &Guardian<E>,
+    outbox: &Outbox,
+    batch: Vec<Reserved>,
+    verdicts: Vec<Result<Sound, Rejection>>,
+) {
     let now = guardian.context.current();
-    let requests =
-        batch.iter().map(|reserved| Entry::Request(reserved.0.request.clone())).collect();
-    let verdicts = guardian.signer.verify(class, requests).await;
-
     guardian.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
-    for (Reserved(candidate, mut paid), verdict) in batch.into_iter().zip(verdicts) {
-        let Candidate { id, outbox, .. } = &candidate;
+    for (Reserved(candidate, reservation), verdict) in batch.into_iter().zip(verdicts) {
+        let id = &candidate.id;
         let verified = match verdict {
             Ok(verified) => verified,
             // Nothing is recorded against the id: this may be a damaged copy of a sound request.
@@ -169,8 +217,6 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Res
                 continue;
             }
         };
-        let reservation = paid.split_off(candidate.reservation());
-        paid.refund();
         let source = outbox.resources().holder.source();
         let Some(entry) = Admitted::request(verified, &guardian.payout_room, source) else {
             no_payout_room(guardian, outbox, *id);
@@ -185,19 +231,18 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Res
                 .claims
                 .try_send(claim)
                 .unwrap_or_else(|_| turn_away(guardian, outbox, *id, "reserve"));
-        } else if guardian.lane.try_send(entry).is_ok() {
+        } else if let Ok(place) = guardian.lane.reserve().await {
+            // Few wait here, since the door is shut while the lane is full.
             guardian.watches.lock().mark_admitted(*id, reservation, now);
-        } else {
-            turn_away(guardian, outbox, *id, "lane");
+            place.send(entry);
         }
     }
 }
 
 /// What there is too little of for another request.
-fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
-    let now = guardian.context.current();
+fn shortage<E: Runtime>(guardian: &Guardian<E>, now: SystemTime) -> Option<&'static str> {
     let causes = [
-        (guardian.workers.longest_wait(now) > POOL_WAIT_MAX, "cores"),
+        (guardian.wait_for_cores() > POOL_WAIT_MAX, "cores"),
         (guardian.unapplied.is_late(now), "ordering"),
         (guardian.lane.capacity() == 0, "lane"),
         (guardian.lag.is_window_full(), "checkpoints"),

@@ -5,7 +5,7 @@ use harbormint_protocol::{Deposit, Finding, Notice, Pin, Statement, Topic, price
 use harbormint_reserve::{Reserve, Subject};
 
 use super::{
-    chores::{Asked, Queue, Queued},
+    background::{Asked, Queue, Queued},
     reply::Outbox,
 };
 use crate::{Runtime, guardian::Guardian, limits::DEPOSIT_WAIT_MAX};

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use harbormint_ledger::{Accepted, ReadSet, RequestStatus, Supply};
 use harbormint_protocol::{
-    Federation, FederationId, LedgerKey, Notice, Refusal, Request, RequestId, Statement, Summary,
-    Tag,
+    Federation, FederationId, LedgerKey, Names, Notice, Refusal, Request, RequestId, Statement,
+    Summary, Tag,
 };
 use harbormint_worker::pieces;
 
-use super::{chores::Chore, session::Session};
+use super::{background::Job, session::Session};
 use crate::{Runtime, guardian::Guardian, metrics::Stage};
 
 /// The queries that are about one request. See [`Query`](harbormint_protocol::Query).
@@ -24,7 +24,7 @@ pub(crate) enum Question {
 pub(crate) struct Keyed {
     question: Question,
     id: RequestId,
-    tag: Tag,
+    tag: LedgerKey,
     inputs: Vec<LedgerKey>,
 }
 
@@ -41,7 +41,7 @@ enum Answer {
     Sign(Accepted),
 }
 
-/// Answers what memory can, and leaves the rest as chores.
+/// Answers what memory can, and leaves the rest as jobs.
 pub(crate) async fn answer<E: Runtime>(
     guardian: &Guardian<E>,
     session: &Session,
@@ -49,8 +49,12 @@ pub(crate) async fn answer<E: Runtime>(
 ) {
     let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Intake));
     let (questions, keys) = guardian.metrics.charge(Stage::Intake, || {
-        let keyed: Vec<_> =
-            questions.into_iter().filter_map(|q| key(guardian, session, q)).collect();
+        let reject = |notice| {
+            guardian.metrics.count("rejected", 1);
+            session.outbox.notify(notice);
+        };
+        let keyed = Keyed::all(&guardian.federation, questions);
+        let keyed: Vec<_> = keyed.filter_map(|it| it.map_err(reject).ok()).collect();
         // Watch first and look second. Applying goes the other way, so no decision falls between.
         let mut watches = guardian.watches.lock();
         let expired = watches.age(since);
@@ -68,7 +72,7 @@ pub(crate) async fn answer<E: Runtime>(
         for keyed in questions {
             match (keyed.id, glance.pages(keyed.ledger_keys())) {
                 (_, 0) => known.push(keyed),
-                (id, pages) => put_off(session, Chore::Question(keyed, pages), [id]),
+                (id, pages) => put_off(session, Job::Question(keyed, pages), [id]),
             }
         }
         respond_to_all(guardian, session, &(glance.read_set, glance.books), known);
@@ -101,24 +105,15 @@ fn respond_to_all<E: Runtime>(
     let accepted = questions.into_iter().filter_map(|q| respond(guardian, session, ledger, q));
     for (job, _) in pieces(accepted.collect(), |it: &Accepted| it.terms().outputs.len().max(1)) {
         let ids: Vec<_> = job.iter().map(|accepted| accepted.acceptance().id).collect();
-        put_off(session, Chore::Shares(job), ids);
+        put_off(session, Job::Shares(job), ids);
     }
 }
 
-/// Queues a chore for these requests, or turns them away.
-fn put_off(session: &Session, chore: Chore, ids: impl IntoIterator<Item = RequestId>) {
-    if !session.chores.offer(chore) {
+/// Queues a job for these requests, or turns them away.
+fn put_off(session: &Session, job: Job, ids: impl IntoIterator<Item = RequestId>) {
+    if !session.jobs.offer(job) {
         ids.into_iter().for_each(|id| session.outbox.busy(id));
     }
-}
-
-/// Makes a question ready for the look-up, or rejects it.
-fn key<E: Runtime>(guardian: &Guardian<E>, session: &Session, question: Question) -> Option<Keyed> {
-    let reject = |notice| {
-        guardian.metrics.count("rejected", 1);
-        session.outbox.notify(notice);
-    };
-    Keyed::new(&guardian.federation, question).map_err(reject).ok()
 }
 
 /// Answers one question if it can. Returns the request if its shares are to be made again.
@@ -182,20 +177,32 @@ fn decide(
 }
 
 impl Keyed {
-    fn new(federation: &Federation, question: Question) -> Result<Self, Notice> {
-        let (id, tag, inputs) = match &question {
-            Question::Submit(request) | Question::Inquire(request) => {
-                let id = request.id(federation.id());
-                let rejected = |rejection| Notice::Rejected { id, rejection };
-                request.check_shape(federation).map_err(rejected)?;
-                (id, request.terms.tag, request.inputs.ledger_keys())
-            }
-            Question::Watch(id, tag) => (*id, *tag, Vec::new()),
-            Question::Collect(summary) => {
-                (summary.id(federation.id()), summary.terms.tag, Vec::new())
-            }
-        };
-        Ok(Self { question, id, tag, inputs })
+    /// Makes each question ready for the look-up, or rejects it.
+    fn all(
+        federation: &Federation,
+        questions: Vec<Question>,
+    ) -> impl Iterator<Item = Result<Self, Notice>> {
+        let requests = Vec::from_iter(questions.iter().filter_map(|question| match question {
+            Question::Submit(request) | Question::Inquire(request) => Some(&**request),
+            Question::Watch(..) | Question::Collect(_) => None,
+        }));
+        let mut names = Names::of_all(federation.id(), &requests).into_iter();
+        questions.into_iter().map(move |question| {
+            let (id, tag, inputs) = match &question {
+                Question::Submit(request) | Question::Inquire(request) => {
+                    let Names { id, tag_key, input_keys, .. } =
+                        names.next().expect("each has its names");
+                    let rejected = |rejection| Notice::Rejected { id, rejection };
+                    request.check_shape(federation).map_err(rejected)?;
+                    (id, tag_key, input_keys)
+                }
+                Question::Watch(id, tag) => (*id, tag.ledger_key(), Vec::new()),
+                Question::Collect(summary) => {
+                    (summary.id(federation.id()), summary.terms.tag.ledger_key(), Vec::new())
+                }
+            };
+            Ok(Self { question, id, tag, inputs })
+        })
     }
 
     /// What it holds in memory, besides itself.
@@ -209,7 +216,7 @@ impl Keyed {
     }
 
     fn ledger_keys(&self) -> impl Iterator<Item = LedgerKey> {
-        self.inputs.iter().copied().chain([self.tag.ledger_key()])
+        self.inputs.iter().copied().chain([self.tag])
     }
 }
 
@@ -233,7 +240,7 @@ mod tests {
         let spend = [(
             GuardianId(0),
             VerifiedEntry::Request(
-                Verified::by_vouchers(federation, reissue(1, 1)).expect("it is valid").into(),
+                Verified::by_attesters(federation, reissue(1, 1)).expect("it is valid").into(),
             ),
         )];
         let empty = ReadSet::new(keys(&spend), vec![None; 2]);
@@ -241,7 +248,8 @@ mod tests {
             books.apply(federation, 0, empty, &spend).expect("it balances").inserts,
         );
 
-        let keyed = Keyed::new(federation, question).expect("it is well formed");
+        let keyed =
+            Keyed::all(federation, vec![question]).next().unwrap().expect("it is well formed");
         let (keys, values) = keyed.ledger_keys().map(|key| (key, store.get(&key).cloned())).unzip();
         decide(federation.id(), &(ReadSet::new(keys, values), books.supply().clone()), keyed)
     }
@@ -291,7 +299,8 @@ mod tests {
     fn a_malformed_request_is_rejected_before_any_look_up() {
         let unsigned = Request { witnesses: Vec::new(), ..Request::clone(&reissue(2, 2)) };
         let notice = Notice::Rejected { id: id(&unsigned), rejection: Rejection::BadWitness };
-        let keyed = Keyed::new(&DEALT.federation, Question::Inquire(unsigned.into()));
+        let keyed =
+            Keyed::all(&DEALT.federation, vec![Question::Inquire(unsigned.into())]).next().unwrap();
         assert_eq!(keyed.err(), Some(notice));
     }
 }

@@ -5,7 +5,7 @@
 //! waits for which outcome.
 
 pub(crate) mod admit;
-pub(crate) mod chores;
+pub(crate) mod background;
 pub(crate) mod connection_slot;
 mod deposits;
 pub(crate) mod intake;

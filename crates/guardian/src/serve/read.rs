@@ -9,7 +9,7 @@ use harbormint_protocol::{
     Tag, Topic, limits::READ_ITEMS_MAX,
 };
 
-use super::{chores::Chore, reply::Outbox, session::Session};
+use super::{background::Job, reply::Outbox, session::Session};
 use crate::{Runtime, guardian::Guardian};
 
 /// See [`Query`](harbormint_protocol::Query).
@@ -36,7 +36,7 @@ pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session
         0 => outbox.state(vec![read.statement(&glance.read_set, glance.books)]),
         pages => {
             let topic = read.topic();
-            if !session.chores.offer(Chore::Read(read, pages)) {
+            if !session.jobs.offer(Job::Read(read, pages)) {
                 outbox.ask_again(topic);
             }
         }

@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     admit,
-    chores::{self, Chore},
+    background::{self, Job},
     connection_slot::{ConnectionSlot, ConnectionSlots, Stage},
     deposits,
     intake::{self, Question},
@@ -45,8 +45,8 @@ use crate::{
 pub(crate) struct Session {
     pub outbox: Outbox,
     pub admit: admit::Queue,
-    pub chores: chores::Queue<Chore>,
-    deposits: chores::Queue<chores::Asked>,
+    pub jobs: background::Queue<Job>,
+    deposits: background::Queue<background::Asked>,
 }
 
 /// A query that is paid for, and the memory that is counted for its frame.
@@ -171,18 +171,18 @@ async fn serve<E: Runtime>(
     resources.identify(receiver.peer());
 
     let (outbox, replies) = Outbox::new(resources.clone());
-    let (admit, candidates) = admit::Queue::new(outbox.clone());
-    let (chores, queued_chores) = chores::Queue::new(resources.clone());
-    let (deposits, transfers) = chores::Queue::new(resources.clone());
-    let unpinned = chores::Queue::new(resources);
-    let session = Session { outbox, admit, chores, deposits };
+    let admit = admit::Queue::new(outbox.clone());
+    let (jobs, queued_jobs) = background::Queue::new(resources.clone());
+    let (deposits, transfers) = background::Queue::new(resources.clone());
+    let unpinned = background::Queue::new(resources);
+    let session = Session { outbox, admit, jobs, deposits };
     let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
     let read = read_frames(&guardian, &session.outbox, &mut slot, receiver, received);
     select! {
         () = join(read, answer_queries(&guardian, &session, queries)).map(drop) => {},
         () = reply::write(&guardian, replies, sender) => {},
-        () = admit::run(&guardian, &session.admit, candidates) => {},
-        () = chores::run(&guardian, &session, queued_chores) => {},
+        () = admit::run(&guardian, &session.admit) => {},
+        () = background::run(&guardian, &session, queued_jobs) => {},
         () = deposits::attest(&guardian, &reserve, &session.outbox, transfers, unpinned) => {},
     }
 }
@@ -307,6 +307,11 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
             Query::Ready => {
                 let obstacle = guardian.monitor.read(|status| status.readiness.obstacle);
                 session.outbox.notify(Notice::Ready(obstacle.is_none()));
+            }
+            Query::Load => {
+                let wait = guardian.wait_for_cores().max(crate::spread::wait_for_links(guardian));
+                let wait_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
+                session.outbox.notify(Notice::Load { wait_ms });
             }
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),

@@ -4,7 +4,7 @@
 //! Shares are *drafted* before the decision: by the job that verifies a request, or else as soon as
 //! others have vouched for it. Nothing is signed that nobody waits for.
 
-use std::{collections::BTreeMap, iter::repeat, mem, pin::pin, sync::Arc};
+use std::{collections::HashMap, mem, pin::pin, sync::Arc};
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -12,13 +12,10 @@ use harbormint_ledger::Accepted;
 use harbormint_protocol::{
     Entry, Federation, Notice, Rejection, RequestId, ShareForm, Statement, Verified, VerifiedEntry,
 };
-use harbormint_worker::{Class, Pool, Sealed, Sound, pieces};
+use harbormint_worker::{Begun, Class, Pool, Sealed, Sound, pieces};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{
-    reply::Outbox,
-    watches::{Watches, share_form},
-};
+use super::watches::{Watchers, Watches, share_form};
 use crate::{
     Runtime,
     lag::Lag,
@@ -42,7 +39,7 @@ pub(crate) struct Signer<E> {
 
 /// The shares of some requests, made or in the making. Dropping them cancels the work.
 #[derive(Default)]
-pub(crate) struct Drafts(Mutex<BTreeMap<RequestId, Sealed>>);
+pub(crate) struct Drafts(Mutex<HashMap<RequestId, Sealed>>);
 
 /// How much of each lane may wait to be drafted.
 ///
@@ -53,7 +50,7 @@ struct DraftBudget(Vec<Arc<Semaphore>>);
 /// A request that has just been accepted, and who is waiting for it.
 pub(crate) struct Awaited {
     accepted: Accepted,
-    watchers: Vec<Outbox>,
+    watchers: Watchers,
     form: ShareForm,
     draft: Option<Sealed>,
 }
@@ -74,22 +71,29 @@ impl<E: Runtime> Signer<E> {
         Self { context, federation, workers, watches, lag, metrics, budget, unsigned, unsigned_max }
     }
 
-    /// Has `entries` verified, and those that someone waits for signed by the same job.
+    /// Has `entries` verified, and those that someone waits for signed by the same job. A guardian
+    /// that is behind signs none: by the time that it has applied them, others will have answered.
     ///
     /// The work is ordered at once. Dropping the future cancels it.
     pub fn verify(
         &self,
         class: Class,
         entries: Vec<Entry>,
+        begun: &Begun,
     ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<'_, E> {
-        let forms = if self.lag.is_behind() { Vec::new() } else { self.wanted(entries.iter()) };
-        let entries = entries.into_iter().zip(forms.into_iter().chain(repeat(None))).collect();
-        self.metrics.time(class.into(), &self.context, self.workers.verify(class, entries))
+        let wanted = |ids: Vec<_>| {
+            if self.lag.is_behind() { vec![None; ids.len()] } else { self.forms(ids) }
+        };
+        let verdicts = self.workers.verify(&self.federation, class, entries, wanted, begun);
+        self.metrics.time(class.into(), &self.context, verdicts)
     }
 
     /// For each entry, the form of the shares that someone waits for.
     pub fn wanted<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Vec<Option<ShareForm>> {
-        let ids: Vec<_> = entries.map(|it| Some(it.request()?.id(self.federation.id()))).collect();
+        self.forms(entries.map(|it| Some(it.request()?.id(self.federation.id()))).collect())
+    }
+
+    fn forms(&self, ids: Vec<Option<RequestId>>) -> Vec<Option<ShareForm>> {
         let watches = self.watches.lock();
         ids.into_iter().map(|id| watches.share_form(id?)).collect()
     }
@@ -98,7 +102,7 @@ impl<E: Runtime> Signer<E> {
     ///
     /// The requests may yet be refused, so this is a bet that anyone can make us lose. Few are placed at a time.
     pub fn draft(&self, author: u8, batch: Vec<Sound>) -> (Vec<VerifiedEntry>, Drafts) {
-        let (mut entries, mut drafts, mut lacking) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let (mut entries, mut drafts, mut lacking) = (Vec::new(), HashMap::new(), Vec::new());
         for Sound { entry, shares, .. } in batch {
             match shares {
                 Some(shares) => _ = drafts.insert(shares.id(), shares),
@@ -168,7 +172,9 @@ impl<E: Runtime> Signer<E> {
     pub async fn sign_again(&self, requests: &[Accepted], form: ShareForm) -> Vec<Vec<Statement>> {
         let shares = self.workers.sign(requests.iter().map(|it| (it, form)));
         let answers = requests.iter().zip(shares).map(|(it, shares)| answer(it, shares));
-        self.metrics.time(Stage::Chore, &self.context, futures::future::join_all(answers)).await
+        self.metrics
+            .time(Stage::Background, &self.context, futures::future::join_all(answers))
+            .await
     }
 }
 
@@ -196,7 +202,7 @@ impl DraftBudget {
 
 impl Awaited {
     /// Claims the request's draft, if it has one among `drafts`.
-    pub fn new(accepted: Accepted, watchers: Vec<Outbox>, drafts: &Drafts) -> Self {
+    pub fn new(accepted: Accepted, watchers: Watchers, drafts: &Drafts) -> Self {
         let draft = drafts.0.lock().remove(&accepted.acceptance().id);
         let form = share_form(&watchers).unwrap_or(ShareForm::Divided);
         Self { accepted, watchers, form, draft: draft.filter(|draft| draft.form() == form) }
@@ -206,10 +212,14 @@ impl Awaited {
         let Some(draft) = self.draft.take() else { return };
         let answer = answer(&self.accepted, draft).await;
         let known = Notice::Known(self.accepted.acceptance().id);
-        let others = self.watchers.extract_if(.., |watcher| watcher.share_form() != self.form);
-        others.for_each(|watcher| watcher.notify(known));
         let copies = std::iter::repeat_n(answer, self.watchers.len());
-        self.watchers.iter().zip(copies).for_each(|(watcher, answer)| watcher.state(answer));
+        for (watcher, answer) in self.watchers.iter().zip(copies) {
+            if watcher.share_form() == self.form {
+                watcher.state(answer)
+            } else {
+                watcher.notify(known)
+            }
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 
 use harbormint_protocol::{RequestId, ShareForm, Topic, limits::WATCH_LIFE_MS};
 use harbormint_transport::fair::Reservation;
+use smallvec::SmallVec;
 
 use super::reply::Outbox;
 use crate::limits::{WATCH_BYTES, WATCHERS_MAX};
@@ -20,10 +21,13 @@ pub(crate) struct Watches {
     generation_max: usize,
 }
 
+/// There is nearly always just one.
+pub(crate) type Watchers = SmallVec<[Outbox; 1]>;
+
 #[derive(Default)]
 pub(crate) struct Watch {
     /// In the order of their coming.
-    watchers: Vec<Outbox>,
+    watchers: Watchers,
     /// When a sound copy last went into this guardian's lane, and what is reserved for it.
     admitted: Option<Box<(SystemTime, Reservation)>>,
 }
@@ -57,7 +61,7 @@ impl Watches {
     pub fn add(&mut self, id: RequestId, watcher: &Outbox) {
         let watch =
             self.young.entry(id).or_insert_with(|| self.old.remove(&id).unwrap_or_default());
-        watch.watchers.retain(Outbox::is_open);
+        watch.watchers.retain(|it| it.is_open());
         if watch.watchers.contains(watcher) {
             return;
         }
@@ -111,7 +115,7 @@ pub(super) fn share_form(watchers: &[Outbox]) -> Option<ShareForm> {
 impl Watch {
     /// Whom to tell of an acceptance. The reservation goes back, and the first watcher gets `reward`:
     /// whoever brought the request knew its id before anybody else.
-    pub fn accepted(self, reward: Duration) -> Vec<Outbox> {
+    pub fn accepted(self, reward: Duration) -> Watchers {
         if let Some(admitted) = self.admitted {
             admitted.1.refund();
         }
@@ -122,7 +126,7 @@ impl Watch {
     }
 
     /// Whom to tell of a refusal. The reservation is forfeit.
-    pub fn refused(self) -> Vec<Outbox> {
+    pub fn refused(self) -> Watchers {
         self.watchers
     }
 }
@@ -172,7 +176,7 @@ mod tests {
         let (outbox, _replies) = Outbox::new(Resources::plenty());
         watches.add(id, &outbox);
         watches.add(id, &outbox);
-        assert!(watches.take(id).watchers == [outbox]);
+        assert!(watches.take(id).watchers[..] == [outbox]);
         assert!(watches.take(id).watchers.is_empty());
     }
 

@@ -40,7 +40,7 @@ impl<'a> Guardians<'a> {
         let ballots = self.newest(ordered);
         follow_guardians(&self.operator.federation, &Proxy::default(), PATIENCE).await;
         let chain = (*self.operator.federation.amendments()).clone();
-        Ok(Amendments { chain, carried: None, ballots })
+        Ok(Amendments { chain, ballots, ..Amendments::default() })
     }
 
     /// Replaces this operator's ballot, and waits until that has had its effect.

@@ -6,13 +6,13 @@ mod wording;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amendment, Digest};
+use harbormint_protocol::{Amendment, Digest, Unit};
 
 use crate::operator::{Files, Operator, say};
 use ballots::Guardians;
 use proposal::Proposal;
 
-/// Read, propose and approve changes to the mint, such as a new address.
+/// Read, propose and approve changes to the mint, such as new keys or a new address.
 ///
 /// A change is in force once enough operators approve it: five of seven. Wallets, gateways and
 /// auditors then follow it by themselves. You approve one amendment at a time.
@@ -45,6 +45,7 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let operator = Operator::new(&self.files).await?;
             let (federation, guardians) = (&operator.federation, Guardians::of(&operator)?);
+            Unit::show_on_this_thread(federation.charter().unit.clone());
             let seen = guardians.read().await?;
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
@@ -57,6 +58,11 @@ impl Command {
                     ensure!(
                         amendment.is_well_formed(federation.n()),
                         "that is too many changes for one amendment"
+                    );
+                    ensure!(
+                        amendment.rotation().is_none() || seen.may_rotate(federation),
+                        "the mint has made {} keysets, and has no room for more",
+                        federation.rotations_max()
                     );
                     Some(amendment)
                 }

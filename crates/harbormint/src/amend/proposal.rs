@@ -2,7 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbormint_protocol::{Change, Federation, Invite, Line, WindDown};
+use harbormint_protocol::{
+    Address, Amount, Change, Federation, Invite, Line, NoteFee, Payout, RotationTerms, WindDown,
+    limits::{NOTE_FEE_MAX, NOTICE_S_MIN},
+    parse_amount,
+};
 
 use crate::{
     setup::roster::{Site, parse_url},
@@ -10,7 +14,32 @@ use crate::{
 };
 
 #[derive(Args)]
+#[command(group(clap::ArgGroup::new("keys_change").multiple(true)))]
 pub struct Proposal {
+    /// Have the guardians make new keys. Notes of the old ones stay good.
+    #[arg(long, group = "keys_change")]
+    rotate_keys: bool,
+
+    /// What each new note is to cost, in the smallest units. A fee belongs to its keys, so this rotates them.
+    #[arg(long, value_name = "N", group = "keys_change", value_parser = clap::value_parser!(u64).range(..=NOTE_FEE_MAX))]
+    note_fee: Option<u64>,
+
+    /// How long the new keys are announced before they are used, so that payees who are seldom online learn them.
+    #[arg(long, value_name = "TIME", requires = "keys_change", default_value = "14days", value_parser = seconds)]
+    notice: u32,
+
+    /// How long after that the old keys still sign, for wallets that have not heard yet.
+    #[arg(long, value_name = "TIME", requires = "keys_change", default_value = "1hour", value_parser = seconds)]
+    overlap: u32,
+
+    /// Pay out this much of the fees that the mint has collected, or all if there are fewer.
+    #[arg(long, value_name = "AMOUNT", requires = "to")]
+    pay_fees: Option<String>,
+
+    /// The account at the reserve that gets those fees.
+    #[arg(long, value_name = "ADDRESS", requires = "pay_fees")]
+    to: Option<Address>,
+
     /// The name of a guardian that moves.
     #[arg(long, value_name = "NAME", requires = "address")]
     move_guardian: Option<String>,
@@ -64,6 +93,19 @@ impl Proposal {
                 changes.push(change(url.parse()?));
             }
         }
+        if self.rotate_keys || self.note_fee.is_some() {
+            let note_fee = self
+                .note_fee
+                .map_or(federation.active_keyset().note_fee(), |it| NoteFee(Amount(it)));
+            let (notice_s, overlap_s) = (self.notice.max(NOTICE_S_MIN), self.overlap);
+            changes.push(Change::RotateKeys(RotationTerms { note_fee, notice_s, overlap_s }));
+        }
+        if let Some((amount, Address(account))) = self.pay_fees.zip(self.to) {
+            let amount = parse_amount(&amount, federation.charter().unit.as_ref())?;
+            ensure!(amount > Amount::ZERO, "the fees to pay out must be more than nothing");
+            ensure!(account != federation.account(), "that is the mint's own account");
+            changes.push(Change::PayFees(Payout { account, amount }));
+        }
         if let Some(notice) = self.wind_down {
             // A notice that was pasted has line breaks.
             let notice = Vec::from_iter(notice.split_whitespace()).join(" ");
@@ -78,4 +120,8 @@ impl Proposal {
         );
         Ok(changes)
     }
+}
+
+fn seconds(text: &str) -> Result<u32> {
+    humantime::parse_duration(text)?.as_secs().try_into().context("that is too long")
 }

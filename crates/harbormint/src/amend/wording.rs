@@ -1,7 +1,7 @@
 //! Amendments in plain words.
 
 use harbormint_ledger::Amendments;
-use harbormint_protocol::{Amendment, Change, Federation, GuardianId, Site, WindDown};
+use harbormint_protocol::{Amendment, Federation, GuardianId};
 
 pub fn list(federation: &Federation, seen: &Amendments) -> Vec<String> {
     let mut lines = Vec::new();
@@ -50,19 +50,7 @@ fn waiting(
 }
 
 fn changes(federation: &Federation, amendment: &Amendment) -> impl Iterator<Item = String> {
-    amendment.changes.iter().map(|change| match change {
-        Change::MoveGuardian(guardian, Site { peer_address, client_address, url }) => format!(
-            "  - {} moves: guardians dial {peer_address}, clients {client_address}, and its pages are at {url}",
-            name(federation, *guardian)
-        ),
-        Change::MoveReserve(url) => format!("  - The reserve moves to {url}"),
-        Change::AddGateway(url) => format!("  - Wallets also use the gateway {url}"),
-        Change::RemoveGateway(url) => format!("  - Wallets stop using the gateway {url}"),
-        Change::WindDown(WindDown { notice, successor }) => format!(
-            "  - The mint winds down, and takes no deposit ever again. It recommends {}. Members are told: \"{notice}\"",
-            successor.as_deref().unwrap_or("no other mint")
-        ),
-    })
+    amendment.changes.iter().map(|change| format!("  - {}", change.in_words(federation)))
 }
 
 fn name(federation: &Federation, guardian: GuardianId) -> &str {

@@ -10,7 +10,7 @@ pub struct Signatory {
     pub federation: Federation,
     pub guardian: GuardianId,
     pub reserve: HttpReserve,
-    keys: GuardianKeys,
+    pub keys: GuardianKeys,
 }
 
 pub const NO_RESERVE: &str = "nothing can be recovered without the reserve";

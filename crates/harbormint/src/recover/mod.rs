@@ -2,6 +2,7 @@
 
 mod adopt;
 mod board;
+mod convert;
 mod restart;
 
 use anyhow::Result;
@@ -48,6 +49,8 @@ enum Step {
     },
     /// Approve going on with a reserve that has gone back, once its shortfall is paid in.
     Adopt,
+    /// Make a data folder from those of version 0, and approve the end of their era.
+    Convert(convert::Conversion),
     /// Take back your approval, if it has not taken effect.
     Withdraw,
 }
@@ -65,6 +68,7 @@ impl Command {
                     restart::restart(&operator, era, &Choices { accept_loss, without }).await
                 }
                 Some(Step::Adopt) => adopt::adopt(&operator).await,
+                Some(Step::Convert(conversion)) => conversion.run(&operator).await,
                 Some(Step::Withdraw) => operator.approve(None).await.map(drop),
             }
         })

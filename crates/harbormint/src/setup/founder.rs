@@ -14,9 +14,9 @@ use harbormint_protocol::{
     ReserveInfo,
 };
 use harbormint_runtime as runtime;
-use harbormint_transport::address::every_interface;
+use harbormint_transport::address::{check_gateway, every_interface};
 
-use super::{FederationFile, Identity, protect, roster};
+use super::{FederationFile, Identity, checks, protect, roster};
 use crate::{files, unit::UnitOptions};
 
 /// No fee suits every mint. `journal/fees-and-audit.md` and `journal/bug-30-linking.md` have the figures.
@@ -168,6 +168,7 @@ impl Founder {
         let charter =
             Charter { name, guardians, reserve, epochs, note_fee, unit: self.unit.unit() };
         charter.check()?;
+        checks::before_founding(&charter.reserve)?;
         files::write_json(&self.charter, &charter)?;
         Ok(charter)
     }
@@ -180,6 +181,11 @@ impl Founder {
 
 fn parse_reserve(text: &str) -> Result<ReserveInfo> {
     let (key, url) = text.split_once(',').context("expected KEY,URL")?;
-    let identity = key.parse().context("a key is 64 hexadecimal digits")?;
-    Ok(ReserveInfo { identity, url: roster::parse_url(url)? })
+    let identity = key.trim().parse().context("a key is 64 hexadecimal digits")?;
+    let url = roster::parse_url(url.trim())?;
+    ensure!(
+        check_gateway(&url).is_ok(),
+        "a public reserve needs https://, or no phone can deposit"
+    );
+    Ok(ReserveInfo { identity, url })
 }

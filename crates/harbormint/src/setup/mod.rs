@@ -1,18 +1,22 @@
 //! `harbormint setup`: founding a federation, and keeping its file up to date.
 
+mod checks;
 mod founder;
+mod passphrase;
 pub mod roster;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use harbormint_client::amendments::follow_guardians;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianCode, Invite};
+use harbormint_transport::proxy::Proxy;
 use zeroize::Zeroizing;
 
-use crate::files;
+use crate::{files, operator::PATIENCE};
 use roster::Site;
 
 /// Found a federation, together with the other guardians.
@@ -40,9 +44,15 @@ pub enum Command {
         #[arg(long = "gateway", value_name = "URL", value_parser = crate::wallet::gateway_url)]
         gateways: Vec<String>,
 
+        /// Print a link to the web wallet at this URL, after checking that a phone can use the mint.
+        #[arg(long, value_name = "URL", value_parser = roster::parse_url)]
+        web_wallet: Option<String>,
+
         #[command(flatten)]
         file: FederationFile,
     },
+    /// Later: put the key file under another passphrase, or none.
+    Passphrase(passphrase::Change),
     /// Later: give a guardian a new address. The federation's id stays the same.
     Move {
         /// The guardian that moves.
@@ -92,7 +102,10 @@ impl Command {
                 );
             }
             Self::Run(founder) => founder.run()?,
-            Self::Invite { gateways, file } => println!("{}", Invite::new(&file.read()?, gateways)),
+            Self::Invite { gateways, web_wallet, file } => {
+                println!("{}", file.invite(gateways, web_wallet)?)
+            }
+            Self::Passphrase(change) => change.run()?,
             Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
         }
         Ok(())
@@ -126,6 +139,16 @@ impl Identity {
 impl FederationFile {
     fn read(&self) -> Result<Federation> {
         files::read_json(&self.federation)
+    }
+
+    fn invite(&self, gateways: Vec<String>, web_wallet: Option<String>) -> Result<String> {
+        let federation = self.read()?;
+        let invite = Invite::new(&federation, gateways);
+        let Some(url) = web_wallet else { return Ok(invite.to_string()) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(follow_guardians(&federation, &Proxy::default(), PATIENCE));
+        checks::for_phones(&federation, &invite.gateways, &url)?;
+        Ok(format!("{}/#{invite}", url.trim_end_matches('/')))
     }
 
     fn move_guardian(&self, name: &str, site: &Site) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, net::Ipv6Addr, str::FromStr};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Guardian, GuardianCode};
 use harbormint_transport::address;
@@ -15,7 +15,7 @@ pub struct Site {
 }
 
 const PORT_DEFAULT: u16 = 7400;
-const NAME_CHARS_MAX: usize = 32;
+pub const NAME_CHARS_MAX: usize = 64;
 
 /// The order of the codes does not matter, so that all who have the same ones get one roster.
 pub fn from_codes(codes: &[GuardianCode]) -> Result<Vec<Guardian>> {
@@ -24,7 +24,10 @@ pub fn from_codes(codes: &[GuardianCode]) -> Result<Vec<Guardian>> {
         let read = || anyhow::Ok(address.parse::<Site>()?.guardian(&parse_name(name)?, *identity));
         guardians.push(read().with_context(|| format!("cannot use code number {number}"))?);
         // A cheat is named, so it must not be able to borrow a name.
-        ensure!(names.insert(name.to_lowercase()), "two of the codes are for {name}");
+        ensure!(
+            names.insert(name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "")),
+            "two of the codes are for {name}"
+        );
     }
     guardians.sort_by_key(|guardian| guardian.identity);
     Ok(guardians)
@@ -32,13 +35,19 @@ pub fn from_codes(codes: &[GuardianCode]) -> Result<Vec<Guardian>> {
 
 /// Names are printed in terminals and logs.
 pub fn parse_name(name: &str) -> Result<String> {
-    let is_plain = |c: char| c.is_alphanumeric() || " .,&'-_".contains(c);
+    // After a letter, `escape_debug` leaves alone just what is printable, combining marks included.
+    let is_plain = |c: char| match c.is_ascii() {
+        true => c.is_ascii_alphanumeric() || " .,&'-_()/+!".contains(c),
+        false => format!("a{c}").escape_debug().count() == 2,
+    };
+    let name = name.trim();
     ensure!(
-        (1..=NAME_CHARS_MAX).contains(&name.chars().count())
-            && name.chars().all(is_plain)
-            && name.trim() == name,
-        "a name is up to {NAME_CHARS_MAX} letters, digits, inner spaces and marks among .,&'-_"
+        (1..=NAME_CHARS_MAX).contains(&name.chars().count()),
+        "a name has 1 to {NAME_CHARS_MAX} characters"
     );
+    if let Some(bad) = name.chars().find(|c| !is_plain(*c)) {
+        bail!("a name cannot have {bad:?} in it");
+    }
     Ok(name.into())
 }
 
@@ -84,6 +93,33 @@ impl FromStr for Site {
 impl fmt::Display for Site {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.host, self.port)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn real_names_survive_a_code_and_those_that_steer_a_terminal_are_refused() {
+        let longest = "𠮷".repeat(NAME_CHARS_MAX);
+        for name in [
+            "St. Mary’s Credit Union",
+            "Pennsylvania State Employees Credit Union",
+            "सहकारी संस्था",
+            &longest,
+        ] {
+            let name = parse_name(name).unwrap();
+            let code =
+                GuardianCode { identity: PublicKey([1; 32]), name, address: "quay.org".into() };
+            assert_eq!(
+                from_codes(&[code.to_string().parse().unwrap()]).unwrap()[0].name,
+                code.name
+            );
+        }
+        for name in ["", "a\nb", "a\u{202e}b", "a\u{200b}b", "a\u{9b}2J", &format!("{longest}a")] {
+            assert!(parse_name(name).is_err(), "{name:?}");
+        }
     }
 }
 

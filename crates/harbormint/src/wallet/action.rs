@@ -1,7 +1,15 @@
 //! The wallet's commands, and what the wallet does before each.
 
+use std::path::PathBuf;
+
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amount, BadAmount, Unit, parse_amount};
+use harbormint_protocol::{Address, Amount, BadAmount, Unit, parse_amount};
+use harbormint_shop::wallet_url;
+use harbormint_wallet::{Destination, Error, Recipient};
+use jiff::civil::Date;
+use reqwest::Url;
+
+use super::history::date;
 
 #[derive(Subcommand)]
 pub enum Action {
@@ -46,6 +54,9 @@ pub enum Action {
         // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
         #[arg(long)]
         offline: bool,
+        /// Your name for this payment. With the same key, the command pays only once.
+        #[arg(long, conflicts_with = "offline")]
+        key: Option<String>,
     },
     /// Print a request for a payment, to show to the payer. Needs no network.
     Request(Asking),
@@ -58,6 +69,8 @@ pub enum Action {
         #[arg(long)]
         offline: bool,
     },
+    /// Pay each row of a CSV file once, and print the file with their tokens.
+    PayMany(Payroll),
     /// Print the proof that a payment has paid its request, or check somebody's proof.
     Proof {
         /// The payment's number in the history, or a proof.
@@ -65,6 +78,12 @@ pub enum Action {
     },
     /// Show the address to which payers can lock notes. Needs no network.
     Address,
+    /// Print the mint's new keys, for a payee who is offline and lacks them. Needs no network.
+    MintUpdate {
+        /// How many amendments the payee's wallet has already. It says so when it refuses a token.
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        after: usize,
+    },
     /// Print a token that only one payee can spend, and can accept offline. It cannot be taken back.
     Lock {
         /// Such as 1250, or 12.50 at a mint with a unit.
@@ -72,6 +91,9 @@ pub enum Action {
         /// What the payee's `address` command prints.
         #[arg(long, value_name = "ADDRESS")]
         to: String,
+        /// Your name for this payment. With the same key, the command pays only once.
+        #[arg(long)]
+        key: Option<String>,
     },
     /// Take the money in a token. With a token of your own, take the payment back.
     Receive {
@@ -105,6 +127,9 @@ pub enum Action {
         /// The account to pay [default: a new one of your own]
         #[arg(long, value_name = "ADDRESS")]
         to: Option<String>,
+        /// Your name for this payment. With the same key, the command pays only once.
+        #[arg(long)]
+        key: Option<String>,
     },
     /// Finish what is pending and stock up on small notes, or ask whether one payment is claimed.
     Check {
@@ -119,16 +144,7 @@ pub enum Action {
         all: bool,
     },
     /// List what the wallet has done, newest last.
-    History {
-        /// How many operations to show.
-        #[arg(long, default_value_t = 20)]
-        last: u32,
-        /// Do not first ask the mint, or try to finish what is pending.
-        // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
-        // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
-        #[arg(long)]
-        offline: bool,
-    },
+    History(Listing),
     /// Print the token of an unclaimed payment again.
     Token {
         /// Its number in the history.
@@ -162,6 +178,12 @@ pub struct Asking {
     /// No wallet begins to pay it after so many seconds.
     #[arg(long, value_name = "SECONDS")]
     pub expires_in: Option<u64>,
+    /// Print a link that opens it in the web wallet at this URL.
+    #[arg(long, env = "HARBORMINT_WALLET_URL", value_name = "URL", value_parser = wallet_url)]
+    pub wallet_url: Option<Url>,
+    /// Also draw its QR code, on standard error.
+    #[arg(long)]
+    pub qr: bool,
     /// Then read the payer's token from standard input. If that is locked, it is final with no network.
     #[arg(long)]
     pub wait: bool,
@@ -170,7 +192,62 @@ pub struct Asking {
     pub offline: bool,
 }
 
+#[derive(Args)]
+pub struct Payroll {
+    /// It has the columns `payee` and `amount`, and perhaps `memo`.
+    pub file: PathBuf,
+    /// Your name for this payroll, such as 2027-01. Under one key, no row is paid twice.
+    #[arg(long)]
+    pub key: Option<String>,
+    /// Only show the total and the fees.
+    #[arg(long)]
+    pub dry_run: bool,
+    #[arg(skip)]
+    pub contents: Vec<u8>,
+}
+
+#[derive(Args)]
+pub struct Listing {
+    /// How many operations to show [default: 20, or all with any of the next four options]
+    #[arg(long)]
+    pub last: Option<u32>,
+    /// The first day, such as 2027-01-01, in this machine's time zone.
+    #[arg(long, value_name = "DATE", value_parser = date)]
+    pub from: Option<Date>,
+    /// The last day, which is included.
+    #[arg(long, value_name = "DATE", value_parser = date)]
+    pub to: Option<Date>,
+    /// Print it for a spreadsheet.
+    #[arg(long)]
+    pub csv: bool,
+    /// End with the sums of what came in, what went out, and the fees.
+    #[arg(long)]
+    pub totals: bool,
+    /// Do not first ask the mint, or try to finish what is pending.
+    // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
+    // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
+    #[arg(long)]
+    pub offline: bool,
+}
+
 impl Action {
+    /// The key and the recipient, if it is one payment with a key.
+    pub fn keyed(&self) -> Result<Option<(&str, Recipient)>, Error> {
+        Ok(match self {
+            Self::Send { key: Some(key), .. } => Some((key, Recipient::Bearer)),
+            Self::Lock { key: Some(key), to, .. } => Some((key, Recipient::Payee(to.parse()?))),
+            Self::Redeem { key: Some(key), to, .. } => {
+                Some((key, Recipient::Reserve(destination(to)?)))
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether it counts on the wallet's memory of what is paid, which a copy may lack.
+    pub fn relies_on_keys(&self) -> bool {
+        matches!(self, Self::PayMany(_)) || !matches!(self.keyed(), Ok(None))
+    }
+
     /// The amount that it names, or zero.
     pub fn amount(&self, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
         match self {
@@ -191,11 +268,13 @@ impl Action {
             | Self::Send { offline, .. }
             | Self::Pay { offline, .. }
             | Self::Receive { offline, .. }
-            | Self::History { offline, .. }
+            | Self::History(Listing { offline, .. })
             | Self::Token { offline, .. } => !offline,
             Self::Request(Asking { wait, offline, .. }) => wait && !offline,
             // Nothing may stand in the way of these.
-            Self::Words { .. } | Self::Address | Self::Proof { .. } => false,
+            Self::Words { .. } | Self::Address | Self::MintUpdate { .. } | Self::Proof { .. } => {
+                false
+            }
             _ => true,
         }
     }
@@ -216,7 +295,7 @@ impl Action {
         let only_looks = matches!(
             self,
             Self::Balance { .. }
-                | Self::History { .. }
+                | Self::History(_)
                 | Self::Token { .. }
                 | Self::Faucet { .. }
                 | Self::Check { payment: Some(_), .. }
@@ -235,4 +314,10 @@ impl Action {
                 | Self::Check { payment: None, .. }
         )
     }
+}
+
+/// Where `redeem --to` pays.
+pub fn destination(to: &Option<String>) -> Result<Destination, Error> {
+    let to = to.as_deref().map(str::parse).transpose()?;
+    Ok(to.map_or(Destination::Own, |Address(to)| Destination::Account(to)))
 }

@@ -110,6 +110,11 @@ impl Proposal {
         })
     }
 
+    /// One that a script hears too.
+    pub fn always_told(text: String) -> Self {
+        Self { text, has_fee: true }
+    }
+
     /// For the restore that brings a copy up to date.
     pub fn updating_copy(wallet: &Wallet) -> Self {
         Self::restoring(wallet)

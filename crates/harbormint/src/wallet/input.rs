@@ -1,6 +1,11 @@
 //! What the wallet's commands read. Secrets come by standard input, where other users cannot see.
 
-use std::io::{self, BufRead, IsTerminal, Read, Write};
+use std::{
+    fs::File,
+    io::{self, BufRead, IsTerminal, Read, Write},
+    mem::take,
+    path::Path,
+};
 
 use harbormint_protocol::{PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
 use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
@@ -21,6 +26,65 @@ pub fn read_request(argument: &str) -> Result<String, Error> {
         return Ok(argument.into());
     }
     Ok(read("Paste the request: ", |text| text.parse::<PaymentRequest>().is_ok())?.to_string())
+}
+
+/// The tokens that payers show, one after another, on standard input.
+pub struct Tokens {
+    decoder: encoding_rs::Decoder,
+    unread: String,
+}
+
+impl Tokens {
+    pub fn new() -> Self {
+        Self { decoder: encoding_rs::UTF_8.new_decoder(), unread: String::new() }
+    }
+
+    /// The next text that is a token, or will never be one. `None` at the end of the input.
+    pub async fn read(&mut self) -> Result<Option<String>, Error> {
+        if io::stdin().is_terminal() {
+            let _ = write!(io::stderr(), "Paste the token: ");
+        }
+        loop {
+            if let Some(end) = end_of_first(&self.unread) {
+                return Ok(Some(self.unread.drain(..end).collect()));
+            }
+            let reading = tokio::task::spawn_blocking(|| {
+                let mut bytes = vec![0; PASTED_BYTES_MAX];
+                io::stdin().read(&mut bytes).map(|count| (bytes, count))
+            });
+            let (bytes, count) = tokio::select! {
+                Ok(()) = tokio::signal::ctrl_c() => return Err(Error::Stopped),
+                read = reading => read.map_err(io::Error::from)??,
+            };
+            if count == 0 {
+                return Ok(Some(take(&mut self.unread)).filter(|it| !it.trim().is_empty()));
+            }
+            self.unread.reserve(self.decoder.max_utf8_buffer_length(count).unwrap_or_default());
+            let _ = self.decoder.decode_to_string(&bytes[..count], &mut self.unread, false);
+        }
+    }
+}
+
+/// A token may be wrapped over lines, so a damaged one ends only at an empty line or the next token.
+fn end_of_first(text: &str) -> Option<usize> {
+    let (mut end, mut has_begun) = (0, false);
+    for line in text.split_inclusive('\n') {
+        let lower = line.to_lowercase();
+        let begins = ["hmtoken1", "hmlocked1"].iter().any(|prefix| lower.contains(prefix));
+        if has_begun && (begins || line.trim().is_empty()) {
+            return Some(end);
+        }
+        (end, has_begun) = (end + line.len(), has_begun || begins);
+    }
+    let is_none = !has_begun && text.ends_with('\n') && !text.trim().is_empty();
+    (is_none || end > PASTED_BYTES_MAX || text.parse::<AnyToken>().is_ok()).then_some(end)
+}
+
+/// The first so many bytes of a list.
+pub fn read_file(path: &Path, bytes_max: u64) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    let read = File::open(path).and_then(|file| file.take(bytes_max).read_to_end(&mut bytes));
+    read.map(|_| bytes).map_err(|why| Error::BadList(format!("{}: {why}", path.display())))
 }
 
 /// The words, or a whole backup as `words` prints it.

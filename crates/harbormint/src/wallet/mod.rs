@@ -2,11 +2,17 @@
 
 mod action;
 mod consent;
+mod history;
 mod input;
 mod output;
+mod payroll;
 mod report;
 mod requests;
+mod sheet;
+mod updates;
 mod visit;
+mod wage_file;
+mod wage_keys;
 mod wording;
 
 use std::{
@@ -20,15 +26,17 @@ use std::{
 use action::Action;
 use clap::Args;
 use consent::Audience;
-use harbormint_protocol::{Invite, Unit};
+use harbormint_protocol::{Amount, Invite, Unit};
 use harbormint_transport::{
-    address::{BadGateway, check_gateway, check_gateway_via},
+    address::{BadGateway, check_gateway},
     proxy::Proxy,
 };
-use harbormint_wallet::{Backup, Error, Network, Seed, Wallet, WordsError, fetch_federation};
-use input::{read_backup, read_request, read_token};
+use harbormint_wallet::{
+    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_via,
+};
+use input::{Tokens, read_backup, read_request, read_token};
 use output::{News, print};
-use report::Report;
+use report::{Ending, Report};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
 
@@ -84,7 +92,7 @@ impl Command {
         news.has_proxy = proxy.is_set();
         // Before the wallet is locked: whoever writes the input may need the wallet first.
         let (invite, backup) = self.read_input(&folder)?;
-        let mut wallet = match invite {
+        let wallet = match invite {
             Some(invite) => {
                 news.has_gateways = !self.gateways(&invite.gateways).is_empty();
                 self.join(&folder, invite, backup.as_ref().map(|it| &it.seed), &proxy).await?
@@ -94,18 +102,58 @@ impl Command {
         let unit = wallet.federation().charter().unit.clone();
         let amount = self.action.amount(unit.as_ref())?;
         Unit::show_on_this_thread(unit);
-        let mut awaited = None;
-        if let Action::Request(asking) = &self.action
-            && asking.wait
-        {
-            let waiting = wallet.request_and_wait(asking.order(amount))?;
-            // Other commands may use the wallet meanwhile.
-            drop(wallet);
-            let request = waiting.request().expect("it is new");
-            print(Ok(requests::made(request, true)), &News::default(), self.json);
-            awaited = Some((waiting, read_token("-")?));
-            wallet = self.in_turn(|| Wallet::open(&folder)).await?;
+        match &self.action {
+            Action::Request(asking) if asking.wait => {
+                let waiting = wallet.request_and_wait(asking.order(amount))?;
+                // Other commands may use the wallet meanwhile.
+                drop(wallet);
+                let request = waiting.request().expect("it is new");
+                print(Ok(requests::made(request, asking)), &News::default(), self.json);
+                self.wait(waiting, &folder, proxy, news).await
+            }
+            _ => {
+                let visit = Visit { amount, backup, ..self.visit(wallet, proxy, news)? };
+                visit.perform(&self.action).await
+            }
         }
+    }
+
+    /// Shows a request, and tries tokens until one is taken.
+    async fn wait(
+        &self,
+        mut waiting: Waiting,
+        folder: &Path,
+        proxy: Proxy,
+        news: &mut News,
+    ) -> Result<Report, Error> {
+        let request = waiting.request().expect("it is new").clone();
+        let mut tokens = Tokens::new();
+        while let Some(token) = tokens.read().await? {
+            let wallet = self.in_turn(|| Wallet::open(folder)).await?;
+            if let Ok(Some(update)) = updates::take(&wallet, &token) {
+                print(Ok(update), &News::default(), self.json);
+                continue;
+            }
+            let awaited = Some((&mut waiting, token));
+            let visit = Visit { awaited, ..self.visit(wallet, proxy.clone(), news)? };
+            let report = match visit.perform(&self.action).await {
+                Err(Error::Stopped) => return Err(Error::Stopped),
+                outcome => outcome.unwrap_or_else(|error| report::error(&error)),
+            };
+            if report.ending != Ending::Failure || report.deed.is_some() {
+                return Ok(report);
+            }
+            print(Ok(report.adding("Still waiting.")), &News::default(), self.json);
+        }
+        Ok(requests::with_standing(Report::default(), &request, Amount::ZERO))
+    }
+
+    fn visit<'a>(
+        &self,
+        wallet: Wallet,
+        proxy: Proxy,
+        news: &'a mut News,
+    ) -> Result<Visit<'a>, Error> {
         let usual = wallet.gateways();
         let gateways = self.gateways(&usual);
         news.has_gateways = !gateways.is_empty();
@@ -117,9 +165,8 @@ impl Command {
             network.check_routes()?;
         }
         let audience = Audience::new(self.json);
-        Visit { wallet, network, proxy, audience, amount, awaited, backup, news }
-            .perform(&self.action)
-            .await
+        let (amount, awaited, backup) = (Amount::ZERO, None, None);
+        Ok(Visit { wallet, network, proxy, audience, amount, awaited, backup, news })
     }
 
     /// Reads standard input if the command takes any. A token takes the place of its `-`.
@@ -133,6 +180,10 @@ impl Command {
             }
             Action::Pay { request, .. } => {
                 *request = read_request(request)?;
+                (None, None)
+            }
+            Action::PayMany(payroll) => {
+                payroll.contents = input::read_file(&payroll.file, wage_file::FILE_BYTES_MAX + 1)?;
                 (None, None)
             }
             Action::Join { invite } => (Some(invite.parse()?), None),
@@ -156,25 +207,21 @@ impl Command {
     async fn join(
         &self,
         folder: &Path,
-        mut invite: Invite,
+        invite: Invite,
         words: Option<&Seed>,
         proxy: &Proxy,
     ) -> Result<Wallet, Error> {
         let kept = if self.gateway.is_empty() { &invite.gateways } else { &self.gateway }.clone();
-        invite.gateways = self.gateways(&kept).to_vec();
-        invite.gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
-        if !invite.gateways.is_empty() {
-            // They would see the member's address.
-            invite.guardians.clear();
-        }
-        let federation = Arc::new(fetch_federation(&invite, proxy, self.timeout()).await?);
+        let gateways = self.gateways(&kept);
+        let federation =
+            Arc::new(fetch_federation_via(&invite, gateways, proxy, self.timeout()).await?);
         let Some(seed) = words else {
             let seed = Seed::random(&mut rand::rng());
             return self.in_turn(|| Wallet::join(folder, &federation, &kept, &seed)).await;
         };
         // More words are most likely another program's, and would look like a wallet that has lost all.
         if seed.word_count() > 12 {
-            let network = Network::over(&federation, &invite.gateways, proxy, self.timeout());
+            let network = Network::over(&federation, gateways, proxy, self.timeout());
             if !seed.keys(federation.id()).have_a_past(&network).await? {
                 return Err(WordsError::NoPast(seed.word_count()).into());
             }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use harbormint_protocol::{NoteFee, WindDown};
-use harbormint_wallet::{Error, Operation};
+use harbormint_wallet::{Error, Operation, add_exact_numbers};
 
 use super::{
     report::{self, Ending, Report},
@@ -37,7 +37,7 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         report = report.adding("The environment names a proxy. See that it is running.");
     } else if report.is_mint_silent && news.has_gateways && !news.went_direct {
         report = report.adding(
-            "If only the gateway is down, `--direct` asks the guardians. They then see your network address.",
+            "If only the gateway is at fault, `--direct` asks the guardians. They then see your network address.",
         );
     }
     for (is_so, key, words) in [
@@ -82,6 +82,7 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     };
     let printed = if as_json {
         json["finished"] = news.finished.iter().map(wording::operation_json).collect();
+        add_exact_numbers(&mut json);
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {
         tell_news();

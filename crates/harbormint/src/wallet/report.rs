@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 
 use super::{
     consent::Audience,
-    requests,
     wording::{self, failure_json, operation_json, sentence},
 };
 
@@ -85,13 +84,18 @@ impl Report {
     }
 }
 
-/// For a command that has started no operation of its own.
-pub fn error(error: &Error) -> Report {
+/// An error's number and message, and no more.
+pub fn refusal(error: &Error) -> Report {
     let json = match error {
         Error::Preparing(failure) => failure_json(failure),
         _ => json!({ "code": error.code(), "message": error.to_string() }),
     };
-    let mut report = Report::of_error(json, Ending::Failure, Some(error));
+    Report::of_error(json, Ending::Failure, Some(error))
+}
+
+/// For a command that has started no operation of its own.
+pub fn error(error: &Error) -> Report {
+    let mut report = refusal(error);
     match error {
         Error::Repeated(first) | Error::PaidBefore(first) => {
             report.json["operation"] = operation_json(first)
@@ -368,38 +372,6 @@ fn what_is_left(wallet: &Wallet) -> String {
 pub fn token(token: &impl Display, amount: Amount) -> Report {
     let text = token.to_string();
     Report { json: json!({ "token": text, "amount": amount }), text, ..Report::default() }
-}
-
-pub fn history(wallet: &Wallet, newest_first: &[Operation]) -> Result<Report, Error> {
-    let row = |number: &str, when: &str, kind: &str, amount: &str, status: &str| {
-        format!("{number:>4}  {when:<12}{kind:<10}{amount:>15}  {status}")
-    };
-    let (mut rows, mut operations) =
-        (vec![row("#", "when", "what", "amount", "status")], Vec::new());
-    for op in newest_first.iter().rev() {
-        let (number, amount) = (op.number.to_string(), wording::amount(op).to_string());
-        let (mut standing, mut json) = (wording::standing(op), operation_json(op));
-        if let Some(request) = wallet.request_of(op.number)? {
-            standing += &format!(".{}", requests::describe(request.terms()));
-            json["request"] = requests::request_json(&request);
-        }
-        if let Kind::Lock(payee) = op.kind {
-            json["payee"] = payee.to_string().into();
-        }
-        rows.push(row(
-            &number,
-            &wording::ago(op.began_at_s),
-            wording::kind(op),
-            &amount,
-            &standing,
-        ));
-        operations.push(json);
-    }
-    Ok(Report {
-        text: rows.join("\n"),
-        json: json!({ "operations": operations }),
-        ..Report::default()
-    })
 }
 
 /// A warning, if some price that the wallet could afford needs a network.

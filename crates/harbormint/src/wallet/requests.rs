@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use harbormint_protocol::{Amount, PaymentProof, PaymentRequest, PaymentTerms};
 use harbormint_wallet::{AnyToken, Delivery, Error, Order, Progress, Status, Waiting, now_s};
+use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::{Value, json};
 
 use super::{
@@ -21,19 +22,26 @@ impl Asking {
 }
 
 /// A new request.
-pub fn made(request: &PaymentRequest, is_awaited: bool) -> Report {
-    let next = match is_awaited {
+pub fn made(request: &PaymentRequest, asking: &Asking) -> Report {
+    let next = match asking.wait {
         true => {
             "This waits for the payer's token. If you stop it, only `recover` takes that token."
         }
         false => "Give the payer's token to `harbormint wallet receive`.",
     };
-    Report {
-        text: request.to_string(),
-        aside: format!("That asks for {}. {next}", request.terms().amount),
-        json: json!({ "request": request_json(request) }),
-        ..Report::default()
-    }
+    let link = asking.wallet_url.as_ref().map(|url| format!("{url}#{request}"));
+    let text = link.clone().unwrap_or_else(|| request.to_string());
+    let aside = if asking.qr { qr_code(&text) } else { String::new() };
+    let json = json!({ "request": request_json(request), "link": link });
+    Report { text, aside, json, ..Report::default() }
+        .adding(&format!("That asks for {}. {next}", request.terms().amount))
+}
+
+/// Black on white, whatever the terminal's own colours are.
+fn qr_code(text: &str) -> String {
+    let code = QrCode::with_error_correction_level(text, EcLevel::L).expect("any link fits one");
+    let drawn = code.render::<Dense1x2>().build();
+    Vec::from_iter(drawn.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m"))).join("\n")
 }
 
 /// The payee's words are quoted, and apart from the amount.
@@ -52,7 +60,8 @@ pub fn request_json(request: &PaymentRequest) -> Value {
     })
 }
 
-/// Adds whether a token that is worth `got` pays `request`.
+/// Adds whether a token that is worth `got` pays `request`. Too little is a failure, though the
+/// money stays.
 pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) -> Report {
     let asked = request.terms().amount;
     let (missing, extra) =
@@ -60,9 +69,15 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
     let standing = match (missing, extra) {
         (Amount::ZERO, Amount::ZERO) => format!("That is the {asked} that you asked for."),
         (Amount::ZERO, _) => format!("That is {extra} more than you asked for."),
-        _ => format!("That is NOT enough: {missing} of the {asked} is missing."),
+        _ => {
+            let unpaid = report::error(&Error::Underpaid { missing, asked });
+            (report.ending, report.json["error"]) = (unpaid.ending, unpaid.json["error"].clone());
+            report = report.adding(&unpaid.aside);
+            "The request is NOT paid.".into()
+        }
     };
-    report.text = format!("{}\n{standing}{}", report.text, describe(request.terms()));
+    report.text =
+        format!("{}\n{standing}{}", report.text, describe(request.terms())).trim_start().into();
     (report.json["request"], report.json["missing"]) = (request_json(request), json!(missing));
     report
 }
@@ -71,7 +86,7 @@ impl Visit<'_> {
     /// Takes the token that has come for `waiting`.
     pub async fn take_awaited(
         &mut self,
-        mut waiting: Waiting,
+        waiting: &mut Waiting,
         text: &str,
         offline: bool,
     ) -> Result<Report, Error> {
@@ -81,7 +96,7 @@ impl Visit<'_> {
             // A payer who is offline cannot lock one.
             AnyToken::Open(_) => self.receive(text, offline).await?,
             AnyToken::Locked(token) => {
-                match self.wallet.accept_awaited(&mut waiting, token)?.saved() {
+                match self.wallet.accept_awaited(waiting, token)?.saved() {
                     Err(in_doubt) => report::progress(&self.wallet, &in_doubt),
                     Ok(accepted) => {
                         if !offline {

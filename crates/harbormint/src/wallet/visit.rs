@@ -3,21 +3,23 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use harbormint_protocol::{Address, Amount};
+use harbormint_protocol::Amount;
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
-    AnyToken, Backup, Destination, Doubt, Error, Kind, Network, Operation, Progress, Route, Status,
-    Waiting, Wallet, Written,
+    AnyToken, Backup, Doubt, Error, Kind, Network, Operation, Progress, Route, Status, Waiting,
+    Wallet, Written,
 };
 use tokio::signal::ctrl_c;
 
 use super::{
     Action,
+    action::destination,
     consent::{Audience, Proposal},
+    history,
     output::News,
     report::{self, Report},
-    requests,
+    requests, updates,
 };
 
 /// How long each question may hold up a command that is about something else.
@@ -32,7 +34,7 @@ pub struct Visit<'a> {
     /// The amount that the command names, or zero.
     pub amount: Amount,
     /// The request that the command has waited for, and the token that has come.
-    pub awaited: Option<(Waiting, String)>,
+    pub awaited: Option<(&'a mut Waiting, String)>,
     /// What the member has given on standard input, for a command that reads words.
     pub backup: Option<Backup>,
     pub news: &'a mut News,
@@ -47,7 +49,10 @@ impl Visit<'_> {
             Ok(()) = ctrl_c() => None,
             outcome = self.catch_up_and_act(action, &mut begun_after) => Some(outcome),
         };
-        let outcome = outcome.unwrap_or_else(|| self.stopped(begun_after));
+        let outcome = outcome.unwrap_or_else(|| match action {
+            Action::PayMany(payroll) => self.stopped_paying(payroll),
+            _ => self.stopped(begun_after),
+        });
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending);
         self.news.note_fee = self.wallet.fee();
@@ -88,6 +93,9 @@ impl Visit<'_> {
             changed => self.news.finished.extend(changed?.into_iter().flatten()),
         }
         self.network.timeout = timeout;
+        if action.relies_on_keys() && self.wallet.is_copy()? {
+            return Err(Error::StaleCopy);
+        }
         if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
             self.update_copy(is_check).await?;
         }
@@ -132,15 +140,14 @@ impl Visit<'_> {
 
     /// Any step may come upon notes that another device has spent, and a restore finishes earlier work.
     fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
-        let first = was_pending.first().map_or(last_before + 1, |operation| operation.number);
-        let mut news = self.wallet.history((self.last_number()? + 1 - first) as u32)?;
-        let is_in =
-            |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
-        news.retain(|op| !is_in(&self.news.finished, op));
-        news.retain(|op| match op.kind {
-            Kind::Overtaken | Kind::Gone => op.number > last_before,
-            _ => op.status != Status::Pending && is_in(was_pending, op),
-        });
+        let mut news = self.wallet.history((self.last_number()? - last_before) as u32)?;
+        news.retain(|op| matches!(op.kind, Kind::Overtaken | Kind::Gone));
+        for before in was_pending.iter().rev() {
+            news.extend(
+                self.wallet.operation(before.number)?.filter(|op| op.status != Status::Pending),
+            );
+        }
+        news.retain(|op| self.news.finished.iter().all(|it| it.number != op.number));
         self.news.finished.splice(..0, news.into_iter().rev());
         Ok(())
     }
@@ -148,7 +155,11 @@ impl Visit<'_> {
     async fn act(&mut self, action: &Action) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
         let amount = self.amount;
-        let mut proposal = Proposal::of(action, amount, wallet, &self.proxy)?;
+        let proposal = Proposal::of(action, amount, wallet, &self.proxy);
+        if let Some((key, to)) = action.keyed()? {
+            return self.pay_once(key, to, proposal).await;
+        }
+        let mut proposal = proposal?;
         if let Action::Deposit { .. } = action {
             proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
         }
@@ -156,13 +167,16 @@ impl Visit<'_> {
         let progress = match *action {
             Action::Join { .. } => return report::joined(wallet, self.audience),
             Action::Words { .. } => return self.words(),
-            Action::History { last, .. } => return report::history(wallet, &wallet.history(last)?),
+            Action::History(ref listing) => {
+                return wallet.reading(|| history::report(wallet, listing, self.audience));
+            }
+            Action::PayMany(ref payroll) => return self.pay_many(payroll).await,
             Action::Request(ref asking) => {
                 return match self.awaited.take() {
                     Some((waiting, token)) => {
                         self.take_awaited(waiting, &token, asking.offline).await
                     }
-                    None => Ok(requests::made(&wallet.request(asking.order(amount))?, false)),
+                    None => Ok(requests::made(&wallet.request(asking.order(amount))?, asking)),
                 };
             }
             Action::Pay { ref request, offline } => {
@@ -170,6 +184,7 @@ impl Visit<'_> {
             }
             Action::Proof { ref payment } => return self.proof(payment),
             Action::Address => return Ok(report::payee(wallet.payee()?)),
+            Action::MintUpdate { after } => return Ok(updates::shown(&wallet.update_after(after))),
             Action::Token { number, .. } => return self.token(number),
             Action::Send { offline, .. } => return self.send(amount, offline).await,
             Action::Receive { ref token, offline } => return self.receive(token, offline).await,
@@ -183,9 +198,7 @@ impl Visit<'_> {
             Action::TakeBack { number } => wallet.take_back(network, number).await?,
             Action::Lock { ref to, .. } => wallet.lock(network, amount, to.parse()?).await?,
             Action::Redeem { ref to, .. } => {
-                let to = to.as_deref().map(str::parse).transpose()?;
-                let to = to.map_or(Destination::Own, |Address(to)| Destination::Account(to));
-                wallet.redeem(network, amount, to).await?
+                wallet.redeem(network, amount, destination(to)?).await?
             }
             Action::Restore { ref paid, .. } => {
                 let mut paid = paid.iter().map(|it| it.parse()).collect::<Result<Vec<_>, _>>()?;
@@ -216,6 +229,9 @@ impl Visit<'_> {
 
     pub async fn receive(&mut self, token: &str, offline: bool) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
+        if let Some(report) = updates::take(wallet, token)? {
+            return Ok(report);
+        }
         // With no network, to write it down is all that was asked.
         let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
         let progress = match (token.parse()?, offline) {

@@ -193,7 +193,7 @@ pub fn kind(operation: &Operation) -> &'static str {
     }
 }
 
-fn status(operation: &Operation) -> &'static str {
+pub fn status(operation: &Operation) -> &'static str {
     match operation.status {
         Status::Pending => "pending",
         Status::Unclaimed => "unclaimed",
@@ -236,6 +236,7 @@ pub fn operation_json(operation: &Operation) -> Value {
         "time": operation.began_at_s,
         "kind": kind(operation),
         "amount": operation.amount,
+        "payee": operation.recipient().and_then(|it| it.address()),
         "fee": operation.fee,
         "spent": (operation.kind == Kind::Send).then_some(operation.lost),
         "cashed_out": operation.cashed_out(),

@@ -23,8 +23,9 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
         member.reissue(&member.deposit(&[0, 5]).await).await;
         let well = until_shown(local, &[], "holds 33: fully backed");
         assert!(well.contains("33 outstanding"), "{well}");
-        let overview = local.get(guardian(0), OVERVIEW_PATH).unwrap();
-        let Overview { history, .. } = serde_json::from_str(&overview).unwrap();
+        // This is how a bare `proxy_pass` on the same machine calls.
+        assert!(["/", OVERVIEW_PATH].iter().all(|page| local.get(guardian(0), page).is_err()));
+        let Overview { history, .. } = overview(local);
         assert!(history.iter().any(|sample| sample.order_mean_ms.is_some()));
         until_shown(local, &[], "all 4 guardians are up");
         assert!(status(local, &[]).0);
@@ -136,6 +137,10 @@ fn status(local: &Local, options: &[&str]) -> (bool, String) {
     let mut command = Command::new(PROGRAM);
     let output = command.arg("status").arg(local.url(guardian(0))).args(options).output().unwrap();
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+pub fn overview(local: &Local) -> Overview {
+    serde_json::from_str(&status(local, &["--json"]).1).unwrap()
 }
 
 pub fn until_shown(local: &Local, options: &[&str], words: &str) -> String {

@@ -31,6 +31,7 @@ mod readiness;
 mod relay;
 mod reserve_files;
 mod restart;
+mod servers;
 mod setup;
 mod shell;
 mod shortfall;

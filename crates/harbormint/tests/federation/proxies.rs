@@ -1,9 +1,10 @@
-//! Guardians and a reserve behind proxies with TLS, as `docs/operating.md` advises.
+//! Guardians and a reserve behind proxies with TLS, as `docs/servers.md` advises.
 
 use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
 use axum::{Router, http::Uri};
-use harbormint_protocol::Invite;
+use harbormint_protocol::{GuardianId, Invite};
+use harbormint_testkit::local::Node;
 use harbormint_transport::{
     http::{self, Capacity, Entrance},
     tls::{self, Tls},
@@ -38,9 +39,10 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         let plain = serve_file(local, charter, listener, Router::new());
         let invite = Invite { gateways: vec![proxy(&plain.gateways[0], &tls)], ..plain.clone() };
 
+        let federation = local.layout().federation();
         let command = |authorities: &Path, line: String| {
             let mut command = Command::new(PROGRAM);
-            command.args(line.split(' ')).env("HARBORMINT_FEDERATION", local.layout().federation());
+            command.args(line.split(' ')).env("HARBORMINT_FEDERATION", &federation);
             command.env("SSL_CERT_FILE", authorities).env_remove("SSL_CERT_DIR");
             command
         };
@@ -48,7 +50,23 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         run(command(&other, format!("audit {plain} --timeout 180")), 3, "certificate").await;
         run(command(&ours, format!("proof fetch {guardian}")), 0, "holds no proof").await;
         run(command(&other, format!("status {guardian}")), 1, "certificate").await;
-        let mut status = command(&ours, format!("status {guardian}"));
+        run(command(&ours, format!("status {guardian}")), 1, "cannot ask").await;
+
+        let password = local.layout().root().join("password");
+        fs::write(&password, "long enough to be one").unwrap();
+        let node = Node::Guardian(GuardianId(0));
+        let files = [
+            ("tls-certificate", &ours),
+            ("tls-key", &ours),
+            ("dashboard-password-file", &password),
+        ];
+        let flags = files.map(|(flag, file)| format!("--{flag}={}", file.display()).into());
+        local.command_line(node).extend(flags);
+        local.kill(node).unwrap();
+        local.start_all().unwrap();
+        let url = local.url(node).replace("http:", "https:");
+        let line = format!("status {url} --password-file {}", password.display());
+        let mut status = command(&ours, line);
         let shown = tokio::task::spawn_blocking(move || status.output()).await.unwrap().unwrap();
         assert!(String::from_utf8_lossy(&shown.stdout).contains("as seen by"), "{shown:?}");
     });
@@ -98,7 +116,7 @@ fn proxy(url: &str, tls: &Tls) -> String {
 fn serve(router: Router, tls: &Tls) -> SocketAddr {
     let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
-    let entrance = Entrance { listener, tls: Some(tls.clone()) };
+    let entrance = Entrance { tls: Some(tls.clone()), ..listener.into() };
     let capacity =
         Capacity { connections: 16, bytes: 1 << 24, time_per_second: Duration::from_secs(1) };
     tokio::spawn(http::serve(entrance, router, capacity, |_, _| ()));

@@ -1,4 +1,4 @@
-//! Operators reopen a mint with `harbormint recover`, by "A signed restart" in `docs/operating.md`.
+//! Operators reopen a mint with `harbormint recover`, by "A signed restart" in `docs/recovery.md`.
 //!
 //! A W- or V-number names the wrong variant of the rules, in `lab/models`, that a story refutes.
 
@@ -481,7 +481,7 @@ pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str)
 }
 
 /// What `harbormint recover` prints, as `Err` if it fails.
-fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String> {
+pub fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String> {
     let mut command = Command::new(PROGRAM);
     command.arg("recover").args(step.split_whitespace());
     let output =

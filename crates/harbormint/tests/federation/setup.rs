@@ -57,6 +57,16 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
         |keys| fs::read(shell.path(keys)).unwrap().windows(4).any(|w| w == b"org3");
     assert!(!shows_its_contents("0/keys") && shows_its_contents("1/keys"));
 
+    // A passphrase comes, changes and goes, and the keys stay the same.
+    let before = fs::read(shell.path("1/keys")).unwrap();
+    let change = |options: &str| format!("setup passphrase --keys 1/keys {options}");
+    shell.succeed(&change("--new-passphrase-file wrong"));
+    assert!(!shows_its_contents("1/keys"));
+    assert!(shell.fail(&change(&format!("{PASSPHRASE} --remove"))).contains("is wrong"));
+    shell.succeed(&change("--passphrase-file wrong --new-passphrase-file passphrase"));
+    shell.succeed(&change(&format!("{PASSPHRASE} --remove")));
+    assert_eq!(fs::read(shell.path("1/keys")).unwrap(), before);
+
     // Each of the three ways to give options has to work.
     let config = "federation = '2/federation.json'\nkeys = '2/keys'\ndata = '2/data'\n";
     fs::write(shell.path("typo.toml"), format!("{config}thread = 2")).unwrap();
@@ -175,7 +185,20 @@ fn a_bad_code_is_refused_and_a_founder_with_other_terms_is_named() {
     let _cheat = shell.start(&format!("{} {}", founders.run(2), founders.terms("B")), &[]);
     assert!(!honest.succeeds());
     assert!(shell.log().contains("(org2) has a different charter"), "{}", shell.log());
+    assert!(shell.log().contains("differs from us in the mint's name\n"), "{}", shell.log());
     assert!(!shell.path("1/keys").exists());
+}
+
+#[test]
+fn a_reserve_that_has_another_key_or_that_phones_cannot_use_is_refused() {
+    let founders = Founders::new();
+    let Founders { shell, ports, .. } = &founders;
+    let _other = shell.start(&format!("reserve --data other --listen {}", ports.reserve()), &[]);
+    wait_until(|| shell.log().contains("reserve ready"));
+    let run = format!("{} {}", founders.run(1), founders.terms("A"));
+    assert!(shell.fail(&run).contains(&format!("and not {}", founders.reserve)));
+    let public = run.replace(&ports.reserve().to_string(), "reserve.example");
+    assert!(shell.reject(&public).contains("needs https://"));
 }
 
 /// Founders who fail together may share a log. Here each write arrives as a datagram of its own.

@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, stream::iter};
 use harbormint_guardian::{
     Phase,
-    dashboard::{Backing, OVERVIEW_PATH, Overview, Verdict},
+    dashboard::{Backing, Overview, Verdict},
 };
 use harbormint_protocol::*;
 use harbormint_reserve::{Reserve, limits::INQUIRY_TRANSFERS_MAX};
@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::{
     audit::{bury_thefts, lose_deposit, rob},
+    dashboard::overview,
     harness::{Member, guardian, issued, payout, with_federation},
     link::link,
     shell::wait_until,
@@ -156,10 +157,6 @@ async fn redeem(member: &Member, note: &[OwnedNote]) {
     let request = member.draft(&[]).paying(payout(1)).spend(note);
     let receipt = issued(member.submit_to(GuardianId(1), &request).await).unwrap().receipt;
     assert_eq!(member.reserve.present(receipt).await, Ok(true));
-}
-
-fn overview(local: &Local) -> Overview {
-    serde_json::from_str(&local.get(guardian(0), OVERVIEW_PATH).unwrap()).unwrap()
 }
 
 /// The gauge behind the alert `ReserveShort`.

@@ -15,7 +15,7 @@ fn amend(local: &Local, number: u8, arguments: &[&str]) -> String {
 }
 
 /// Operators 0 to 2 carry a proposal.
-fn carry(local: &Local, options: &[&str]) {
+pub fn carry(local: &Local, options: &[&str]) {
     let said = amend(local, 0, &[&["propose"], options].concat());
     assert!(said.contains("1 of the 3 approvals"), "{said}");
     let id = said.split_whitespace().last().unwrap();
@@ -107,6 +107,11 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     restart_with(&mut local, Node::Gateway(0), &[("--federation", path.display().to_string())]);
 
     assert!(amend(&local, 3, &["propose", "--wind-down", "Oops"]).contains("Oops"));
+    let is_on_dashboard = |guardian| {
+        let status = Command::new(PROGRAM).args(["status", &local.url(guardian)]).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("\"Oops\". This has 1 of 3 approvals")
+    };
+    assert!(local.guardians().any(is_on_dashboard));
     amend(&local, 3, &["withdraw"]);
     assert_eq!(amend(&local, 0, &[]), "No amendment waits for approval.\n");
     carry(&local, &["--wind-down", "We close on 30 June.\r\nThank you!"]);

@@ -4,10 +4,13 @@
 
 mod amendments;
 mod mishaps;
+mod payrolls;
 mod people;
 mod reports;
 mod requests;
+mod rotations;
 mod routes;
+mod shops;
 
 use std::{
     fs,

@@ -13,7 +13,7 @@ use serde_json::json;
 use super::*;
 
 /// Alice has 1,000.00 EUR, and Bob has nothing.
-fn euros(folder: &Path) -> (Local, Member, Member) {
+pub fn euros(folder: &Path) -> (Local, Member, Member) {
     let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
     let name =
         |charter: &mut Charter| charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
@@ -50,7 +50,11 @@ fn a_request_is_paid_once_and_the_payee_sees_what_is_missing() {
 
     let payee = text.parse::<PaymentRequest>().unwrap().terms().payee;
     let short = alice.token(&format!("lock 7.04 --to {payee}"));
-    assert!(bob.says(&format!("receive {short}")).contains("0.36 EUR of the 7.40 EUR is missing"));
+    let unpaid = bob.exits(1, &format!("receive {short}"))["error"].to_string();
+    assert!(unpaid.contains("0.36 EUR of the 7.40 EUR is missing"), "{unpaid}");
+    let link = bob.succeeds("request 1 --wallet-url https://wallet.example")["link"].take();
+    assert!(link.as_str().unwrap().starts_with("https://wallet.example/#hmrequest1"));
+    assert!(bob.says("request 1 --qr").contains("█▀▀▀▀▀█"));
     let expired = bob.succeeds("request 1 --expires-in 0");
     let pay = format!("pay {}", expired["request"]["text"].as_str().unwrap());
     assert_eq!(alice.exits(1, &pay)["error"]["code"], 730);
@@ -74,6 +78,31 @@ fn a_waiting_payee_is_paid_offline_and_no_copy_takes_that_token() {
         "{taken}"
     );
     assert_eq!(bob.succeeds("check")["balance"]["spendable"], 500);
+}
+
+#[test]
+fn a_waiting_payee_outlasts_bad_tokens_and_fails_on_too_little() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, alice, bob) = euros(folder.path());
+    let spent = alice.token("send 5");
+    alice.succeeds(&format!("receive {spent}"));
+    for (paid, status, missing) in [("5", 0, 0), ("4.99", 1, 1)] {
+        let mut till = bob.start("request 5 --wait");
+        let (mut shown, said) = (till.stdin.take().unwrap(), till.stdout.take().unwrap());
+        let mut said = BufReader::new(said).lines();
+        let mut next = || serde_json::from_str::<Value>(&said.next().unwrap().unwrap()).unwrap();
+        let request: PaymentRequest = next()["request"]["text"].as_str().unwrap().parse().unwrap();
+        let token = alice.token(&format!("lock {paid} --to {}", request.terms().payee));
+        for bad in ["hello", &format!("{}\n", &token[..90]), &spent] {
+            writeln!(shown, "{bad}").unwrap();
+            assert!(next()["error"].is_object());
+        }
+        writeln!(shown, "{}\n{}", &token[..70], &token[70..]).unwrap();
+        assert_eq!(next()["missing"], missing);
+        assert_eq!(till.wait().unwrap().code(), Some(status));
+    }
+    assert_eq!(bob.succeeds("balance")["balance"]["spendable"], 999);
+    assert_eq!(bob.start("request 5 --wait").wait().unwrap().code(), Some(1));
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use harbormint_ledger::Trailer;
 use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Change, Digest, Endorsement, Link, decode, encode,
+    Act, Amendment, AmendmentStep, Ballot, Change, Digest, Endorsement, Link, NoteFee, Proposal,
+    RequestId, RotationStep, RotationTerms, decode, encode,
 };
 
 use super::*;
@@ -11,7 +12,7 @@ fn moving(previous: Digest, url: &str) -> Amendment {
     Amendment { previous, changes: vec![Change::MoveReserve(url.parse().unwrap())] }
 }
 
-fn first(url: &str) -> Amendment {
+pub fn first(url: &str) -> Amendment {
     moving(Digest(DEALT.federation.id().0), url)
 }
 
@@ -21,7 +22,7 @@ impl Ledger {
         self.decide(0, &[VerifiedEntry::Amendment(step.into())]).unwrap();
     }
 
-    fn vote(&mut self, operators: &[u8], number: u64, choice: Option<&Amendment>) {
+    pub fn vote(&mut self, operators: &[u8], number: u64, choice: Option<&Amendment>) {
         for &id in operators {
             let (key, mint) = (&DEALT.guardians[usize::from(id)].identity, DEALT.federation.id());
             let ballot = Ballot::sign(key, mint, GuardianId(id), number, choice.cloned());
@@ -29,7 +30,7 @@ impl Ledger {
         }
     }
 
-    fn endorse(&mut self, guardians: &[u8], amendment: &Amendment) {
+    pub fn endorse(&mut self, guardians: &[u8], amendment: &Amendment) {
         for &id in guardians {
             let (key, mint) = (&DEALT.guardians[usize::from(id)].identity, DEALT.federation.id());
             let endorsement = Endorsement::sign(key, mint, GuardianId(id), amendment.id());
@@ -37,7 +38,7 @@ impl Ledger {
         }
     }
 
-    fn carried(&self) -> Option<Amendment> {
+    pub fn carried(&self) -> Option<Amendment> {
         self.books.amendments().carried.clone().map(|link| link.amendment)
     }
 
@@ -52,6 +53,7 @@ fn it_takes_t_ballots_at_one_time_and_a_withdrawn_one_cannot_be_cast_again() {
     ledger.vote(&[0, 1], 0, Some(&a));
     ledger.vote(&[1], 1, None);
     ledger.vote(&[1, 2, 2], 0, Some(&a));
+    ledger.vote(&[1], 1, Some(&a));
     ledger.endorse(&[0, 1, 2], &a);
     assert_eq!((ledger.carried(), ledger.links()), (None, vec![]));
     assert_eq!(ledger.books.mark().position, Position(0));
@@ -86,28 +88,61 @@ fn an_amendment_has_one_successor_although_operators_change_their_minds() {
 }
 
 #[test]
-fn a_federation_follows_only_the_next_link_with_t_good_endorsements() {
-    let (mut ledger, a) = (Ledger::owing(0), first("a"));
-    for (number, amendment) in (0..).zip([a.clone(), moving(a.id(), "b")]) {
-        ledger.vote(&[0, 1, 2], number, Some(&amendment));
-        ledger.endorse(&[0, 1, 3], &amendment);
+fn a_keyset_takes_outputs_from_its_activation_until_it_is_retired() {
+    let mut later = deal(0);
+    later.add_keyset(&mut ChaCha8Rng::seed_from_u64(2)).unwrap();
+    let spec = Arc::new(later.federation.keyset_specs()[1].clone());
+    let terms = RotationTerms { note_fee: NoteFee::default(), notice_s: 3, overlap_s: 0 };
+    let order = Amendment { changes: vec![Change::RotateKeys(terms)], ..first("a") };
+    let mut ledger = Ledger::owing(9);
+    ledger.vote(&[0, 1, 2], 0, Some(&order));
+    ledger.endorse(&[0, 1, 2], &order);
+    let agree = |ledger: &mut Ledger, proposal: Proposal| {
+        for lane in [0, 1, 1, 2] {
+            assert_eq!(ledger.carried(), None);
+            let step = RotationStep { attempt: order.id(), act: Act::Vote(proposal.clone(), 0) };
+            ledger
+                .decide(lane, &[VerifiedEntry::Amendment(AmendmentStep::Rotation(step).into())])
+                .unwrap();
+        }
+        ledger.endorse(&[0, 1, 2], &ledger.carried().unwrap());
+    };
+    let mut moving = request(2, &[2]);
+    moving.terms.keyset = spec.id();
+    let moving = [vouch(&later, moving).unwrap()];
+
+    agree(&mut ledger, Proposal::Announce(spec));
+    assert!(matches!(ledger.decide(0, &moving).unwrap()[..], [Decision::Deferred { .. }]));
+    agree(&mut ledger, Proposal::Activate);
+    assert_eq!(ledger.apply(&[moving[0].clone(), entry(request(1, &[1]))]), Ok(vec![Ok(4), Ok(5)]));
+    agree(&mut ledger, Proposal::Retire);
+    let requests = [request(1, &[1]), request(3, &[3]), redemption(3, &[3])].map(entry);
+    assert_eq!(ledger.apply(&requests), Ok(vec![Ok(5), Err(Conflict::KeysetRetired), Ok(7)]));
+
+    let (mut trailer, mut loaded) =
+        (Trailer::default(), decode::<Books>(&encode(&ledger.books)).unwrap());
+    ledger.books.write_trailer(&mut trailer);
+    loaded.read_trailer(&mut decode(&encode(&trailer)).unwrap()).unwrap();
+    assert_eq!(loaded, ledger.books);
+}
+
+#[test]
+fn no_more_fees_are_paid_out_than_were_collected_and_none_to_the_mint_itself() {
+    let (mut ledger, mut paying) = (Ledger::owing(9), request(1, &[1, 2, 3, 4]));
+    paying.terms.outputs.truncate(1);
+    ledger.apply(&[vouch(&deal(2), paying).unwrap()]).unwrap();
+    let (mint, keeper) = (DEALT.federation.id(), Account([7; 32]));
+    let orders =
+        [(DEALT.federation.account(), 1, 3), (keeper, 2, 1), (keeper, 9, 0), (keeper, 1, 0)];
+    for (number, (account, amount, left)) in (0..).zip(orders) {
+        let changes = vec![Change::PayFees(Payout { account, amount: Amount(amount) })];
+        let order = Amendment { previous: ledger.books.amendments().chain.head(mint), changes };
+        ledger.vote(&[0, 1, 2], number, Some(&order));
+        ledger.endorse(&[0, 1, 2], &order);
+        assert_eq!(ledger.books.fees(), left);
     }
-    let (links, federation) = (ledger.links(), DEALT.federation.clone());
-    let forgeries: [fn(&mut Link); 5] = [
-        |link| link.endorsements.truncate(2),
-        |link| link.endorsements[1] = link.endorsements[0],
-        |link| link.endorsements[2].guardian = GuardianId(2),
-        |link| link.endorsements[2].guardian = GuardianId(4),
-        |link| link.amendment = first("false"),
-    ];
-    for forge in forgeries {
-        let mut link = links[0].clone();
-        forge(&mut link);
-        federation.follow(&[link, links[1].clone()]);
-        assert_eq!(federation.amendments().0, []);
-    }
-    federation.follow(&links);
-    federation.follow(&links[..1]);
-    assert_eq!((federation.amendments().0.clone(), federation.reserve_url()), (links, "b".into()));
-    assert_eq!(DEALT.federation.amendments().0, []);
+    assert_eq!(ledger.books.unpaid().count_in(GuardianId(0)), 2);
+    let ids = [4, 6].map(|position| RequestId::of_fee_payout(mint, Position(position)).0);
+    ledger.apply(&[VerifiedEntry::Paid(ids.into())]).unwrap();
+    assert_eq!((ledger.books.unpaid().count_in(GuardianId(0)), ledger.books.redeemed()), (0, 3));
 }

@@ -3,7 +3,10 @@
 #![allow(clippy::unwrap_used)]
 
 mod amendments;
+mod books;
 mod pin;
+mod rotation;
+mod version_0;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -89,7 +92,7 @@ fn entry(request: Request) -> VerifiedEntry {
 /// What more than f cheats can do: have a request ordered with blanks for signatures.
 fn vouch(dealt: &Dealt, mut request: Request) -> Result<VerifiedEntry, Rejection> {
     request.witnesses = vec![Signature([0; 64]); request.signers().len()];
-    let verified = Verified::by_vouchers(&dealt.federation, Arc::new(request))?;
+    let verified = Verified::by_attesters(&dealt.federation, Arc::new(request))?;
     Ok(VerifiedEntry::Request(Arc::new(verified)))
 }
 

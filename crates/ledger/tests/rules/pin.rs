@@ -138,9 +138,18 @@ fn repayment_stays_due_past_checkpoints_until_an_honest_guardian_has_seen_it_don
         ledger.books.write_trailer(&mut trailer);
         books.read_trailer(&mut trailer).unwrap();
         assert_eq!(books.pinned().repayment_due_from(GuardianId(2)), Some(generation));
+        assert!(books.pinned().is_repaying());
         ledger.decide(lane, &[VerifiedEntry::Adoption(AdoptionStep::Repaid(said).into())]).unwrap();
     }
     assert_eq!(ledger.books.pinned().repayment_due_from(GuardianId(2)), None);
+    assert!(!ledger.books.pinned().is_repaying());
+}
+
+#[test]
+fn before_any_adoption_an_excerpt_of_a_deposit_changes_nothing() {
+    let mut ledger = Ledger::owing(0);
+    ledger.pin_after(&[excerpt(Pin::default(), "", Finding::Deposited(TransferId([1; 32])))]);
+    assert_eq!(ledger.books, Ledger::owing(0).books);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod flipped_bit;
 mod record;
 mod salvage;
 mod sections;
+pub mod version_0;
 mod watermark;
 
 use bytes::Bytes;

@@ -15,11 +15,15 @@ use harbormint_crypto::Committee;
 
 use super::{
     fetch::{Ask, Item, Need},
+    lane::slow_link_time,
     peers::nth_greatest,
 };
 use crate::{
-    elapsed,
-    limits::{OWED_ANSWERS_MAX, PAYLOAD_BYTES_MAX, PEER_REQUESTS_MAX},
+    Tip, elapsed,
+    limits::{
+        BLOCK_LANE_BYTES_MAX, OWED_ANSWERS_MAX, PAYLOAD_BYTES_MAX, PEER_ASKED_BYTES_MAX,
+        PEER_REQUESTS_MAX,
+    },
 };
 
 // None of these is counted in timeouts. Those grow in a stall, which may be waiting for us.
@@ -40,8 +44,22 @@ pub(super) struct Congestion {
     routes: Vec<Route>,
     /// For each lane: what the next request may bring, and when the last was made.
     stretches: Vec<(usize, SystemTime)>,
+    /// For each lane, the last stretch that was asked for whole.
+    streams: Vec<Option<Stream>>,
     /// How long a healthy peer may take to answer.
     pub timeout: Duration,
+}
+
+/// The answers to one request, which come newest first.
+#[derive(Clone, Copy)]
+struct Stream {
+    peer: u8,
+    /// The newest batch that is still to come, and the sequence number at which they end.
+    top: Tip,
+    above: u64,
+    received_bytes: usize,
+    /// When a slow link would have brought the next.
+    due: SystemTime,
 }
 
 #[derive(Clone)]
@@ -52,6 +70,8 @@ struct Route {
     round_trip: Duration,
     /// How many requests for what is final it may owe.
     window: usize,
+    /// The size of its larger answers of late.
+    answer_bytes: usize,
     /// Requests since its last answer that it had no room for.
     probes: u32,
 }
@@ -63,10 +83,12 @@ impl Congestion {
             last_answer: SystemTime::UNIX_EPOCH,
             round_trip: Duration::ZERO,
             window: PEER_REQUESTS_MAX,
+            answer_bytes: PAYLOAD_BYTES_MAX,
             probes: 0,
         };
         let stretches = vec![(0, SystemTime::UNIX_EPOCH); guardians];
-        Self { routes: vec![route; guardians], stretches, timeout: Duration::ZERO }
+        let streams = vec![None; guardians];
+        Self { routes: vec![route; guardians], stretches, streams, timeout: Duration::ZERO }
     }
 
     /// How much longer than usual anything may take: twice as much as all but f peers are late by.
@@ -115,6 +137,14 @@ impl Congestion {
         (above < tip.sequence).then_some(rest)
     }
 
+    /// Whether `item` is in a stretch whose answers are coming as fast as a slow link brings them.
+    pub fn is_coming(&self, item: Item, now: SystemTime) -> bool {
+        let Item::Batch(author, tip) = item else { return false };
+        self.streams[usize::from(author)].is_some_and(|it| {
+            (1..BLOCK_LANE_BYTES_MAX).contains(&it.received_bytes) && it.owes(tip) && now < it.due
+        })
+    }
+
     /// Notes a request, and bounds its size.
     pub fn ask(&mut self, peer: u8, need: Need, now: SystemTime) -> Ask {
         let is_probe = need.is_final() && !self.has_room(&self.routes[usize::from(peer)], now);
@@ -130,7 +160,7 @@ impl Congestion {
         }
         route.asked.push_back((need, now));
 
-        let (Item::Batch(author, _), Some(_)) = (need.item, need.stretch_above) else {
+        let (Item::Batch(author, top), Some(above)) = (need.item, need.stretch_above) else {
             return Ask { peer, need, bytes_max: None };
         };
         let stretch = &mut self.stretches[usize::from(author)];
@@ -138,11 +168,25 @@ impl Congestion {
         let is_bounded = last > SystemTime::UNIX_EPOCH
             && elapsed(last, now) < MEMORY
             && bytes <= PAYLOAD_BYTES_MAX;
+        if !is_bounded {
+            let due = now + 2 * self.timeout;
+            self.streams[usize::from(author)] =
+                Some(Stream { peer, top, above, received_bytes: 0, due });
+        }
         Ask { peer, need, bytes_max: is_bounded.then_some(bytes as u32) }
     }
 
     /// Takes an answer that begins with `item`. A peer answers in order, so it owes nothing older.
     pub fn answered(&mut self, peer: u8, item: Item, bytes: usize, is_news: bool, now: SystemTime) {
+        if let Item::Batch(author, tip) = item
+            && let Some(stream) = &mut self.streams[usize::from(author)]
+            && stream.peer == peer
+            && stream.owes(tip)
+        {
+            stream.top.sequence = tip.sequence - 1;
+            stream.received_bytes += bytes;
+            stream.due = (stream.due + slow_link_time(bytes)).min(now + 2 * self.timeout);
+        }
         let route = &mut self.routes[usize::from(peer)];
         let Some(index) = route.asked.iter().rposition(|(it, _)| it.item == item) else { return };
         route.round_trip = elapsed(route.asked[index].1, now);
@@ -154,13 +198,21 @@ impl Congestion {
             let (next, _) = &mut self.stretches[usize::from(author)];
             *next = (bytes * STRETCH_GROWTH).max(*next);
         }
+        route.answer_bytes = bytes.max(route.answer_bytes - route.answer_bytes / 4);
         let is_wasted = !is_news && route.round_trip > self.timeout;
         route.window = if is_wasted { 1 } else { PEER_REQUESTS_MAX.min(route.window + 1) };
     }
 
     fn has_room(&self, route: &Route, now: SystemTime) -> bool {
         let is_overdue = |asked| elapsed(asked, now) >= self.timeout + self.allowance(now);
-        route.owed().count() < route.window && !route.owed().next().is_some_and(is_overdue)
+        let window = route.window.min(PEER_ASKED_BYTES_MAX / route.answer_bytes);
+        route.owed().count() < window && !route.owed().next().is_some_and(is_overdue)
+    }
+}
+
+impl Stream {
+    fn owes(&self, tip: Tip) -> bool {
+        tip.lane == self.top.lane && self.above < tip.sequence && tip.sequence <= self.top.sequence
     }
 }
 

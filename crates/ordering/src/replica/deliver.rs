@@ -1,10 +1,16 @@
 //! Hands committed blocks to the guardian, at the guardian's pace.
+//!
+//! A block stays in memory from its commit on if there is room, and is otherwise read back from the log.
+//! Each kind has its own room, or later blocks could leave none for the one that is due.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use commonware_runtime::Blob;
 use futures::future::try_join_all;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::archive::Archive;
 use crate::{
@@ -13,6 +19,9 @@ use crate::{
     limits::EVENTS_MAX,
     log::{Location, Log, Reader},
 };
+
+/// An event, and the room that its batches take until the guardian has it.
+pub(crate) type Undelivered<C> = (Event<C>, Option<OwnedSemaphorePermit>);
 
 pub(super) struct Delivery<C> {
     jobs: mpsc::Sender<Job<C>>,
@@ -25,15 +34,14 @@ pub(super) struct Delivery<C> {
     /// The last block that an earlier boot can have delivered, until we have said `Replayed`.
     replay_height: Option<u64>,
     /// Batches by height, which save reading the log and keep the validator's work.
-    in_memory: BTreeMap<u64, Vec<Batch<C>>>,
-    in_memory_weight: usize,
-    in_memory_weight_max: usize,
+    in_memory: BTreeMap<u64, (Vec<Batch<C>>, OwnedSemaphorePermit)>,
+    in_memory_room: Arc<Semaphore>,
     /// Bounded, since each kind is reported once for each guardian.
     evidence: VecDeque<Evidence>,
 }
 
 enum Job<C> {
-    Send(Event<C>),
+    Send(Undelivered<C>),
     Read(Anchor, Vec<Location>),
 }
 
@@ -42,9 +50,9 @@ impl<C: Send + 'static> Delivery<C> {
     pub fn new<B: Blob>(
         height: u64,
         replay_height: u64,
-        in_memory_weight_max: usize,
+        room_bytes: usize,
         reader: Reader<B>,
-        events: mpsc::Sender<Event<C>>,
+        events: mpsc::Sender<Undelivered<C>>,
     ) -> (Self, impl Future<Output = Result<(), Error>> + use<B, C>) {
         let (jobs, queued) = mpsc::channel(EVENTS_MAX);
         let (publish, delivered) = watch::channel(height);
@@ -55,11 +63,10 @@ impl<C: Send + 'static> Delivery<C> {
             queued_height: height,
             replay_height: Some(replay_height),
             in_memory: BTreeMap::new(),
-            in_memory_weight: 0,
-            in_memory_weight_max,
+            in_memory_room: Arc::new(Semaphore::new(room_bytes)),
             evidence: VecDeque::new(),
         };
-        (delivery, run(queued, reader, events, publish))
+        (delivery, run(queued, reader, room_bytes, events, publish))
     }
 
     /// The last block that the guardian has been given, or has jumped over.
@@ -75,9 +82,9 @@ impl<C: Send + 'static> Delivery<C> {
     }
 
     pub fn remember(&mut self, height: u64, batches: Vec<Batch<C>>) {
-        if self.in_memory_weight < self.in_memory_weight_max {
-            self.in_memory_weight += total_weight(&batches);
-            self.in_memory.insert(height, batches);
+        let weight: usize = batches.iter().map(|batch| weight(&batch.payload)).sum();
+        if let Ok(room) = self.in_memory_room.clone().try_acquire_many_owned(weight as u32) {
+            self.in_memory.insert(height, (batches, room));
         }
     }
 
@@ -91,7 +98,6 @@ impl<C: Send + 'static> Delivery<C> {
         if height > self.queued_height {
             self.queued_height = height;
             self.in_memory.retain(|kept, _| *kept > height);
-            self.in_memory_weight = self.in_memory.values().map(|all| total_weight(all)).sum();
         }
     }
 
@@ -107,19 +113,18 @@ impl<C: Send + 'static> Delivery<C> {
 
     fn next_job(&mut self, archive: &Archive, log: &Log) -> Option<Job<C>> {
         if self.replay_height.take_if(|height| *height <= self.queued_height).is_some() {
-            return Some(Job::Send(Event::Replayed));
+            return Some(Job::Send((Event::Replayed, None)));
         }
         if let Some(evidence) = self.evidence.pop_front() {
-            return Some(Job::Send(Event::Evidence(evidence)));
+            return Some(Job::Send((Event::Evidence(evidence), None)));
         }
         // The guardian signs what it is given, so it must be given the same after a power cut.
         let block = archive.at(self.queued_height + 1).filter(|it| log.is_synced(it.location))?;
         self.queued_height += 1;
         let anchor = block.commit.cut.anchor();
         Some(match self.in_memory.remove(&anchor.height) {
-            Some(batches) => {
-                self.in_memory_weight -= total_weight(&batches);
-                Job::Send(Event::Block(Block { anchor, batches }))
+            Some((batches, room)) => {
+                Job::Send((Event::Block(Block { anchor, batches }), Some(room)))
             }
             None => Job::Read(anchor, block.commit.batches.iter().map(|it| it.location).collect()),
         })
@@ -129,16 +134,22 @@ impl<C: Send + 'static> Delivery<C> {
 async fn run<C>(
     mut jobs: mpsc::Receiver<Job<C>>,
     reader: Reader<impl Blob>,
-    events: mpsc::Sender<Event<C>>,
+    room_bytes: usize,
+    events: mpsc::Sender<Undelivered<C>>,
     delivered: watch::Sender<u64>,
 ) -> Result<(), Error> {
+    let read_room = Arc::new(Semaphore::new(room_bytes));
     while let Some(job) = jobs.recv().await {
         let event = match job {
             Job::Send(event) => Some(event),
-            Job::Read(anchor, locations) => read(&reader, anchor, &locations).await?,
+            Job::Read(anchor, locations) => {
+                let bytes: usize = locations.iter().map(|it| it.length as usize).sum();
+                let room = read_room.clone().acquire_many_owned(bytes.min(room_bytes) as u32).await;
+                read(&reader, anchor, &locations).await?.map(|event| (event, room.ok()))
+            }
         };
         let height = match &event {
-            Some(Event::Block(block)) => block.anchor.height,
+            Some((Event::Block(block), _)) => block.anchor.height,
             _ => *delivered.borrow(),
         };
         if let Some(event) = event {
@@ -164,8 +175,4 @@ async fn read<C>(
         }
     }
     Ok(Some(Event::Block(Block { anchor, batches })))
-}
-
-fn total_weight<C>(batches: &[Batch<C>]) -> usize {
-    batches.iter().map(|batch| weight(&batch.payload)).sum()
 }

@@ -5,8 +5,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use harbormint_crypto::Committee;
+
 use super::{congestion::Congestion, peers::Peers};
-use crate::{Digest, Tip, limits::PEER_REQUESTS_MAX, metrics::Metrics};
+use crate::{Digest, Tip, limits::PEER_REQUESTS_MAX, metrics::Metrics, wire::Report};
 
 /// For how many timeouts a peer that failed to answer is the last choice.
 const SHUN_TIMEOUTS: u32 = 16;
@@ -215,7 +217,8 @@ impl Fetcher {
             // On free links it is quicker to ask twice than to wait out a cheat.
             let rest =
                 if grace.is_zero() { Some(need) } else { self.congestion.beyond_asked(need, now) };
-            let Some(need) = rest else { continue };
+            let is_coming = |need: &Need| !need.vouched && self.congestion.is_coming(item, now);
+            let Some(need) = rest.filter(|need| !is_coming(need)) else { continue };
             // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after
             // block, while the timeouts double, would take minutes.
             let is_worth_asking = |peer| {
@@ -275,20 +278,70 @@ impl Fetcher {
         let first = failed.map_or(self.turn, |peer| usize::from(peer) + 1);
         let in_turn = (first..first + load.len()).map(|peer| (peer % load.len()) as u8);
         let overdue = crate::elapsed(due, now);
-        let present = in_turn
+        let up = in_turn
             .filter(|peer| !peers.is_missing(*peer))
-            .filter(|peer| !need.is_final() || self.congestion.admits(*peer, overdue, now));
-        let mut up = present.filter_map(|peer| Some((peer, peers.recent(peer, 2 * timeout, now)?)));
+            .filter_map(|peer| Some((peer, peers.recent(peer, 2 * timeout, now)?)));
+        let mut admitted = (up.clone())
+            .filter(|(peer, _)| !need.is_final() || self.congestion.admits(*peer, overdue, now));
         let is_free = |peer: u8| load[usize::from(peer)] < PEER_REQUESTS_MAX;
         if failed.is_some() {
-            return up.find(|(peer, _)| is_free(*peer)).map(|(peer, _)| peer);
+            return admitted.find(|(peer, _)| is_free(*peer)).map(|(peer, _)| peer);
         }
-        let best = up.min_by_key(|(peer, report)| {
-            let lacks_it = matches!(need.source, Source::Height(height)
-                if height <= report.pruned_height || height > report.committed_height);
+        let lacks_it = |report: &Report| {
+            matches!(need.source, Source::Height(height)
+                if height <= report.pruned_height || height > report.committed_height)
+        };
+        // A peer is silent about what it lacks, which costs a timeout. An honest holder has room sooner.
+        let holders = up.filter(|(_, report)| !lacks_it(report)).count();
+        let awaits_holder = Committee::of(load.len()).includes_honest(holders);
+        let candidates = admitted.filter(|(_, report)| !(awaits_holder && lacks_it(report)));
+        let best = candidates.min_by_key(|(peer, report)| {
             let is_quiet = peers.is_quiet(*peer, timeout, now);
-            (lacks_it, is_quiet, self.shun_left(*peer, now), load[usize::from(*peer)])
+            (lacks_it(report), is_quiet, self.shun_left(*peer, now), load[usize::from(*peer)])
         });
         best.map(|(peer, _)| peer).filter(|peer| is_free(*peer))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Who is asked for more items of block 100 than all windows hold. Peers 1 to 6 have committed
+    /// these heights, and none answers.
+    fn asked(heights: [u64; 6], failed: Option<u8>) -> BTreeSet<u8> {
+        let (mut fetcher, mut peers) = (Fetcher::new(7), Peers::new(7));
+        let (timeout, now) = (Duration::from_secs(1), SystemTime::UNIX_EPOCH);
+        fetcher.congestion.timeout = timeout;
+        for (peer, committed_height) in (1..).zip(heights) {
+            peers.record(peer, Report { committed_height, ..Report::default() }, now);
+        }
+        let need = Need {
+            item: Item::Block(Digest::default()),
+            above: 0,
+            stretch_above: None,
+            source: Source::Height(100),
+            vouched: true,
+            grace: Duration::ZERO,
+        };
+        let request = Request { need, due: now, asked: failed, coming_above: None };
+        BTreeSet::from_iter(std::iter::from_fn(|| {
+            let peer = fetcher.choose(&request, &[0; 7], &peers, timeout, now)?;
+            Some(fetcher.congestion.ask(peer, need, now).peer)
+        }))
+    }
+
+    #[test]
+    fn a_peer_that_is_behind_is_not_asked_while_honest_holders_are_only_busy() {
+        assert_eq!(asked([100, 99, 100, 5, 200, 5], None), [1, 3, 5].into());
+    }
+
+    #[test]
+    fn false_reports_keep_us_from_no_peer() {
+        let all = BTreeSet::from_iter(1..7);
+        assert_eq!(asked([100, 99, 99, 5, 200, 5], None), all);
+        assert_eq!(asked([100, 99, 100, 5, 200, 5], Some(1)), all);
     }
 }

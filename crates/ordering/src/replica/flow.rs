@@ -9,7 +9,7 @@
 //!
 //! | window | opened by | applies once | bounds a batch's wait to |
 //! |---|---|---|---|
-//! | `spreading` | a quorum's acknowledgements | there is a backlog | a round trip and [`BACKLOG_TARGET`] |
+//! | `spreading` | a quorum's acknowledgements | there is a backlog that neither a slow start nor a pause explains | a round trip and [`BACKLOG_TARGET`] |
 //! | `ordering` | commits | a peer is late, and so is a commit | three round trips and [`COMMIT_TARGET`] |
 //!
 //! The first is not enough, since a block needs one quorum that holds *every* lane, and each lane's
@@ -27,14 +27,17 @@ use super::peers::nth_greatest;
 use crate::{
     elapsed,
     limits::{
-        BACKLOG_NOISE, BACKLOG_TARGET, COMMIT_TARGET, FLOW_MEMORY, LANE_FLIGHT_BYTES_MIN,
-        ROUND_TRIP_MEMORY, UNACKNOWLEDGED_PUSHES_MAX, VIEWS_UNDER_WAY,
+        BACKLOG_NOISE, BACKLOG_TARGET, COMMIT_TARGET, FAST_LANE_BYTES_PER_S, FLOW_MEMORY,
+        LANE_FLIGHT_BYTES_MIN, LINK_PAUSE_MAX, ROUND_TRIP_MEMORY, UNACKNOWLEDGED_PUSHES_MAX,
+        VIEWS_UNDER_WAY,
     },
     wire::Ack,
 };
 
 /// A rate is measured over so many times what a batch may wait, since progress comes in clumps.
 const RATE_HORIZONS: u32 = 4;
+/// A past backlog or rate counts half as much after each such time.
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Flow {
     /// For each guardian. Our own is never heard.
@@ -43,6 +46,11 @@ pub(super) struct Flow {
     pushed_bytes: u64,
     /// The backlog at the last few ticks.
     backlogs: [Duration; 3],
+    /// The longest backlog of late, which fades.
+    peak: Duration,
+    /// The highest rate at which a quorum has lately taken our lane, which fades too.
+    peak_bytes_per_s: f64,
+    last_tick: SystemTime,
     spreading: Window,
     ordering: Window,
 }
@@ -85,8 +93,17 @@ impl Flow {
             shortest: ([Duration::MAX; 2], UNIX_EPOCH),
             queueing: Duration::ZERO,
         };
-        let (backlogs, spreading, ordering) = Default::default();
-        Self { links: vec![link; guardians], pushed_bytes: 0, backlogs, spreading, ordering }
+        let (backlogs, peak, spreading, ordering) = Default::default();
+        Self {
+            links: vec![link; guardians],
+            pushed_bytes: 0,
+            backlogs,
+            peak,
+            peak_bytes_per_s: 0.0,
+            last_tick: UNIX_EPOCH,
+            spreading,
+            ordering,
+        }
     }
 
     /// Notes that a batch of ours has been pushed to all.
@@ -109,6 +126,10 @@ impl Flow {
     pub fn tick(&mut self, unordered_bytes: u64, view_cost: Duration, now: SystemTime) {
         self.backlogs.rotate_left(1);
         self.backlogs[0] = self.of_quorum(|link| link.queueing, now).unwrap_or_default();
+        let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now);
+        let fade = 0.5_f64.powf(passed.div_duration_f64(PEAK_HALF_LIFE));
+        // A longer one was a stall or a change of path, which says little of the next.
+        self.peak = self.backlog().max(self.peak.mul_f64(fade).min(2 * BACKLOG_TARGET));
         // Without a quorum no link is to blame. And what is ordered needs no acknowledgement.
         let round_trip = self.of_quorum(Link::round_trip, now).filter(|it| *it < Duration::MAX);
         let (round_trip, pushed) = (round_trip.filter(|_| unordered_bytes > 0), self.pushed_bytes);
@@ -124,7 +145,20 @@ impl Flow {
         let round_trip = round_trip.unwrap_or_default();
 
         let horizon = round_trip + BACKLOG_TARGET;
-        self.spreading.tick(pushed, self.spread_bytes(), horizon, has_backlog, now);
+        let spread = self.spread_bytes();
+        // A window follows what the links have carried, which is only what they were given. If a
+        // pause started one, it would shed load that the links have room for.
+        let pause_bytes = self.peak_bytes_per_s * (round_trip + LINK_PAUSE_MAX).as_secs_f64();
+        let will_pass = pushed - spread < pause_bytes as u64
+            || self.spreading.is_in_slow_start(spread, horizon, now);
+        let is_full = has_backlog && (self.spreading.bound.is_some() || !will_pass);
+        // On a fast lane, delays that come and go would keep the window tight for ever.
+        if !has_backlog && self.peak_bytes_per_s > FAST_LANE_BYTES_PER_S {
+            self.spreading.bound = None;
+        }
+        let carried = self.spreading.tick(pushed, spread, horizon, is_full, now);
+        let bytes_per_s = carried as f64 / horizon.as_secs_f64();
+        self.peak_bytes_per_s = bytes_per_s.max(self.peak_bytes_per_s * fade);
         // Without a short queue now and then, the standing one would be taken for part of the path.
         let phase = elapsed(UNIX_EPOCH, now).as_millis() % ROUND_TRIP_MEMORY.as_millis();
         if has_backlog && phase < horizon.as_millis() {
@@ -132,13 +166,19 @@ impl Flow {
         }
         let horizon = 3 * round_trip + VIEWS_UNDER_WAY * view_cost + COMMIT_TARGET;
         let ordered = pushed.saturating_sub(unordered_bytes);
-        let is_late = has_straggler && ordered < self.ordering.sent_before(horizon, now);
+        let (due, _) = self.ordering.totals_before(horizon, now);
+        let is_late = has_straggler && ordered < due;
         self.ordering.tick(pushed, ordered, horizon, is_late, now);
     }
 
     /// The queue that has stood for some ticks. A burst or a lost packet makes none.
     pub fn backlog(&self) -> Duration {
         self.backlogs.into_iter().min().filter(|it| *it > BACKLOG_NOISE).unwrap_or_default()
+    }
+
+    /// On a full link the queue comes and goes with each lost packet, and the next will be as long.
+    pub fn recent_backlog(&self) -> Duration {
+        if self.peak > BACKLOG_NOISE { self.peak } else { Duration::ZERO }
     }
 
     /// Whether another batch would only lengthen a queue.
@@ -164,7 +204,15 @@ impl Flow {
 }
 
 impl Window {
-    fn tick(&mut self, sent: u64, done: u64, horizon: Duration, is_late: bool, now: SystemTime) {
+    /// Returns how many bytes have lately been done with in a `horizon`.
+    fn tick(
+        &mut self,
+        sent: u64,
+        done: u64,
+        horizon: Duration,
+        is_late: bool,
+        now: SystemTime,
+    ) -> u64 {
         self.history.push_back((now, sent, done));
         while self.history.get(1).is_some_and(|(at, ..)| *at + horizon * RATE_HORIZONS <= now) {
             self.history.pop_front();
@@ -177,11 +225,22 @@ impl Window {
         let is_tight = (is_late || self.bound.is_some()) && sent - done > bytes * 3 / 4;
         let tight_at = if is_tight { Some(now) } else { self.bound.map(|(_, at)| at) };
         self.bound = tight_at.filter(|at| *at + FLOW_MEMORY > now).map(|at| (bytes, at));
+        lately
     }
 
-    /// How many bytes had been sent `age` ago.
-    fn sent_before(&self, age: Duration, now: SystemTime) -> u64 {
-        self.history.iter().rfind(|(at, ..)| *at + age <= now).map_or(0, |(_, sent, _)| *sent)
+    /// After a step in the load, the transport doubles its rate in each round trip. The queue that
+    /// it leaves meanwhile is gone a moment later, so it starts no bound.
+    fn is_in_slow_start(&self, done: u64, horizon: Duration, now: SystemTime) -> bool {
+        let done_within = |age| done.saturating_sub(self.totals_before(age, now).1);
+        let latest = done_within(horizon);
+        let earlier = done_within(horizon * RATE_HORIZONS).saturating_sub(latest);
+        latest > 2 * earlier
+    }
+
+    /// How many bytes had been sent `age` ago, and how many done with.
+    fn totals_before(&self, age: Duration, now: SystemTime) -> (u64, u64) {
+        let then = self.history.iter().rfind(|(at, ..)| *at + age <= now);
+        then.map_or((0, 0), |(_, sent, done)| (*sent, *done))
     }
 
     fn is_full(&self, under_way: impl FnOnce() -> u64) -> bool {
@@ -217,5 +276,85 @@ impl Link {
     fn round_trip(&self) -> Duration {
         let ([current, before], _) = self.shortest;
         current.min(before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tip;
+
+    /// Offers so many MB a second for 12 s to idle links of 80 ms. Their rate doubles in each round trip,
+    /// up to what `bytes_per_s` gives for that ms. Returns each ms at which the lane is congested, with
+    /// the bytes that are then under way.
+    fn congestion(offered_mb: u64, bytes_per_s: impl Fn(u64) -> f64) -> Vec<(u64, u64)> {
+        const STEP_MS: u64 = 5;
+        let batch_bytes = offered_mb * 1000 * STEP_MS;
+        let ack = |sequence: u64| {
+            let digest = blake3::hash(&sequence.to_le_bytes()).into();
+            Ack::of(&Tip { sequence, digest, ..Tip::default() })
+        };
+        let (mut flow, mut carried_bytes) = (Flow::new(4), 0);
+        let mut on_the_way = VecDeque::from([0; 80 / STEP_MS as usize]);
+        let step = |ms: u64| {
+            let now = UNIX_EPOCH + Duration::from_millis(9000 + ms);
+            if !flow.is_congested(batch_bytes) {
+                flow.pushed(ack(flow.pushed_bytes / batch_bytes + 1), batch_bytes as usize, now);
+            }
+            let rate = (180e3 * (ms as f64 / 80.0).exp2()).min(bytes_per_s(ms));
+            carried_bytes = flow.pushed_bytes.min(carried_bytes + rate as u64 * STEP_MS / 1000);
+            on_the_way.push_back(carried_bytes / batch_bytes);
+            let arrived = on_the_way.pop_front().unwrap();
+            (1..4).for_each(|peer| flow.acknowledge(peer, ack(arrived), now));
+            if ms.is_multiple_of(25) {
+                flow.tick(batch_bytes, Duration::ZERO, now);
+            }
+            flow.is_congested(batch_bytes).then(|| (ms, flow.pushed_bytes - flow.spread_bytes()))
+        };
+        (1..2400).map(|count| count * STEP_MS).filter_map(step).collect()
+    }
+
+    fn congested_ms(bytes_per_s: impl Fn(u64) -> f64) -> Vec<u64> {
+        congestion(4, bytes_per_s).into_iter().map(|(ms, _)| ms).collect()
+    }
+
+    #[test]
+    fn short_delays_do_not_keep_the_window_of_a_fast_lane_after_a_stall() {
+        let congested = congestion(28, |ms| match ms {
+            3000..4000 => 3e6,
+            4000.. if ms % 500 < 200 => 0.0,
+            _ => 80e6,
+        });
+        assert!((4000..5000).contains(&congested.last().unwrap().0));
+    }
+
+    #[test]
+    fn the_queue_of_a_fast_lane_stays_under_a_second_on_full_links() {
+        for offered_mb in [24, 40] {
+            let congested = congestion(offered_mb, |_| 20e6);
+            let most = congested.iter().filter(|(ms, _)| *ms > 3000).map(|(_, bytes)| *bytes).max();
+            assert!(most.unwrap() < 20_000_000, "{most:?} of {offered_mb}");
+        }
+    }
+
+    #[test]
+    fn a_slow_start_is_no_full_link_but_one_that_ends_below_the_load_is() {
+        assert_eq!(congested_ms(|_| 100e6).first(), None);
+        assert!(congested_ms(|_| 1e6)[0] < 700);
+    }
+
+    #[test]
+    fn a_pause_is_no_full_link_but_one_that_lasts_is() {
+        let slow_during = |pause: std::ops::Range<u64>| {
+            congested_ms(|ms| if pause.contains(&ms) { 0.4e6 } else { 8e6 })
+        };
+        assert_eq!(slow_during(3000..3360).first(), None);
+        assert!((3000..3700).contains(&slow_during(3000..6000)[0]));
+    }
+
+    #[test]
+    fn links_that_are_only_a_little_too_slow_are_found_full() {
+        let congested = congested_ms(|ms| if ms < 2000 { 100e6 } else { 3.2e6 });
+        assert!((2000..4500).contains(&congested[0]));
     }
 }

@@ -12,11 +12,19 @@ use rand_core::SeedableRng as _;
 use tokio::sync::mpsc;
 
 use super::{
-    Origin, Replica, archive::Archive, chain::Chain, deliver::Delivery, fetch::Fetcher, lane::Lane,
-    lane::Logged, own_lane::OwnLane, peers::Peers, salvager, serve,
+    Origin, Replica,
+    archive::Archive,
+    chain::Chain,
+    deliver::{Delivery, Undelivered},
+    fetch::Fetcher,
+    lane::Lane,
+    lane::Logged,
+    own_lane::OwnLane,
+    peers::Peers,
+    salvager, serve,
 };
 use crate::{
-    Anchor, Config, Cut, Error, Event, FinalBlock, Runtime, Tip, Validator,
+    Anchor, Config, Cut, Error, FinalBlock, Runtime, Tip, Validator,
     limits::PEER_REQUESTS_MAX,
     log::{Commit, Location, Log, Opened, Record},
     metrics::Metrics,
@@ -72,7 +80,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         validator: V,
         outbox: Outbox<S>,
         metrics: Arc<Metrics>,
-        events: mpsc::Sender<Event<V::Checked>>,
+        events: mpsc::Sender<Undelivered<V::Checked>>,
     ) -> Result<(Self, Vec<Task>), Error> {
         let roster = outbox.roster.clone();
         let guardians = roster.size();
@@ -111,7 +119,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             own: OwnLane::open(config.signer.clone(), nonces, ordered, context.current()),
             flow: super::flow::Flow::new(guardians),
             pushed: vec![Tip::default(); guardians],
-            lanes: (0..guardians).map(|_| Lane::new()).collect(),
+            lanes: (0..guardians).map(|_| Lane::new(config.lane_window_bytes)).collect(),
             chain: Chain::new(head),
             archive: found.archive,
             proof: found.proof.filter(|(proof, _)| proof.era == roster.era),

@@ -11,7 +11,6 @@ use super::lane::start_of;
 use crate::{
     Header, LaneName, Milestone, SignedBatch, Tip,
     batch::{size, weight},
-    limits::LANE_WINDOW_BYTES,
     network::Roster,
 };
 
@@ -64,8 +63,8 @@ impl OwnLane {
         self.unordered.iter().map(|payload| size(payload) as u64).sum()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.weight < LANE_WINDOW_BYTES
+    pub fn has_room(&self, window: usize) -> bool {
+        self.weight < window
     }
 
     pub fn sign(&mut self, roster: &Roster, payload: Bytes) -> SignedBatch {

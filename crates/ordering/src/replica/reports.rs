@@ -36,12 +36,20 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             ready: self.is_ready,
             complaint,
             missing: self.peers.missing(),
+            full: self.full_lanes(),
             view_ms: view_cost.as_millis().try_into().unwrap_or(u16::MAX),
-            backlog_ms: self.flow.backlog().as_millis().try_into().unwrap_or(u16::MAX),
+            backlog_ms: self.flow.recent_backlog().as_millis().try_into().unwrap_or(u16::MAX),
             activity,
             acks: self.pushed.iter().map(Ack::of).collect(),
         };
         self.outbox.send(None, &Control::Report(report));
+    }
+
+    /// What we drop we must fetch later. If it came twice, a link with less than twice the room
+    /// that the mint needs would never let us catch up.
+    fn full_lanes(&self) -> u32 {
+        let full = (0..).zip(&self.lanes).filter(|(_, lane)| !lane.takes_pushes());
+        full.filter(|_| !self.is_caught_up()).map(|(author, _): (u32, _)| 1 << author).sum()
     }
 
     /// Whether a batch has been checked since our last report, or a peer has gone or come back.
@@ -100,18 +108,18 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.flow.tick(self.own.unordered_bytes(), self.peers.view_cost(), now);
     }
 
+    pub fn own_backlog(&self) -> Duration {
+        self.flow.recent_backlog()
+    }
+
     /// How long pushes queue: ours, or those of some honest guardian if that is longer.
     pub fn backlog(&self) -> Duration {
-        self.flow.backlog().max(self.peers.backlog())
+        self.flow.recent_backlog().max(self.peers.backlog())
     }
 
     /// How far we could order each lane now.
     pub(super) fn reach(&self) -> Vec<Tip> {
-        self.lanes
-            .iter()
-            .zip(&self.head().tips)
-            .map(|(lane, tip)| lane.reach(tip, |_, _| true))
-            .collect()
+        self.lanes.iter().zip(&self.head().tips).map(|(lane, tip)| lane.valid_tip(tip)).collect()
     }
 
     /// How far a quorum could.

@@ -6,6 +6,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Sender;
 use commonware_runtime::{Blob, Clock};
 use futures::future::try_join_all;
+use harbormint_runtime::SendWindow;
 use tokio::sync::mpsc;
 
 use super::{Replica, fetch::Item, salvager::Request};
@@ -13,7 +14,7 @@ use crate::{
     Cut, Digest, Error, SignedBatch, Tip, Validator,
     limits::{
         ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, BATCH_WEIGHT_BYTES_MIN, PAYLOAD_BYTES_MAX,
-        SERVE_BYTES_PER_S, STRETCH_ANSWERS_MAX,
+        SERVE_BYTES_PER_S, STRETCH_ANSWERS_MAX, UNSENT_ANSWER_BYTES_MAX,
     },
     log::{Location, Reader},
     metrics::Metrics,
@@ -116,7 +117,7 @@ pub(super) async fn run<S: Sender<PublicKey = PublicKey>>(
     mut outbox: Outbox<S>,
     metrics: Arc<Metrics>,
 ) -> Result<(), Error> {
-    let mut busy_until = clock.current();
+    let (mut busy_until, window) = (clock.current(), SendWindow::new(UNSENT_ANSWER_BYTES_MAX));
     while let Some(answer) = answers.recv().await {
         let (message, reads) = match answer {
             Answer::Blocks(cuts) => (Bulk::Blocks(cuts), 0),
@@ -126,7 +127,7 @@ pub(super) async fn run<S: Sender<PublicKey = PublicKey>>(
                 (Bulk::Batches(batches), logged.len())
             }
         };
-        let bytes = outbox.answer(peer, &message) as u64;
+        let bytes = outbox.answer(peer, &message, &window).await as u64;
         metrics.peers[usize::from(peer)].served_bytes.inc_by(bytes);
 
         // A read costs the disk as much for a tiny batch as for a larger one.

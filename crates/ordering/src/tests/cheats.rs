@@ -221,7 +221,7 @@ fn a_flood_of_batches_that_cannot_be_ordered_fills_neither_memory_nor_disk() {
             world.wait(1).await;
             if number % 100 == 0 {
                 let held = world.metric("peer_held_bytes").into_iter().max();
-                assert!(held <= Some(crate::limits::LANE_PUSHED_BYTES_MAX as u64));
+                assert!(held <= Some(super::world::LANE_PUSHED_BYTES_MAX as u64));
             }
         }
         assert!(world.metric("peer_held_bytes").into_iter().max() > Some(0));

@@ -12,11 +12,11 @@ use commonware_utils::ordered::Set;
 
 use super::{
     network::{BULK, CONTROL, VOTES},
-    world::{NAMESPACE, World, ms, simulate},
+    world::{LANE_PUSHED_BYTES_MAX, NAMESPACE, World, ms, simulate},
 };
 use crate::{
     Cut, Header, LaneName, SignedBatch, Vote,
-    limits::{BATCH_WEIGHT_BYTES_MIN, LANE_PUSHED_BYTES_MAX, LOOSE_BLOCKS_MAX},
+    limits::{BATCH_WEIGHT_BYTES_MIN, LOOSE_BLOCKS_MAX},
     vote_domain,
     wire::{Bulk, Control, encode},
 };

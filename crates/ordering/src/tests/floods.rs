@@ -158,7 +158,7 @@ fn probes_are_answered_at_their_price_and_delay_nobody_else() {
         }
         // Two seconds' worth, and the one that it had saved.
         assert!((550..=600).contains(&*answers.lock()), "{answers:?}");
-        // Five hops, and the wait for a voucher: the cheat's reports are behind its probes.
+        // Five hops, and the wait for an attester: the cheat's reports are behind its probes.
         assert!(world.history().slowest < ms(5 * 40 + 50 + 150), "{:?}", world.history().slowest);
         assert_eq!(world.muted(), BTreeSet::new());
     });

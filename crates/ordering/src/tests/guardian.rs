@@ -17,15 +17,15 @@ use super::{
     network::{Inlet, Port},
 };
 use crate::{
-    Anchor, Block, Channels, Config, Error, Event, Evidence, Handle, Status, Validator, Vouchers,
+    Anchor, Attesters, Block, Channels, Config, Error, Event, Evidence, Handle, Status, Validator,
 };
 
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
 
-const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
+const ATTESTER_PATIENCE: Duration = Duration::from_millis(150);
 
-/// Like the real guardian, it waits for its turn, and skips the work once it has enough vouchers.
+/// Like the real guardian, it waits for its turn, and skips the work once it has enough attesters.
 #[derive(Clone)]
 pub struct Checker {
     clock: Arc<Context>,
@@ -43,24 +43,24 @@ impl Validator for Checker {
         &self,
         _: u8,
         payload: Bytes,
-        vouchers: Vouchers,
+        attesters: Attesters,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
         let Self { clock, short_of_cores, cost, check_time_per_mib, guardian } = self.clone();
         let extra_time = check_time_per_mib * (payload.len() >> 20) as u32;
         if short_of_cores {
-            vouchers.defer();
+            attesters.defer();
         }
         async move {
             let own_verdict = async {
-                vouchers.turn(&*clock, VOUCHER_PATIENCE).await;
+                attesters.turn(&*clock, ATTESTER_PATIENCE).await;
                 if short_of_cores {
-                    vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
+                    attesters.linger(&*clock, ATTESTER_PATIENCE).await;
                 }
                 clock.sleep(cost + extra_time).await;
                 payload[0] != POISON || guardian.history.lock().credulous.contains(&guardian.node)
             };
             let is_valid = select! {
-                () = vouchers.enough() => true,
+                () = attesters.enough() => true,
                 is_valid = own_verdict => is_valid,
             };
             is_valid.then_some(payload)
@@ -152,7 +152,7 @@ impl Guardian {
         let checker =
             Checker { clock, short_of_cores, cost, check_time_per_mib, guardian: self.clone() };
         let policer = Policer::new(machine.child("policer"), config.roster.clone());
-        let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
+        let mut tariffs = crate::tariffs(config.roster.len(), config.lane_window_bytes).into_iter();
         let channels = channels.map(|(port, inlet)| {
             (port, policer.guard(machine.child("policer"), tariffs.next().unwrap(), inlet))
         });

@@ -22,12 +22,10 @@ use harbormint_transport::policer::MUTE_DURATION;
 
 use super::{
     network::{BULK, CERTIFICATES, CONTROL, Packet, RESOLVER, VOTES},
-    world::{NAMESPACE, World, ms, simulate},
+    world::{LANE_HELD_BYTES_MAX, LANE_PUSHED_BYTES_MAX, NAMESPACE, World, ms, simulate},
 };
 use crate::{
-    Cut, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote,
-    limits::{LANE_HELD_BYTES_MAX, LANE_PUSHED_BYTES_MAX},
-    vote_domain,
+    Cut, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote, vote_domain,
     wire::{Activity, Bulk, Control, Report, encode},
 };
 

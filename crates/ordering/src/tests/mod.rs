@@ -1,5 +1,6 @@
 //! Whole federations on the deterministic runtime. All times here are simulated.
 
+mod answers;
 mod chaos;
 mod cheats;
 mod crashes;
@@ -25,5 +26,6 @@ mod storms;
 mod stragglers;
 mod vouching;
 mod waiting;
+mod wide_lanes;
 mod window;
 mod world;

@@ -141,3 +141,27 @@ fn three_that_return_on_narrow_links_are_not_sent_what_has_waited_again_and_agai
     let copies = answered.load(Relaxed) / (count as usize * bytes);
     assert!(copies < 2, "{copies} copies");
 }
+
+/// The pushes take 60% of the link, and the returner has room for only some of what it has missed.
+#[test]
+fn a_guardian_that_is_far_behind_is_not_pushed_what_it_would_have_to_fetch_again() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        let pushes = Arc::new(AtomicUsize::new(0));
+        let counted = pushes.clone();
+        world.network.links().tamper = Box::new(move |packet| {
+            let is_bulk = (packet.to, packet.channel) == (RETURNER, BULK);
+            !is_bulk || (!is_answer(packet) && counted.fetch_add(1, Relaxed) > 20)
+        });
+        (world.history().load, world.history().payload_bytes) = (Some(ms(200)), PAYLOAD_BYTES_MAX);
+        world.wait(4500).await;
+        let before = pushes.load(Relaxed);
+        world.wait(1000).await;
+        assert_eq!(pushes.load(Relaxed), before);
+
+        world.network.links().tamper = Box::new(|_| true);
+        world.network.links().narrow.insert(RETURNER, ms(20));
+        catch_up(world, ms(10_000)).await;
+        assert!(pushes.load(Relaxed) > 6 * 16, "it was pushed as much as it had room for");
+    });
+}

@@ -15,7 +15,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::{
-    Clock as _, IoBufs, Spawner as _, Supervisor as _, deterministic::Context,
+    Clock as _, IoBuf, IoBufs, Spawner as _, Supervisor as _, deterministic::Context,
 };
 use commonware_utils::sync::{Mutex, MutexGuard};
 use rand::RngExt as _;
@@ -58,6 +58,8 @@ pub struct Links {
     pub thin: BTreeMap<(usize, usize), Duration>,
     /// Whether small messages pass the bulk data on such a connection. They take its time even so.
     pub votes_pass: bool,
+    /// Bulk messages to these nodes keep their senders' room while they are here, as behind a full socket.
+    pub unsent: BTreeMap<usize, Vec<IoBuf>>,
     /// May alter a packet, or return false to drop it.
     pub tamper: Box<dyn FnMut(&mut Packet) -> bool + Send>,
     /// Every different vote, by the node that sent it and its view.
@@ -88,6 +90,7 @@ impl Network {
             busy_until: BTreeMap::new(),
             thin: BTreeMap::new(),
             votes_pass: false,
+            unsent: BTreeMap::new(),
             thin_busy_until: BTreeMap::new(),
             sent: 0,
         };
@@ -198,7 +201,9 @@ impl CheckedSender for Port {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
-        let bytes = Bytes::from(message.into().coalesce());
+        let message = message.into().coalesce();
+        // As a socket does, so that the sender has its room back while the bytes travel.
+        let bytes = Bytes::copy_from_slice(message.as_ref());
         assert!(bytes.len() <= MESSAGE_BYTES_MAX);
         let (recipients, from, channel) = (self.recipients(), self.node, self.channel);
         let mut links = self.network.links();
@@ -210,6 +215,9 @@ impl CheckedSender for Port {
         let nodes =
             links.nodes.iter().filter(|(_, (key, _))| key != own && recipients.contains(key));
         for to in nodes.map(|(node, _)| *node).collect::<Vec<_>>() {
+            if let Some(unsent) = links.unsent.get_mut(&to).filter(|_| channel == BULK) {
+                unsent.push(message.clone());
+            }
             links.send(Packet { from, to, channel, bytes: bytes.clone() });
         }
         self.network.0.1.notify_one();

@@ -9,11 +9,11 @@ use commonware_p2p::{Recipients, Sender as _};
 
 use super::{
     network::{BULK, CONTROL},
-    world::{NAMESPACE, World, ms, simulate},
+    world::{LANE_PUSHED_BYTES_MAX, NAMESPACE, World, ms, simulate},
 };
 use crate::{
-    Header, LANE_WINDOW_BYTES, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
-    limits::{ANSWER_BATCHES_MAX, BATCH_WEIGHT_BYTES_MIN, LANE_PUSHED_BYTES_MAX},
+    BLOCK_LANE_BYTES_MAX, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
+    limits::{ANSWER_BATCHES_MAX, BATCH_WEIGHT_BYTES_MIN},
     wire::{Bulk, Control, Report, encode},
 };
 
@@ -194,7 +194,7 @@ fn heavy_lane(world: &World, round: u64, bytes: usize) -> Vec<SignedBatch> {
         parent = batch.signed.header.tip().digest;
         batch
     };
-    (1..=(LANE_WINDOW_BYTES / bytes) as u64).map(next).collect()
+    (1..=(BLOCK_LANE_BYTES_MAX / bytes) as u64).map(next).collect()
 }
 
 /// Pushes such a lane to the `holders`.
@@ -260,7 +260,7 @@ fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_while_the_others_are_
 
 /// Which batch reaches the holders a moment after the rest. Without the first they can report none.
 const FIRST_LATE: usize = 0;
-const LAST_LATE: usize = LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX - 1;
+const LAST_LATE: usize = BLOCK_LANE_BYTES_MAX / PAYLOAD_BYTES_MAX - 1;
 
 fn keeps_its_term_on_a_slow_link(seed: u64, load: Option<Duration>, late: usize) -> bool {
     simulate(seed, 7, async |world| {

@@ -130,6 +130,27 @@ fn ordering_goes_on_while_a_reader_stalls() {
 }
 
 #[test]
+fn what_waits_for_a_stalled_reader_is_bounded_in_bytes() {
+    const ROOM_BYTES: usize = 4 * PAYLOAD_BYTES_MAX;
+    simulate(0, 4, async |world| {
+        world.nodes[0].undelivered_bytes_max = ROOM_BYTES;
+        world.warm_up().await;
+        world.nodes[0].memory.lock().stalled = true;
+        (world.history().payload_bytes, world.history().load) = (PAYLOAD_BYTES_MAX, Some(ms(60)));
+        world.wait(1200).await;
+        let queued = world.metric("delivered_height").into_iter().min().unwrap();
+        let unread = world.memory(0).height + 1..=queued;
+        let bytes_of = |height| -> usize {
+            world.history().blocks[&height].1.iter().map(|(_, payload)| payload.len()).sum()
+        };
+        let bytes: usize = unread.map(bytes_of).sum();
+        assert!((PAYLOAD_BYTES_MAX..=2 * ROOM_BYTES).contains(&bytes), "{bytes}");
+        world.nodes[0].memory.lock().stalled = false;
+        world.settle(2, &[]).await;
+    });
+}
+
+#[test]
 fn slow_disks_everywhere_do_not_cost_the_leader_its_term() {
     simulate(0, 7, async |world| {
         world.network.links().delay = ms(1);

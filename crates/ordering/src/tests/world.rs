@@ -18,9 +18,15 @@ use super::{
     machine::{Disk, Drive, Machine},
     network::Network,
 };
-use crate::{Anchor, Config, Evidence, Role, Timing, Verdict, Window, limits::TERM_VIEWS};
+use crate::{
+    Anchor, Config, Evidence, Role, Timing, Verdict, Window,
+    limits::{BLOCK_LANE_BYTES_MAX, LANE_HELD_WINDOWS_MAX, LANE_PUSHED_WINDOWS_MAX, TERM_VIEWS},
+};
 
 pub const NAMESPACE: [u8; 32] = [7; 32];
+/// The bounds on a lane, with the window that nodes have unless a test widens it.
+pub const LANE_PUSHED_BYTES_MAX: usize = LANE_PUSHED_WINDOWS_MAX * BLOCK_LANE_BYTES_MAX;
+pub const LANE_HELD_BYTES_MAX: usize = LANE_HELD_WINDOWS_MAX * BLOCK_LANE_BYTES_MAX;
 
 pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -75,6 +81,8 @@ pub struct Node {
     pub disk: Disk,
     pub timing: Timing,
     pub window: Window,
+    pub lane_window_bytes: usize,
+    pub undelivered_bytes_max: usize,
     pub memory: Arc<Mutex<Memory>>,
     task: Option<Handle<()>>,
 }
@@ -89,13 +97,31 @@ impl World {
         crate::initialize(self.machine(&disk)).await.unwrap();
         let memory = Arc::new(Mutex::new(Memory::new(self.origin.clone())));
         let (timing, window) = (Timing::default(), Window::ENDLESS);
-        self.nodes.push(Node { guardian, disk, timing, window, memory, task: None });
+        self.nodes.push(Node {
+            guardian,
+            disk,
+            timing,
+            window,
+            lane_window_bytes: BLOCK_LANE_BYTES_MAX,
+            undelivered_bytes_max: crate::limits::UNDELIVERED_BYTES_MAX,
+            memory,
+            task: None,
+        });
         self.nodes.len() - 1
     }
 
     pub fn start(&mut self, node: usize) {
         let machine = self.machine(&self.nodes[node].disk.clone());
-        let Node { guardian, timing, window, memory, task, .. } = &mut self.nodes[node];
+        let Node {
+            guardian,
+            timing,
+            window,
+            lane_window_bytes,
+            undelivered_bytes_max,
+            memory,
+            task,
+            ..
+        } = &mut self.nodes[node];
         let anchor = {
             let mut memory = memory.lock();
             (memory.height, memory.replayed) = (memory.checkpoint.height(), false);
@@ -113,7 +139,8 @@ impl World {
             timing: *timing,
             window: *window,
             quarantine: Default::default(),
-            undelivered_bytes_max: crate::limits::UNDELIVERED_BYTES_MAX,
+            undelivered_bytes_max: *undelivered_bytes_max,
+            lane_window_bytes: *lane_window_bytes,
         };
         let guardian = Guardian { node, memory: memory.clone(), history: self.history.clone() };
         let started = machine.spawn(|machine| guardian.run(machine, config, channels));

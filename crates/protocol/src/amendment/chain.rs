@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Amendment, Change, Endorsement, Site, WindDown};
-use crate::{Digest, Federation, FederationId, GuardianId};
+use crate::{Digest, Federation, FederationId, GuardianId, KeysetId, KeysetSpec};
 
 /// An amendment with the endorsements of t guardians: its receipt.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,7 +80,24 @@ impl Chain {
         })
     }
 
-    fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+    /// The keysets that it announces, oldest first.
+    pub fn announced(&self) -> impl Iterator<Item = &KeysetSpec> {
+        self.changes().filter_map(|change| match change {
+            Change::AnnounceKeyset(spec, _) => Some(&**spec),
+            _ => None,
+        })
+    }
+
+    /// The keysets that it activates, oldest first.
+    pub fn activated(&self) -> impl Iterator<Item = KeysetId> {
+        self.changes().filter_map(|change| match change {
+            Change::ActivateKeyset(id) => Some(*id),
+            _ => None,
+        })
+    }
+
+    /// All that it changes, oldest first.
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
         self.0.iter().flat_map(|link| &link.amendment.changes)
     }
 }

@@ -9,14 +9,24 @@
 
 mod chain;
 mod line;
+mod rotation;
 mod step;
+mod wording;
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain::{Chain, Link};
 pub use line::Line;
+pub use rotation::{
+    Act, Dealing, DealingBody, Proposal, RotationStep, RotationTerms, SealedShares,
+};
 pub use step::{AmendmentStep, Ballot, Endorsement};
 
-use crate::{Digest, GuardianId, hash, limits::AMENDMENT_CHANGES_MAX};
+use crate::{
+    Amount, Digest, GuardianId, KeysetId, KeysetSpec, NoteFee, Payout, hash,
+    limits::{AMENDMENT_CHANGES_MAX, NOTE_FEE_MAX, NOTICE_S_MIN},
+};
 
 /// Changes that take effect together.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,6 +50,16 @@ pub enum Change {
     RemoveGateway(Line),
     /// The mint takes no more deposits, for good. A later one only replaces the notice.
     WindDown(WindDown),
+    /// The guardians are to make a keyset. They then carry the next three changes by themselves.
+    RotateKeys(RotationTerms),
+    /// Notes of this keyset are genuine. It takes no outputs yet, and may never.
+    AnnounceKeyset(Arc<KeysetSpec>, NoteFee),
+    /// Wallets are to ask for their new notes in this keyset.
+    ActivateKeyset(KeysetId),
+    /// All keysets before this one take no more outputs, for ever. Their notes stay good.
+    RetireBefore(KeysetId),
+    /// The reserve is to pay out this much of the fees, or all that there are if that is less.
+    PayFees(Payout),
 }
 
 /// Where a guardian is reached. See [`Guardian`](crate::Guardian).
@@ -66,13 +86,35 @@ impl Amendment {
         hash("harbormint/1/amendment", self)
     }
 
+    /// Whether a ballot may name it. The steps of a rotation take the guardians' votes instead.
+    pub fn is_for_operators(&self) -> bool {
+        use Change::{ActivateKeyset, AnnounceKeyset, RetireBefore};
+        !self
+            .changes
+            .iter()
+            .any(|it| matches!(it, AnnounceKeyset(..) | ActivateKeyset(_) | RetireBefore(_)))
+    }
+
+    /// The terms of the rotation that it orders.
+    pub fn rotation(&self) -> Option<RotationTerms> {
+        self.changes.iter().rev().find_map(|change| match change {
+            Change::RotateKeys(terms) => Some(*terms),
+            _ => None,
+        })
+    }
+
     /// Whether it keeps to the limits, and names no guardian beyond the first `n`.
     pub fn is_well_formed(&self, n: usize) -> bool {
-        let is_listed = |change: &Change| match change {
+        let is_sound = |change: &Change| match change {
             Change::MoveGuardian(guardian, _) => guardian.index() < n,
+            Change::RotateKeys(terms) => {
+                terms.note_fee.0.0 <= NOTE_FEE_MAX && terms.notice_s >= NOTICE_S_MIN
+            }
+            Change::PayFees(payout) => payout.amount > Amount::ZERO,
             _ => true,
         };
         (1..=AMENDMENT_CHANGES_MAX).contains(&self.changes.len())
-            && self.changes.iter().all(is_listed)
+            && self.changes.iter().all(is_sound)
+            && (self.changes.len() == 1 || self.is_for_operators())
     }
 }

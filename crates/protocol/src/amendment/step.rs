@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use super::Amendment;
+use super::{Amendment, RotationStep};
 use crate::{Digest, Federation, FederationId, GuardianId, hash};
 
 /// One step towards the next link.
@@ -12,6 +12,7 @@ use crate::{Digest, Federation, FederationId, GuardianId, hash};
 pub enum AmendmentStep {
     Ballot(Ballot),
     Endorsement(Digest, Endorsement),
+    Rotation(RotationStep),
 }
 
 /// The one amendment that an operator is in favour of. No running guardian signs one by itself.
@@ -42,6 +43,7 @@ impl AmendmentStep {
         match self {
             Self::Ballot(ballot) => ballot.verify(federation),
             Self::Endorsement(amendment, endorsement) => endorsement.verify(federation, *amendment),
+            Self::Rotation(step) => step.verify(federation),
         }
     }
 }
@@ -62,7 +64,9 @@ impl Ballot {
     /// Whether it is well formed, and signed by its guardian's key.
     pub fn verify(&self, federation: &Federation) -> bool {
         let message = Self::message(federation.id(), self.number, self.amendment.as_ref());
-        self.amendment.as_ref().is_none_or(|it| it.is_well_formed(federation.n()))
+        self.amendment
+            .as_ref()
+            .is_none_or(|it| it.is_well_formed(federation.n()) && it.is_for_operators())
             && is_signed(federation, self.guardian, &message, &self.signature)
     }
 

@@ -45,6 +45,7 @@ pub enum TextKind {
     GuardianCode,
     PaymentRequest,
     PaymentProof,
+    MintUpdate,
 }
 
 impl TextError {
@@ -83,7 +84,7 @@ impl Checksum for LongBech32m {
 }
 
 impl TextKind {
-    pub(super) const ALL: [Self; 8] = [
+    pub(super) const ALL: [Self; 9] = [
         Self::Invite,
         Self::Token,
         Self::Address,
@@ -92,6 +93,7 @@ impl TextKind {
         Self::GuardianCode,
         Self::PaymentRequest,
         Self::PaymentProof,
+        Self::MintUpdate,
     ];
 
     pub(super) fn prefix(self) -> &'static str {
@@ -104,6 +106,7 @@ impl TextKind {
             Self::GuardianCode => "hmguardian",
             Self::PaymentRequest => "hmrequest",
             Self::PaymentProof => "hmproof",
+            Self::MintUpdate => "hmupdate",
         }
     }
 
@@ -117,6 +120,7 @@ impl TextKind {
             Self::GuardianCode => "guardian's code",
             Self::PaymentRequest => "payment request",
             Self::PaymentProof => "proof of payment",
+            Self::MintUpdate => "mint update",
         }
     }
 
@@ -130,6 +134,7 @@ impl TextKind {
             Self::GuardianCode => "a guardian's code",
             Self::PaymentRequest => "a payment request",
             Self::PaymentProof => "a proof of payment",
+            Self::MintUpdate => "a mint update",
         }
     }
 

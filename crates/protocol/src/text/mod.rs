@@ -12,8 +12,8 @@ use harbormint_crypto::{
 };
 
 use crate::{
-    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Lock, LockedToken,
-    Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TrySum,
+    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Link, Lock,
+    LockedToken, Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TrySum,
     limits::TOKEN_NOTES_MAX,
 };
 pub use codec::{TextError, TextKind};
@@ -53,6 +53,10 @@ pub struct GuardianCode {
     /// `host:port` for the other guardians. The next two ports are for clients and for HTTP.
     pub address: String,
 }
+
+/// A mint's amendments, for a wallet that is offline and has not heard of a token's keyset.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MintUpdate(pub Vec<Link>);
 
 impl Invite {
     /// Invites to `federation` through these gateways.
@@ -101,7 +105,7 @@ macro_rules! text_form {
     )*};
 }
 
-text_form!(Invite, Payee, GuardianCode, PaymentRequest, PaymentProof);
+text_form!(Invite, Payee, GuardianCode, PaymentRequest, PaymentProof, MintUpdate);
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -27,3 +27,17 @@ fn the_longest_text_is_read_and_a_longer_one_is_not_cut_to_fit() {
     let longer = (text + "q").parse::<GuardianCode>();
     assert_eq!(longer.err(), Some(TextError::TooLong));
 }
+
+#[test]
+fn a_bad_amount_is_answered_with_a_good_one() {
+    let euros = Unit { code: "EUR".into(), decimals: 2 };
+    assert!(parse_amount("many", Some(&euros)).unwrap_err().to_string().contains("12.50"));
+}
+
+#[test]
+fn every_code_in_pasted_text_is_found() {
+    let [one, other] = [1, 2].map(|byte| Address(Account([byte; 32])).to_string());
+    let pasted = Pasted::new(&format!("Pay {one}, or {}.", other.to_uppercase())).unwrap();
+    assert!(pasted.codes().into_iter().map(|code| &pasted.as_str()[code.range]).eq([&one, &other]));
+    assert!(!Pasted::new(&one[..one.len() - 1]).unwrap().codes()[0].is_whole);
+}

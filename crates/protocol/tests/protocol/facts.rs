@@ -43,7 +43,7 @@ fn a_verified_request_names_what_it_spends() {
     let request = MINT.sign(&draft);
     let spent: Vec<_> = draft.notes.iter().map(|owned| owned.note.serial.ledger_key()).collect();
     let checked = verify(&request);
-    let vouched = Verified::by_vouchers(MINT.federation(), Arc::new(request.clone())).unwrap();
+    let vouched = Verified::by_attesters(MINT.federation(), Arc::new(request.clone())).unwrap();
     for verified in [&checked, &vouched] {
         assert_eq!(verified.id(), request.id(MINT.federation().id()));
         assert_eq!(verified.inputs_digest(), request.inputs.digest());
@@ -131,4 +131,39 @@ fn people_are_shown_the_numbers_that_travel() {
         "hminvite1".parse::<Invite>().unwrap_err().to_string(),
         "the invite code is mistyped or cut short: copy it again, whole"
     );
+}
+
+#[test]
+fn requests_of_every_kind_have_the_same_names_together_as_alone() {
+    let sound = MINT.sign(&MINT.draft("names", &[0, 1], &[1, 0]));
+    let vary = |number: u8| {
+        let note = |at| Note { serial: Serial([number ^ at; 32]), ..sound.inputs.notes()[0] };
+        let (notes, salt) = ((0..number).map(note).collect(), Salt([number; _]));
+        let deposit = Deposit {
+            transfer: TransferId([number; 32]),
+            amount: Amount(1),
+            claim: key("claim").public(),
+        };
+        let inputs = match number % 5 {
+            0 => Inputs::Notes(notes),
+            1 => Inputs::Salted(notes, salt),
+            2 => Inputs::Restoring(notes, salt, NoticeMac([number; _])),
+            3 => Inputs::WithMemo(notes, salt, Memo([number; _])),
+            _ => Inputs::Deposit(Certificate::new(deposit, Vec::new())),
+        };
+        let outputs = vec![sound.terms.outputs[0]; usize::from(number) / 2];
+        Request {
+            inputs,
+            terms: Terms { tag: Tag([number; 32]), outputs, ..sound.terms },
+            witnesses: Vec::new(),
+        }
+    };
+    let (federation, requests) = (MINT.federation().id(), Vec::from_iter((0..60).map(vary)));
+    let alone = requests.iter().map(|it| Names {
+        id: it.id(federation),
+        inputs_digest: it.inputs.digest(),
+        input_keys: it.inputs.ledger_keys(),
+        tag_key: it.terms.tag.ledger_key(),
+    });
+    assert_eq!(Names::of_all(federation, &Vec::from_iter(&requests)), Vec::from_iter(alone));
 }

@@ -144,3 +144,22 @@ fn a_key_file_names_its_owner_only_if_it_is_whole() {
     let other = Mint::new(7, 1);
     assert_eq!(owner(&bytes, other.federation()), None);
 }
+
+#[test]
+fn a_strangers_file_is_taken_only_with_the_right_fingerprint() {
+    let file = serde_json::to_string(MINT.federation()).unwrap();
+    let id_if_pinned = |fingerprint| {
+        let unchecked: UncheckedFederation = serde_json::from_str(&file).unwrap();
+        unchecked.pinned_by(fingerprint).map(|it| it.unwrap().id())
+    };
+    let fingerprints = [MINT.federation().fingerprint(), Digest([0; 32])];
+    assert_eq!(fingerprints.map(id_if_pinned), [Some(MINT.id()), None]);
+}
+
+#[test]
+fn an_invite_pins_the_unit() {
+    let (plain, unit) = (MINT.federation(), Some(Unit { code: "EUR".into(), decimals: 2 }));
+    let charter = Charter { unit, ..plain.charter().clone() };
+    let in_euros = Federation::new(charter, plain.keyset_specs().to_vec()).unwrap();
+    assert_ne!(in_euros.fingerprint(), plain.fingerprint());
+}

@@ -2,14 +2,21 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod amendments;
 mod bulletins;
 mod certificates;
 mod edges;
+mod eras;
 mod facts;
 mod federation;
 mod fees;
+mod listings;
 mod mint;
+mod payments;
+mod pin;
+mod prices;
 mod proofs;
 mod requests;
+mod rotations;
 mod shown;
 mod vectors;

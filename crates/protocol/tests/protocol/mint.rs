@@ -13,6 +13,11 @@ use rand_core::SeedableRng;
 /// Seven guardians: f is 2 and t is 5.
 pub static MINT: LazyLock<Mint> = LazyLock::new(|| Mint::new(7, 0));
 
+/// Four guardians: t is 3.
+pub static SMALL: LazyLock<Mint> = LazyLock::new(|| Mint::new(4, 4));
+
+pub const OTHER_MINT: FederationId = FederationId([9; 32]);
+
 /// A request with the secrets to sign it again after a change.
 #[derive(Clone)]
 pub struct Draft {
@@ -30,6 +35,14 @@ impl Mint {
 
     pub fn federation(&self) -> &Federation {
         &self.0.federation
+    }
+
+    pub fn id(&self) -> FederationId {
+        self.federation().id()
+    }
+
+    pub fn identity(&self, guardian: u8) -> &SigningKey {
+        &self.0.guardians[usize::from(guardian)].identity
     }
 
     /// Spends and asks for notes of these exponents. `name` makes every key its own.
@@ -70,9 +83,8 @@ impl Mint {
         mark: LedgerHead,
         statements: Vec<Statement>,
     ) -> OpenBulletin {
-        let identity = &self.0.guardians[usize::from(guardian)].identity;
         let header = Header { guardian: GuardianId(guardian), mark };
-        Bulletin::sign(identity, self.federation().id(), header, statements)
+        Bulletin::sign(self.identity(guardian), self.id(), header, statements)
     }
 
     /// `statement`, signed beside another so that it has a path.
@@ -128,4 +140,15 @@ pub fn invalid_points() -> [EncodedPoint; 4] {
         (bytes[0], bytes[95]) = (first, last);
         EncodedPoint(bytes)
     })
+}
+
+/// `sound` passes the check, and does not after any one of `changes`.
+#[track_caller]
+pub fn each_spoils<T: Clone>(sound: &T, passes: impl Fn(&T) -> bool, changes: &[fn(&mut T)]) {
+    assert!(passes(sound));
+    for (number, change) in changes.iter().enumerate() {
+        let mut changed = sound.clone();
+        change(&mut changed);
+        assert!(!passes(&changed), "it passes after change {number}");
+    }
 }

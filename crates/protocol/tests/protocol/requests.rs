@@ -191,3 +191,21 @@ fn an_amount_splits_into_the_fewest_notes() {
     assert_eq!(split((3 << 39) + 2), [1, 39, 39, 39]);
     assert_eq!(decode::<Denomination>(&[40]), Err(Rejection::Malformed));
 }
+
+#[test]
+fn an_entry_gives_its_request_with_hints_and_without() {
+    let request = std::sync::Arc::new(MINT.sign(&MINT.draft("entry", &[0], &[0])));
+    let hint = decode(&[0; size_of::<harbormint_crypto::bls::Hint>()]).unwrap();
+    let entries = [Entry::Request(request.clone()), Entry::Hinted(request.clone(), [hint].into())];
+    for (hints, entry) in entries.iter().enumerate() {
+        assert_eq!((entry.request(), entry.hints().len()), (Some(&request), hints));
+    }
+}
+
+#[test]
+fn a_request_that_is_vouched_for_is_filed_under_its_tag() {
+    let request = std::sync::Arc::new(MINT.sign(&MINT.draft("vouched", &[0], &[0])));
+    assert_eq!(request.signers().len(), request.witnesses.len());
+    let verdicts = Verified::all_by_attesters(MINT.federation(), vec![request.clone()]);
+    assert_eq!(verdicts[0].as_ref().unwrap().tag_key(), request.terms.tag.ledger_key());
+}

@@ -1,7 +1,6 @@
-//! The two halves of a connection. Each moves from TCP to QUIC by itself, between any two bytes.
+//! The two halves of a connection. Each moves from TCP to QUIC and back by itself, between any two bytes.
 
 use std::{
-    convert::Infallible,
     io,
     net::SocketAddr,
     pin::Pin,
@@ -19,7 +18,7 @@ use tokio::{
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
     runtime::Handle,
-    sync::oneshot,
+    sync::mpsc,
     time::timeout,
 };
 
@@ -36,10 +35,10 @@ pub struct Sink {
     tcp: OwnedWriteHalf,
     quic: Arriving<Outgoing>,
     sent_bytes: u64,
-    has_asked_for_bbr: bool,
+    /// The kernel's congestion control, if we have asked for BBR in its place.
+    before_bbr: Option<Vec<u8>>,
     is_broken: bool,
     counters: Arc<Counters>,
-    _hang_up: oneshot::Sender<Infallible>,
 }
 
 /// The receiving half. After a call that fails or is cancelled, all later ones fail.
@@ -56,11 +55,10 @@ struct Source {
     received_bytes: u64,
 }
 
-/// Something that may be handed over later.
-enum Arriving<T> {
-    Awaited(oneshot::Receiver<T>),
-    Here(T),
-    Never,
+/// One half's part of a QUIC connection, while there is one.
+struct Arriving<T> {
+    here: Option<T>,
+    later: mpsc::UnboundedReceiver<T>,
 }
 
 pub(super) fn split(
@@ -77,16 +75,15 @@ pub(super) fn split(
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
 
-    let (to_sink, outgoing) = oneshot::channel();
-    let (to_stream, incoming) = oneshot::channel();
-    let (_hang_up, hung_up) = oneshot::channel();
-    let handover = Handover { to_sink, to_stream, hung_up };
+    let (to_sink, outgoing) = mpsc::unbounded_channel();
+    let (to_stream, incoming) = mpsc::unbounded_channel();
+    let handover = Handover { to_sink, to_stream };
     let link = Link::new(tcp.local_addr()?, remote, side, runtime, handover);
     let (read, write) = tcp.into_split();
     let source = Source {
         link: link.clone(),
         tcp: read,
-        quic: Arriving::Awaited(incoming),
+        quic: Arriving { here: None, later: incoming },
         received_bytes: 0,
     };
     let stream = Stream {
@@ -97,22 +94,25 @@ pub(super) fn split(
     let sink = Sink {
         link,
         tcp: write,
-        quic: Arriving::Awaited(outgoing),
+        quic: Arriving { here: None, later: outgoing },
         sent_bytes: 0,
-        has_asked_for_bbr: false,
+        before_bbr: None,
         is_broken: false,
         counters,
-        _hang_up,
     };
     Ok((sink, stream))
 }
 
 impl<T> Arriving<T> {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<&mut T> {
-        if let Self::Awaited(handover) = self {
-            *self = ready!(Pin::new(handover).poll(context)).map_or(Self::Never, Self::Here);
+        // A task that has used up its turn is told to wait, and must not read TCP too far meanwhile.
+        if self.here.is_none() {
+            self.here = match self.later.try_recv() {
+                Ok(it) => Some(it),
+                Err(_) => ready!(self.later.poll_recv(context)),
+            };
         }
-        if let Self::Here(it) = self { Poll::Ready(it) } else { Poll::Pending }
+        self.here.as_mut().map_or(Poll::Pending, Poll::Ready)
     }
 }
 
@@ -122,10 +122,11 @@ impl Sink {
             self.link.note_sent(bytes.clone().coalesce().as_ref());
         }
         while bytes.has_remaining() {
-            if let Arriving::Here(quic) = &mut self.quic {
+            self.quic.here.take_if(|quic| quic.is_recalled());
+            if let Some(quic) = &mut self.quic.here {
                 return quic.write(self.sent_bytes, bytes).await;
             }
-            self.ask_for_bbr_if_lossy();
+            self.ask_for_bbr_while_lossy();
             tokio::select! {
                 biased;
                 () = std::future::poll_fn(|context| self.quic.poll(context).map(drop)) => {}
@@ -137,12 +138,17 @@ impl Sink {
         Ok(())
     }
 
-    fn ask_for_bbr_if_lossy(&mut self) {
-        if !self.has_asked_for_bbr && self.link.is_lossy() {
-            self.has_asked_for_bbr = true;
+    /// On a clean path BBR is slower than the usual choice, since it stops now and then to measure.
+    fn ask_for_bbr_while_lossy(&mut self) {
+        #[cfg(target_os = "linux")]
+        if self.link.is_lossy() != self.before_bbr.is_some() {
+            let socket = SockRef::from(self.tcp.as_ref());
+            let wanted = self.before_bbr.take().unwrap_or_else(|| {
+                self.before_bbr = Some(socket.tcp_congestion().unwrap_or_default());
+                b"bbr".to_vec()
+            });
             // Most kernels refuse an ordinary user.
-            #[cfg(target_os = "linux")]
-            let _ = SockRef::from(self.tcp.as_ref()).set_tcp_congestion(b"bbr");
+            let _ = socket.set_tcp_congestion(&wanted);
         }
     }
 }
@@ -203,18 +209,26 @@ impl AsyncRead for Source {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let Self { link, tcp, quic, received_bytes } = self.get_mut();
-        if let Poll::Ready(Incoming { tcp_bytes, stream }) = quic.poll(context)
-            && *received_bytes >= *tcp_bytes
-        {
-            if let Poll::Ready(read) = stream.poll_read_buf(context, buffer) {
-                return Poll::Ready(Ok(read?));
+        let (before, mut tcp_left) = (buffer.filled().len(), u64::MAX);
+        if let Poll::Ready(Incoming { tcp_bytes, stream, .. }) = quic.poll(context) {
+            tcp_left = tcp_bytes.saturating_sub(*received_bytes);
+            if tcp_left == 0 {
+                if stream.poll_read_buf(context, buffer)?.is_pending() {
+                    // What comes over TCP is its end, or follows the stream's.
+                    return match ready!(tcp.poll_peek(context, &mut ReadBuf::new(&mut [0])))? {
+                        0 => Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into())),
+                        _ => Poll::Pending,
+                    };
+                }
+                if let Some(ended) = quic.here.take_if(|_| buffer.filled().len() == before) {
+                    _ = ended.drained.send(());
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                return Poll::Ready(Ok(()));
             }
-            // Nothing more comes over TCP but its end.
-            ready!(tcp.poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        let before = buffer.filled().len();
-        ready!(Pin::new(tcp).poll_read(context, buffer))?;
+        ready!(Pin::new(&mut tcp.take(tcp_left)).poll_read(context, buffer))?;
         link.count(received_bytes, buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }

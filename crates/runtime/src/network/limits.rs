@@ -31,6 +31,12 @@ pub const ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
 /// A path with larger segments is not the internet, and QUIC's small packets would cost many times as much.
 pub const SEGMENT_BYTES_MAX: u32 = 1_500;
 
+/// A link goes back to TCP after this many packets without a loss. At 0.1% loss, 50 would have been lost.
+pub const CALM_PACKETS: u64 = 50_000;
+
+/// It looks this often.
+pub const CALM_INTERVAL: Duration = Duration::from_secs(2);
+
 // QUIC.
 
 /// The dialler's first bytes, which name the connection at the UDP port. They include a fresh key or nonce.

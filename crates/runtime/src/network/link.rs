@@ -1,4 +1,4 @@
-//! Decides when a connection moves to QUIC, and says how it is doing.
+//! Decides when a connection moves to QUIC and back, and says how it is doing.
 
 use std::{
     any::Any,
@@ -15,17 +15,15 @@ use commonware_utils::sync::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     runtime::Handle,
-    sync::{Notify, oneshot},
+    sync::{Notify, mpsc, watch},
     time::{Instant, sleep},
 };
 
 use super::{
     Sink,
-    limits::{
-        LOSS_MEMORY, OPENING_BYTES, ROUND_TRIP_MIN, SAMPLE_BYTES, SAMPLE_INTERVAL,
-        SEGMENT_BYTES_MAX, SILENCE_TIMEOUT,
-    },
-    quic::{self, Admissions, Backoff, Connection, Incoming, Outgoing, Ticket},
+    detectors::{CalmDetector, LossDetector, Totals},
+    limits::{CALM_INTERVAL, OPENING_BYTES, SAMPLE_BYTES, SAMPLE_INTERVAL, SILENCE_TIMEOUT},
+    quic::{self, Admissions, Backoff, Connection, End, Incoming, Outgoing, Ticket},
     tcp_info::TcpInfo,
 };
 
@@ -69,9 +67,8 @@ pub(super) enum Side {
 
 /// The ways to a connection's halves.
 pub(super) struct Handover {
-    pub to_sink: oneshot::Sender<Outgoing>,
-    pub to_stream: oneshot::Sender<Incoming>,
-    pub hung_up: oneshot::Receiver<Infallible>,
+    pub to_sink: mpsc::UnboundedSender<Outgoing>,
+    pub to_stream: mpsc::UnboundedSender<Incoming>,
 }
 
 struct Shared {
@@ -89,13 +86,6 @@ struct Shared {
     quic: Mutex<Option<quinn::Connection>>,
 }
 
-/// Tells a lossy path from one that has lost a packet.
-#[derive(Default)]
-struct LossDetector {
-    counts: [u32; 2],
-    last_loss: Option<Instant>,
-}
-
 impl Link {
     /// The connection that `sink` writes to, unless it is simulated.
     pub fn of(sink: &impl commonware_runtime::Sink) -> Option<Self> {
@@ -107,26 +97,15 @@ impl Link {
     /// Both ends must call it, each after a handshake in which the dialler has sent something fresh.
     pub fn allow_quic(&self, trust: Trust) -> bool {
         let Some(&ticket) = self.0.ticket.get() else { return false };
-        let Some(Handover { to_sink, to_stream, hung_up }) = self.0.handover.lock().take() else {
+        let Some(handover) = self.0.handover.lock().take() else {
             return false;
         };
         let shared = self.0.clone();
         self.0.runtime.spawn(async move {
-            let carry = async {
-                let connection = shared.connect(ticket, trust).await;
-                *shared.quic.lock() = Some(connection.quinn().clone());
-                let began = Instant::now();
-                let fell_silent = connection.carry(to_sink, to_stream).await;
-                if let Side::Dialler(backoff) = &shared.side
-                    && fell_silent
-                {
-                    backoff.note_silence(shared.remote, began.elapsed());
-                }
-            };
             tokio::select! {
                 biased;
-                () = carry => {}
-                _ = hung_up => {}
+                () = shared.steer(ticket, trust, &handover) => {}
+                () = handover.to_sink.closed() => {}
             }
             shared.is_closed.store(true, Relaxed);
             shared.quic.lock().take();
@@ -225,6 +204,47 @@ impl Shared {
         TcpInfo::of(self.local, self.remote)
     }
 
+    /// Moves to QUIC and back, as often as the path calls for, until QUIC fails.
+    async fn steer(&self, ticket: Ticket, trust: Trust, handover: &Handover) {
+        loop {
+            let connection = self.connect(ticket, trust).await;
+            let (quinn, began) = (connection.quinn().clone(), Instant::now());
+            *self.quic.lock() = Some(quinn.clone());
+            let (verdicts, mut verdict) = watch::channel(false);
+            let calm = async { _ = verdict.wait_for(|is_calm| *is_calm).await };
+            let end = tokio::select! {
+                end = connection.carry(handover, calm) => end,
+                never = self.judge(quinn, verdicts) => match never {},
+            };
+            match (end, &self.side) {
+                (End::Returned, _) => {}
+                (End::Silent, Side::Dialler(backoff)) => {
+                    return backoff.note_silence(self.remote, began.elapsed());
+                }
+                _ => return,
+            }
+            self.quic.lock().take();
+            self.is_lossy.store(false, Relaxed);
+        }
+    }
+
+    /// Keeps saying whether TCP would do as well.
+    async fn judge(&self, quinn: quinn::Connection, verdicts: watch::Sender<bool>) -> Infallible {
+        let mut detector = CalmDetector::default();
+        loop {
+            sleep(CALM_INTERVAL).await;
+            let stats = quinn.stats();
+            let totals = Totals {
+                packets: stats.udp_tx.datagrams + stats.udp_rx.datagrams,
+                lost_packets: stats.path.lost_packets,
+                sent_bytes: stats.udp_tx.bytes,
+            };
+            // Where the system does not tell of losses, the link would come straight back.
+            let observe = |tcp: TcpInfo| detector.observe(totals, stats.path.rtt, tcp.threshold);
+            verdicts.send_replace(self.tcp_info().is_some_and(observe));
+        }
+    }
+
     async fn connect(&self, ticket: Ticket, trust: Trust) -> Connection {
         let mut detector = LossDetector::default();
         match &self.side {
@@ -267,48 +287,5 @@ impl Shared {
             }
             sleep(SAMPLE_INTERVAL).await;
         }
-    }
-}
-
-impl LossDetector {
-    /// Whether this sample shows that the connection would do better on QUIC.
-    fn observe(&mut self, tcp: &TcpInfo, now: Instant) -> bool {
-        let counts = [tcp.resent, tcp.out_of_order];
-        std::mem::replace(&mut self.counts, counts) != counts
-            && self.last_loss.replace(now).is_some_and(|last| now - last < LOSS_MEMORY)
-            && tcp.least_round_trip >= ROUND_TRIP_MIN
-            && tcp.segment_bytes <= SEGMENT_BYTES_MAX
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const FAR: TcpInfo = TcpInfo {
-        segment_bytes: 1_448,
-        round_trip: Duration::from_millis(80),
-        least_round_trip: Duration::from_millis(80),
-        sent: 0,
-        resent: 0,
-        out_of_order: 0,
-    };
-
-    /// Each sample is its second, and the segments resent and received out of order so far.
-    fn verdicts<const N: usize>(path: TcpInfo, samples: [(u64, u32, u32); N]) -> [bool; N] {
-        let (mut detector, start) = (LossDetector::default(), Instant::now());
-        samples.map(|(second, resent, out_of_order)| {
-            let now = start + Duration::from_secs(second);
-            detector.observe(&TcpInfo { resent, out_of_order, ..path }, now)
-        })
-    }
-
-    #[test]
-    fn only_repeated_loss_on_a_long_path_with_small_packets_is_a_reason_to_move() {
-        let samples = [(0, 0, 0), (1, 9, 0), (2, 9, 0), (20, 10, 0), (21, 10, 5), (22, 11, 5)];
-        assert_eq!(verdicts(FAR, samples), [false, false, false, false, true, true]);
-        let near = TcpInfo { least_round_trip: Duration::from_millis(1), ..FAR };
-        assert_eq!(verdicts(near, samples), [false; 6]);
-        assert_eq!(verdicts(TcpInfo { segment_bytes: 8_948, ..FAR }, samples), [false; 6]);
     }
 }

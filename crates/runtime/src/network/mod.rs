@@ -9,11 +9,13 @@
 //! 1. Each end asks its kernel for BBR, which helps where the rest fails.
 //! 2. The end that dialled calls the same port over UDP, and is let in at the [`quic::Door`].
 //! 3. Each end tells the other how many bytes it has written to TCP, and writes the rest to QUIC.
+//! 4. Once both have long seen no loss, each ends its stream and goes on over TCP.
 //!
 //! Users see one stream of bytes throughout. They encrypt and authenticate it themselves, so no
 //! security claim rests on QUIC's TLS. The TCP connection stays open, because the kernel closes it
 //! at once when a process dies. If either fails, the user dials again. See journal/quic.md.
 
+mod detectors;
 mod halves;
 mod limits;
 mod link;

@@ -27,6 +27,8 @@ pub struct TcpInfo {
     pub segment_bytes: u32,
     pub round_trip: Duration,
     pub least_round_trip: Duration,
+    /// The window, in segments, at which slow start ends.
+    pub threshold: u32,
     pub sent: u32,
     pub resent: u32,
     /// Segments that came after a gap, which shows loss on the way here.
@@ -52,6 +54,7 @@ impl TcpInfo {
         Some(Self {
             segment_bytes: field(16)?,
             round_trip: Duration::from_micros(field(68)?.into()),
+            threshold: field(76)?,
             resent: field(100)?,
             least_round_trip: Duration::from_micros(field(148)?.into()),
             sent: field(156)?,

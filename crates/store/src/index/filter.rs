@@ -9,6 +9,7 @@
 //!
 //! Its hashes are cut by their high bits into *slices*, which are solved one by one as they stream by.
 
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,6 +70,8 @@ impl Filter {
 /// Keeps the probes that pass. It goes layer by layer, so that their cache misses overlap.
 pub(super) fn retain_passing<T: Copy>(probes: &mut Vec<(Probe, T)>) {
     let mut passes = Vec::with_capacity(probes.len());
+    // A loop that does nothing but load has many more misses under way at once.
+    black_box(probes.iter().fold(0, |all, (probe, _)| all ^ probe.touch()));
     for layer in 0..FILTER_LAYERS_MAX {
         passes.clear();
         passes.extend(probes.iter().map(|(probe, _)| probe.passes(layer)));
@@ -83,6 +86,12 @@ pub(super) fn retain_passing<T: Copy>(probes: &mut Vec<(Probe, T)>) {
 }
 
 impl Probe<'_> {
+    /// Reads the first and the last word that it needs of the first layer.
+    fn touch(&self) -> u64 {
+        let first = self.first_bit / 64 * FIRST_PLANES;
+        self.layers.first().map_or(0, |words| words[first] ^ words[first + 2 * FIRST_PLANES - 1])
+    }
+
     fn passes(&self, layer: usize) -> bool {
         self.layers.get(layer).is_none_or(|words| match layer {
             0 => self.is_even::<FIRST_PLANES>(words),

@@ -1,4 +1,4 @@
-//! Answers peers in turn, one chunk at a time, at a capped rate.
+//! Answers peers in turn, one chunk at a time, at a capped rate and no faster than their links take them.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -6,34 +6,42 @@ use std::time::Duration;
 use commonware_p2p::Sender;
 use commonware_runtime::ReadOptions;
 use futures::channel::mpsc;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future};
+use harbormint_runtime::SendWindow;
+use tokio::sync::Mutex;
 
 use super::wire::{self, Message, Part};
-use crate::limits::{DONOR_BURST, PAGE_BYTES};
+use crate::limits::{DONOR_BURST, PAGE_BYTES, UNSENT_BYTES_MAX};
 use crate::{Files, Runtime};
 
 /// `queues` holds one queue for each peer.
 pub(super) async fn run<E: Runtime, S: Sender>(
     files: Files<E>,
-    mut sender: S,
+    sender: S,
     queues: Vec<mpsc::Receiver<(S::PublicKey, Part)>>,
     bytes_per_s: NonZeroU64,
 ) {
     let clock = files.context();
-    // It takes one ask from each queue that has any, round and round.
-    let mut asks = stream::select_all(queues);
-    let mut paid_until = clock.current();
-    while let Some((peer, part)) = asks.next().await {
-        paid_until = paid_until.max(clock.current() - DONOR_BURST);
-        let bytes = read(&files, part).await;
-        // Short answers take work too.
-        let charge = bytes.as_ref().map_or(0, Vec::len).max(PAGE_BYTES);
-        let answer = bytes.map_or(Message::Lack(part), |bytes| Message::Give(part, bytes));
-        wire::send(clock, &mut sender, &peer, &answer).await;
+    // Peers get it in the order in which they have come.
+    let turn = Mutex::new(clock.current());
+    let (files, sender, turn) = (&files, &sender, &turn);
+    let serve = |mut asks: mpsc::Receiver<(S::PublicKey, Part)>| async move {
+        let (mut sender, window) = (sender.clone(), SendWindow::new(UNSENT_BYTES_MAX));
+        while let Some((peer, part)) = asks.next().await {
+            let mut paid_until = turn.lock().await;
+            clock.sleep_until(*paid_until).await;
+            *paid_until = (clock.current() - DONOR_BURST).max(*paid_until);
+            let bytes = read(files, part).await;
+            // Short answers take work too.
+            let charge = bytes.as_ref().map_or(0, Vec::len).max(PAGE_BYTES);
+            *paid_until += Duration::from_secs_f64(charge as f64 / bytes_per_s.get() as f64);
+            drop(paid_until);
 
-        paid_until += Duration::from_secs_f64(charge as f64 / bytes_per_s.get() as f64);
-        clock.sleep_until(paid_until).await;
-    }
+            let answer = bytes.map_or(Message::Lack(part), |bytes| Message::Give(part, bytes));
+            wire::send(clock, &mut sender, &peer, window.admit(answer.encode().into()).await).await;
+        }
+    };
+    future::join_all(queues.into_iter().map(serve)).await;
 }
 
 /// Only what was just verified is sent, so wrong bytes always mean a faulty donor.

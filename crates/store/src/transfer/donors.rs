@@ -176,7 +176,8 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         let patience = patience.max(*donor.patience.lock());
         let (waiter, mut answer) = oneshot::channel();
         donor.awaited.lock().insert(part, waiter);
-        wire::send(&self.clock, &mut self.sender.clone(), &donor.key, &Message::Ask(part)).await;
+        wire::send(&self.clock, &mut self.sender.clone(), &donor.key, Message::Ask(part).encode())
+            .await;
 
         let asked_at = self.clock.current();
         let answer = select! {

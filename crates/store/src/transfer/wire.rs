@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use commonware_p2p::{CheckedSender, Recipients, Sender};
 use commonware_runtime::{Clock, Quota};
 use commonware_utils::NZU32;
@@ -36,15 +37,20 @@ pub struct Part {
     pub chunk: Option<u32>,
 }
 
+impl Message {
+    pub(super) fn encode(self) -> Bytes {
+        borsh::to_vec(&self).expect("writing to memory cannot fail").into()
+    }
+}
+
 /// Sends without priority, so that votes pass it. It waits for the quota, beyond which the network
 /// would drop the message.
 pub(super) async fn send<S: Sender>(
     clock: &impl Clock,
     sender: &mut S,
     peer: &S::PublicKey,
-    message: &Message,
+    bytes: Bytes,
 ) {
-    let bytes = borsh::to_vec(message).expect("writing to memory cannot fail");
     loop {
         let allowed_at = match sender.check(Recipients::One(peer.clone())) {
             Ok(checked) => {

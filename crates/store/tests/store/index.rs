@@ -199,6 +199,41 @@ fn merges_that_fail_hold_up_no_look_up_and_are_done_later() {
     });
 }
 
+/// A guardian drops an advance when it hears of a newer checkpoint. Nobody awaits the seal before it.
+#[test]
+fn an_advance_that_is_given_up_at_any_moment_changes_nothing_and_can_be_made_again() {
+    const SMALL: u32 = 300;
+    for patience_ms in 0.. {
+        let was_done = Runner::default().start(|context| async move {
+            let (files, mut store) = start(&context, &Manifest::default(), 8000).await;
+            let all = (0..4).map(|n| build(&files, n * SMALL..(n + 1) * SMALL));
+            let mut segments = futures::future::join_all(all).await;
+            let later = Manifest { tail: segments.pop(), segments };
+            insert(&mut store, 0..SMALL);
+            drop(store.snapshot(true));
+            insert(&mut store, SMALL..SMALL + 50);
+            let was_done = select! {
+                () = context.sleep(Duration::from_millis(patience_ms)) => false,
+                done = store.advance(&later) => done.map(|()| true).unwrap(),
+            };
+            assert_holds_all(&store, if was_done { 4 * SMALL } else { SMALL + 50 }).await;
+
+            store.advance(&later).await.unwrap();
+            assert_holds_all(&store, 4 * SMALL).await;
+            insert(&mut store, 4 * SMALL..5 * SMALL);
+            let last = store.snapshot(true).await.unwrap();
+            drop(files);
+            stop(&context, store).await;
+            assert_holds_all(&start(&context, &last, 8000).await.1, 5 * SMALL).await;
+            assert!(names(&context, Partition::INDEX).await.len() <= 16 * 3, "unfinished files go");
+            was_done
+        });
+        if was_done {
+            return assert!(patience_ms > 5, "it was given up at several points");
+        }
+    }
+}
+
 /// A start without an index builds one by way of spilled files. Then come seals and merges.
 #[test]
 fn building_and_merging_survive_a_power_cut_at_any_moment() {

@@ -37,3 +37,26 @@ fn an_absent_key_costs_no_read() {
         assert_eq!(store.lookup(&absent).await.unwrap(), vec![None; 1000]);
     });
 }
+
+#[test]
+fn a_look_up_in_two_halves_finds_what_came_between_them_or_says_that_it_cannot() {
+    commonware_runtime::deterministic::Runner::default().start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let mut store = crate::open(&context, &files, &Default::default()).await.unwrap();
+        crate::insert(&mut store, 0..100);
+        store.snapshot(true).await.unwrap();
+        let keys = Vec::from_iter((0..300).map(crate::key));
+        let (mut values, segments) = store.lookup_sealed(&keys).await.unwrap();
+
+        crate::insert(&mut store, 100..200);
+        let absent = keys.iter().copied().zip(&mut values).filter(|(_, value)| value.is_none());
+        assert!(store.lookup_unsealed(segments, absent));
+        assert_eq!(
+            values,
+            Vec::from_iter((0..300).map(|n| (n < 200).then(|| crate::value(n).into())))
+        );
+
+        store.snapshot(true).await.unwrap();
+        assert!(!store.lookup_unsealed(segments, std::iter::empty()));
+    });
+}

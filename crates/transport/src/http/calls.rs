@@ -12,6 +12,7 @@ use axum::{
 };
 use tokio::{sync::watch, time::sleep};
 
+use super::metrics::Encode;
 use crate::limits::{FAREWELL, IDLE_TIMEOUT};
 
 /// What a server serves. A router converts into one that gives a status and no more.
@@ -21,6 +22,7 @@ pub struct Site {
     pub router: Router,
     /// except those that have had to make way in a full server.
     pub turned_out: fn(CallProgress) -> Response,
+    pub(super) metrics: Option<Encode>,
 }
 
 /// What a call that is turned out may have done.
@@ -32,9 +34,21 @@ pub enum CallProgress {
     Unknown,
 }
 
+impl Site {
+    /// A site with no metrics of its own.
+    pub fn new(router: Router, turned_out: fn(CallProgress) -> Response) -> Self {
+        Self { router, turned_out, metrics: None }
+    }
+
+    /// Has `/metrics` show the OpenMetrics text that `encode` gives.
+    pub fn with_metrics(self, encode: impl Fn() -> String + Send + Sync + 'static) -> Self {
+        Self { metrics: Some(Arc::new(encode)), ..self }
+    }
+}
+
 impl From<Router> for Site {
     fn from(router: Router) -> Self {
-        Self { router, turned_out: |_| StatusCode::SERVICE_UNAVAILABLE.into_response() }
+        Self::new(router, |_| StatusCode::SERVICE_UNAVAILABLE.into_response())
     }
 }
 

@@ -12,8 +12,8 @@ use commonware_utils::sync::Mutex;
 use crate::{
     Holder, Permit, Quota,
     limits::{
-        CALL_BYTES, HTTP1_BYTES, HTTP2_BYTES, MODEST_BYTES, PIECE_BYTES, WEAR_BYTES_MAX,
-        WEAR_BYTES_PER_CALL,
+        CALL_BYTES, HTTP1_BYTES, HTTP2_BYTES, MODEST_BYTES, PIECE_BYTES, READ_BYTES_DENSE,
+        READ_BYTES_PREPAID, WEAR_BYTES_MAX, WEAR_BYTES_PER_CALL,
     },
 };
 
@@ -37,6 +37,8 @@ pub(crate) struct Memory {
     /// How much more they can grow.
     wear_left: AtomicUsize,
     is_http1: AtomicBool,
+    /// See [`Self::note_body`].
+    read_credit: AtomicUsize,
 }
 
 impl Quotas {
@@ -46,8 +48,8 @@ impl Quotas {
     }
 
     pub fn enter(&self, holder: Holder) -> Memory {
-        let (buffers, wear, wear_left, is_http1) = Default::default();
-        Memory { holder, quotas: self.clone(), buffers, wear, wear_left, is_http1 }
+        let (buffers, wear, wear_left, is_http1, read_credit) = Default::default();
+        Memory { holder, quotas: self.clone(), buffers, wear, wear_left, is_http1, read_credit }
     }
 }
 
@@ -70,6 +72,22 @@ impl Memory {
     /// Whether the connection is known to speak HTTP/1.1, and so to make one call at a time.
     pub fn is_http1(&self) -> bool {
         self.is_http1.load(Relaxed)
+    }
+
+    /// Notes that so many bytes were one piece of a body, and not the small frames that they were priced as.
+    /// The connection may read the difference later.
+    ///
+    /// Calls that an overloaded server refuses earn nothing. At the dense price it could not refuse them as fast as they come.
+    pub fn note_body(&self, bytes: usize) {
+        let plain = bytes.saturating_sub(PIECE_BYTES);
+        let overpaid = plain - plain.div_ceil(READ_BYTES_PREPAID / READ_BYTES_DENSE);
+        let most = READ_BYTES_PREPAID - READ_BYTES_DENSE;
+        self.read_credit.update(Relaxed, Relaxed, |credit| (credit + overpaid).min(most));
+    }
+
+    /// How much HTTP/2 the next payment from the budget buys.
+    pub fn take_dense_read(&self) -> usize {
+        READ_BYTES_DENSE + self.read_credit.swap(0, Relaxed)
     }
 
     /// Counts what the buffers may have grown by.
@@ -123,5 +141,23 @@ impl Memory {
     pub async fn cleared(&self) {
         self.quotas.calls.cleared().await;
         self.quotas.buffers.cleared().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_pieces_of_a_body_buy_more_reading_and_only_once() {
+        let memory = Quotas::new(1 << 20).enter(Holder::new([10, 0, 0, 1].into()));
+        let bought_by = |pieces: &[usize]| {
+            pieces.iter().for_each(|bytes| memory.note_body(*bytes));
+            memory.take_dense_read()
+        };
+        assert_eq!(bought_by(&[PIECE_BYTES; 100]), READ_BYTES_DENSE);
+        assert_eq!(bought_by(&[PIECE_BYTES + 800]), READ_BYTES_DENSE + 700);
+        assert_eq!(bought_by(&[1_900; 100]), READ_BYTES_PREPAID);
+        assert_eq!(bought_by(&[]), READ_BYTES_DENSE);
     }
 }

@@ -20,7 +20,7 @@ use tokio::{
 use super::memory::Memory;
 use crate::{
     admission::{fair::Allowance, price},
-    limits::{READ_BYTES_DENSE, READ_BYTES_MIN, READ_BYTES_PREPAID},
+    limits::{READ_BYTES_MIN, READ_BYTES_PREPAID},
 };
 
 pub(crate) struct Metered {
@@ -52,7 +52,7 @@ impl Metered {
                     return Poll::Pending;
                 }
                 if !self.memory.is_http1() {
-                    self.stream.set_limit(READ_BYTES_DENSE as u64);
+                    self.stream.set_limit(self.memory.take_dense_read() as u64);
                 }
                 let (allowance, memory) = (self.allowance.clone(), self.memory.clone());
                 self.waiting.spawn(async move {

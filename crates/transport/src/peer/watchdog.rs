@@ -18,7 +18,8 @@ use rand_core::CryptoRng;
 use super::knock::Knocks;
 use super::links::Links;
 use crate::Error;
-use crate::handshake::{Cipher, Handshake, before};
+use crate::cipher::Aes256Gcm;
+use crate::handshake::{Handshake, before};
 use crate::keys::PeerKey;
 use crate::limits::{HANDSHAKE_TIMEOUT, PEER_READ_BURST, PEER_READ_BYTES_PER_S, SILENCE_TIMEOUT};
 use crate::version::{self, Complaints, Greeted};
@@ -31,7 +32,7 @@ const PING_BYTES: usize = 1;
 /// It listens only behind a [`Gate`](crate::peer::gate::Gate), which has read the greeting and the knock.
 pub struct Watchdog<E> {
     pub(crate) clock: Arc<E>,
-    pub(crate) handshake: Handshake,
+    pub(crate) handshake: Handshake<Aes256Gcm>,
     pub(crate) knocks: Arc<Knocks>,
     pub(crate) complaints: Arc<Complaints>,
     pub(crate) class: u8,
@@ -52,10 +53,10 @@ impl<E> Clone for Watchdog<E> {
 }
 
 impl<E: Clock> Upgrader for Watchdog<E> {
-    const MAX_SIZE: u32 = Handshake::MAX_SIZE;
+    const MAX_SIZE: u32 = Handshake::<Aes256Gcm>::MAX_SIZE;
     type PublicKey = PeerKey;
     type Error = sake::Error;
-    type Sender<I: Stream, O: Sink> = cups::Sender<Cipher, O>;
+    type Sender<I: Stream, O: Sink> = cups::Sender<Aes256Gcm, O>;
     type Receiver<I: Stream, O: Sink> = Watched<E, I>;
 
     fn public_key(&self) -> PeerKey {
@@ -70,7 +71,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         peer: PeerKey,
         stream: I,
         mut sink: O,
-    ) -> Result<(cups::Sender<Cipher, O>, Watched<E, I>), sake::Error> {
+    ) -> Result<(cups::Sender<Aes256Gcm, O>, Watched<E, I>), sake::Error> {
         let (stream, verdict) = version::greet(&mut sink, stream, version::PEER_VERSION).await;
         // A sink that has failed fails again, and the handshake reports that.
         let _ = sink.send(self.knocks.make(&peer, self.class, &mut context)).await;
@@ -91,7 +92,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         bouncer: B,
         stream: I,
         sink: O,
-    ) -> Result<(PeerKey, cups::Sender<Cipher, O>, Watched<E, I>), sake::Error>
+    ) -> Result<(PeerKey, cups::Sender<Aes256Gcm, O>, Watched<E, I>), sake::Error>
     where
         C: Clock + CryptoRng,
         I: Stream,
@@ -110,14 +111,14 @@ impl<E: Clock> Upgrader for Watchdog<E> {
 /// A receiver that fails when nothing comes in time, and slows a peer that sends too much.
 pub struct Watched<E, I> {
     clock: Arc<E>,
-    receiver: cups::Receiver<Cipher, Greeted<I>>,
+    receiver: cups::Receiver<Aes256Gcm, Greeted<I>>,
     patience: Duration,
     /// When all that has been read would have been, at [`PEER_READ_BYTES_PER_S`].
     read_until: SystemTime,
 }
 
 impl<E: Clock, I: Stream> Watched<E, I> {
-    fn new(clock: Arc<E>, receiver: cups::Receiver<Cipher, Greeted<I>>) -> Self {
+    fn new(clock: Arc<E>, receiver: cups::Receiver<Aes256Gcm, Greeted<I>>) -> Self {
         // The first ping is a round trip late, since the listener finishes its handshake last.
         Self { clock, receiver, patience: HANDSHAKE_TIMEOUT, read_until: SystemTime::UNIX_EPOCH }
     }

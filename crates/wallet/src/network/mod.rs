@@ -1,5 +1,6 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
+mod keysets;
 mod notices;
 
 use std::{
@@ -10,9 +11,13 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
+    vec,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, Buffered, Iter, TryCollect},
+};
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{
     Account, Address, Amount, Certificate, Deposit, Federation, Memo, Nonce, Note, Position,
@@ -23,7 +28,10 @@ use harbormint_reserve::{
 };
 use tokio::task::spawn_blocking;
 
-use crate::{Error, Miss, Party, Routes, limits::QUESTIONS_AT_ONCE_MAX};
+use crate::{
+    Error, Miss, Party, Routes,
+    limits::{BULK_PATIENCE_MS, QUESTIONS_AT_ONCE_MAX},
+};
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
 ///
@@ -77,6 +85,13 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             reserve: self.reserve.first(1),
             ..*self
         }
+    }
+
+    /// This network, for many requests at once. The wait behind its own others is no gateway's fault,
+    /// and to send them all by another route too would only add to it.
+    pub(crate) fn for_bulk(&self) -> Self {
+        let mint = self.mint.with_patience(Duration::from_millis(BULK_PATIENCE_MS));
+        Self { mint, ..self.for_questions() }
     }
 
     /// What an account holds, or held a while ago.
@@ -141,8 +156,13 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
             let answer = mint.submit_as(request.clone(), attempt).await;
             let answer = answer.map_err(|error| Miss::of_request(request, error))?;
-            let genuine = answer.verify(&self.federation, summary, &mut rand::rng());
-            genuine.then_some(answer).ok_or_else(forged)
+            let (federation, summary) = (self.federation.clone(), summary.clone());
+            let is_genuine = move |it: &Answer| it.verify(&federation, &summary, &mut rand::rng());
+            let answer = aside(|| Some(answer).filter(is_genuine)).await.ok_or_else(forged)?;
+            if let Answer::Refused(refusal) = &answer {
+                self.learn_successor(mint, request.terms.keyset, refusal.fact.conflict).await?;
+            }
+            Ok(answer)
         });
         answer.await
     }
@@ -168,6 +188,14 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             .map(|part| self.mint.ask(self.timeout, move |mint| self.look_up(mint, part, since)))
             .collect();
         Ok(at_once(parts).await?.concat())
+    }
+
+    /// The record under a tag that is known to be taken.
+    pub(crate) async fn record(&self, tag: Tag) -> Result<Record, Error> {
+        let record = self.mint.ask(self.timeout, |mint| async move {
+            self.look_up(mint, &[tag], None).await?.pop().flatten().ok_or_else(behind)
+        });
+        record.await
     }
 
     /// The memo of the request that was accepted under each tag, at the position beside it.
@@ -262,6 +290,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let nonce = Nonce(rand::random());
         let readings = mint.find(nonce, tags.to_vec()).await?;
         let records = readings.records(&self.federation, nonce, tags).ok_or_else(forged)?;
+        self.learn_at(mint, records.iter().flatten().map(|it| it.keyset).collect()).await?;
         let free = tags.iter().zip(&records).filter(|(_, record)| record.is_none());
         let free: Vec<_> = free.map(|(tag, _)| *tag).collect();
         let is_current = since.is_none_or(|at| readings.show_free(&self.federation, &free, at));
@@ -309,10 +338,11 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 }
 
 /// The answers to many questions, in order. Several are under way at a time.
-pub(crate) async fn at_once<A>(
-    questions: impl IntoIterator<Item = impl Future<Output = Result<A, Error>>>,
-) -> Result<Vec<A>, Error> {
-    stream::iter(questions).buffered(QUESTIONS_AT_ONCE_MAX).try_collect().await
+pub(crate) fn at_once<A, F: Future<Output = Result<A, Error>>>(
+    questions: impl IntoIterator<Item = F>,
+) -> TryCollect<Buffered<Iter<vec::IntoIter<F>>>, Vec<A>> {
+    // A future that held the caller's closures would not be seen to be `Send`.
+    stream::iter(Vec::from_iter(questions)).buffered(QUESTIONS_AT_ONCE_MAX).try_collect()
 }
 
 /// Does arithmetic on another thread, so that questions which are asked at once use all cores.

@@ -29,7 +29,6 @@ const COPY_FROM_5: &str = "
         SELECT words, federation, gateways, salt, next_counter, recorded_counter FROM old_wallet;
     INSERT INTO notes SELECT serial, note, key, lock, state, operation, payment,
         iif(is_exposed, x'01', x'00') FROM old_notes ORDER BY rowid;
-    INSERT INTO locked_tokens SELECT * FROM old_locked_tokens;
     INSERT INTO anchor SELECT * FROM old_anchor;
 ";
 /// Of the balance, or failing that of an unclaimed token.
@@ -84,18 +83,23 @@ impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
         let is_original = match version {
             // Files that had no anchor cannot be told from a copy.
-            2 => self.connection.execute_batch(FROM_2_TO_5).map(|()| true)?,
+            2 => self.connection.lock().execute_batch(FROM_2_TO_5).map(|()| true)?,
             5 => self.is_anchored()?,
             _ => return Err(Error::Storage(format!("no release has written version {version}"))),
         };
         let each_table = |statement: fn(&str) -> String| {
-            self.connection.execute_batch(&TABLES_5.map(statement).concat())
+            self.connection.lock().execute_batch(&TABLES_5.map(statement).concat())
         };
         self.connection
+            .lock()
             .execute_batch("DROP INDEX operations_by_status; DROP INDEX notes_by_state")?;
         each_table(|table| format!("ALTER TABLE {table} RENAME TO old_{table};"))?;
-        self.connection.execute_batch(SCHEMA)?;
-        self.connection.execute_batch(COPY_FROM_5)?;
+        self.connection.lock().execute_batch(SCHEMA)?;
+        self.connection.lock().execute_batch(COPY_FROM_5)?;
+        let query = "SELECT operation, token FROM old_locked_tokens";
+        for (number, token) in self.read(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))? {
+            self.add_locked_token(number, &token)?;
+        }
 
         // Restores filed no notices. One that found any note of this wallet found the oldest, unless
         // it found those of a request whose answer is still to come.
@@ -116,7 +120,7 @@ impl Store {
         if is_original {
             self.anchor_anew()?;
         }
-        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
     }
 }
 

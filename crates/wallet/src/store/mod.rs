@@ -1,37 +1,41 @@
 //! How a wallet is kept in SQLite. No rule lives here.
 
 mod anchor;
+mod counters;
+mod keys;
 mod migrate;
 mod notes;
+mod operations;
 mod requests;
 
 use std::{
-    cell::Cell,
     ffi::OsString,
     fs::{self, DirBuilder, File, Permissions, TryLockError},
     os::unix::ffi::OsStringExt,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use anchor::Anchor;
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
+    Chain, Digest, Federation, NoticeId, Payee, Salt, Serial, decode, encode,
 };
-pub(crate) use notes::{Exposure, State};
+pub(crate) use notes::{Exposure, Secret, State};
+use parking_lot::ReentrantMutex;
 use rusqlite::{
     Connection, Params, Result, Row,
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
+use crate::{Error, Seed};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
-    connection: Connection,
+    connection: ReentrantMutex<Connection>,
     folder: PathBuf,
-    is_in_transaction: Cell<bool>,
+    is_in_transaction: AtomicBool,
     _lock: File,
 }
 
@@ -79,10 +83,11 @@ impl Store {
         File::open(folder)?.sync_all()?;
         let connection = Connection::open(folder.join(FILE))?;
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
+        connection.set_prepared_statement_cache_capacity(64);
         let store = Self {
-            connection,
+            connection: ReentrantMutex::new(connection),
             folder: folder.into(),
-            is_in_transaction: Cell::new(false),
+            is_in_transaction: AtomicBool::new(false),
             _lock: lock,
         };
         match store.version()? {
@@ -99,16 +104,25 @@ impl Store {
 
     /// Makes all of `changes` durable, or none. Inside another transaction they are part of that.
     pub fn transact<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        if self.is_in_transaction.replace(true) {
-            return changes();
-        }
-        let result = self.transact_anew(changes);
-        self.is_in_transaction.set(false);
-        result
+        self.alone(|| {
+            if self.is_in_transaction.swap(true, Relaxed) {
+                return changes();
+            }
+            let result = self.transact_anew(changes);
+            self.is_in_transaction.store(false, Relaxed);
+            result
+        })
+    }
+
+    /// Keeps other threads out while `work` runs.
+    pub fn alone<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _connection = self.connection.lock();
+        work()
     }
 
     fn transact_anew<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        let transaction = self.connection.unchecked_transaction()?;
+        let connection = self.connection.lock();
+        let transaction = connection.unchecked_transaction()?;
         let result = changes()?;
         transaction.commit()?;
         Ok(result)
@@ -126,7 +140,7 @@ impl Store {
             0 => Ok(None),
             VERSION => {
                 let query = "SELECT words, federation, gateways FROM wallet";
-                Ok(Some(self.connection.query_row(query, (), parse)?))
+                Ok(Some(self.connection.lock().query_row(query, (), parse)?))
             }
             _ => Err(Error::Storage("they are from a newer version of this program".into())),
         }
@@ -134,15 +148,15 @@ impl Store {
 
     /// Makes the tables of a new wallet.
     pub fn found(&self, seed: &Seed) -> Result<(), Error> {
-        self.connection.execute_batch(SCHEMA)?;
+        self.connection.lock().execute_batch(SCHEMA)?;
         let query = "INSERT INTO wallet (words, federation, gateways, salt) VALUES (?, '', x'', ?)";
         self.write(query, (seed.words().as_str(), rand::random::<[u8; 16]>()))?;
         self.anchor_anew()?;
-        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
     }
 
     pub fn is_backed_up(&self) -> Result<bool> {
-        self.connection.query_row("SELECT is_backed_up FROM wallet", (), |row| row.get(0))
+        self.connection.lock().query_row("SELECT is_backed_up FROM wallet", (), |row| row.get(0))
     }
 
     pub fn set_backed_up(&self) -> Result<()> {
@@ -151,7 +165,7 @@ impl Store {
 
     /// Whether the files were found to be a copy, before they got an anchor of their own.
     pub fn is_marked_copy(&self) -> Result<bool> {
-        self.connection.query_row("SELECT is_copy FROM wallet", (), |row| row.get(0))
+        self.connection.lock().query_row("SELECT is_copy FROM wallet", (), |row| row.get(0))
     }
 
     pub fn mark_copy(&self, is_copy: bool) -> Result<()> {
@@ -161,7 +175,7 @@ impl Store {
     /// How many restore notices the wallet has dealt with, and what it suspects beyond them.
     pub fn notices_read(&self) -> Result<(u64, Suspicion)> {
         let query = "SELECT notices_read, suspicion FROM wallet";
-        self.connection.query_row(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))
+        self.connection.lock().query_row(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))
     }
 
     pub fn set_notices_read(&self, count: u64, suspicion: Suspicion) -> Result<()> {
@@ -169,7 +183,10 @@ impl Store {
     }
 
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
-        self.connection.prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?.exists([id.0])
+        self.connection
+            .lock()
+            .prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?
+            .exists([id.0])
     }
 
     pub fn add_own_notice(&self, id: NoticeId) -> Result<()> {
@@ -195,7 +212,7 @@ impl Store {
 
     /// The salt of this device's address.
     pub fn salt(&self) -> Result<Salt> {
-        self.connection.query_row("SELECT salt FROM wallet", (), |row| decoded(row, 0))
+        self.connection.lock().query_row("SELECT salt FROM wallet", (), |row| decoded(row, 0))
     }
 
     pub fn set_salt(&self, salt: Salt) -> Result<()> {
@@ -204,7 +221,7 @@ impl Store {
 
     /// Whether the last operation began in these very files: see `anchor.rs`.
     pub fn is_anchored(&self) -> Result<bool, Error> {
-        Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?)
+        self.alone(|| Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?))
     }
 
     /// From now on no earlier copy of the files passes for these, once [`Self::remove_old_anchors`] has run.
@@ -218,7 +235,7 @@ impl Store {
     /// The other folder that these files were last used in, if that is known.
     pub fn original(&self) -> Result<Option<PathBuf>, Error> {
         let home: Option<Vec<u8>> =
-            self.connection.query_row("SELECT home FROM wallet", (), |row| row.get(0))?;
+            self.connection.lock().query_row("SELECT home FROM wallet", (), |row| row.get(0))?;
         let here = fs::canonicalize(&self.folder)?;
         let home = home.map(|bytes| PathBuf::from(OsString::from_vec(bytes)));
         Ok(home.filter(|home| *home != here))
@@ -232,7 +249,7 @@ impl Store {
     }
 
     pub fn amendments(&self) -> Result<Chain> {
-        self.connection.query_row("SELECT amendments FROM wallet", (), |row| decoded(row, 0))
+        self.connection.lock().query_row("SELECT amendments FROM wallet", (), |row| decoded(row, 0))
     }
 
     pub fn set_amendments(&self, chain: &Chain) -> Result<()> {
@@ -244,66 +261,8 @@ impl Store {
         self.write("UPDATE wallet SET federation = ?, gateways = ?", (file, encode(gateways)))
     }
 
-    /// Reads the counters, and writes what `change` leaves of them.
-    pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
-        let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
-        let query = "SELECT next_counter, recorded_counter FROM wallet";
-        let mut counters = self.connection.query_row(query, (), parse)?;
-        let result = change(&mut counters);
-        let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
-        self.write(query, (counters.next, counters.recorded))?;
-        Ok(result)
-    }
-
-    pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
-        let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
-        let number = self.connection.query_row(query, (), |row| row.get(0))?;
-        let operation = Operation::new(number, kind, amount);
-        self.save(&operation)?;
-        Ok(operation)
-    }
-
-    pub fn save(&self, operation: &Operation) -> Result<()> {
-        let values = (operation.number, encode(&operation.status), encode(operation));
-        self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
-    }
-
-    pub fn operation(&self, number: u64) -> Result<Option<Operation>> {
-        let query = "SELECT operation FROM operations WHERE number = ?";
-        Ok(self.read(query, [number.cast_signed()], |row| decoded(row, 0))?.pop())
-    }
-
-    /// Oldest first.
-    pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
-        self.read(query, [encode(&status)], |row| decoded(row, 0))
-    }
-
-    /// Newest first.
-    pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
-        self.read(query, [count], |row| decoded(row, 0))
-    }
-
-    /// The locked payments that have a token, claimed or not.
-    pub fn locks(&self) -> Result<Vec<Operation>> {
-        let query = "SELECT operations.operation FROM locked_tokens
-            JOIN operations ON number = locked_tokens.operation";
-        self.read(query, (), |row| decoded(row, 0))
-    }
-
-    /// The token that `operation` locked to a payee.
-    pub fn locked_token(&self, operation: u64) -> Result<Option<LockedToken>> {
-        let query = "SELECT token FROM locked_tokens WHERE operation = ?";
-        Ok(self.read(query, [operation.cast_signed()], |row| decoded(row, 0))?.pop())
-    }
-
-    pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
-        self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
-    }
-
     fn version(&self) -> Result<u32> {
-        self.connection.pragma_query_value(None, "user_version", |row| row.get(0))
+        self.connection.lock().pragma_query_value(None, "user_version", |row| row.get(0))
     }
 
     fn anchor(&self) -> Result<Option<Anchor>> {
@@ -316,11 +275,11 @@ impl Store {
         values: impl Params,
         parse: fn(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
-        self.connection.prepare_cached(query)?.query_map(values, parse)?.collect()
+        self.connection.lock().prepare_cached(query)?.query_map(values, parse)?.collect()
     }
 
     fn write(&self, query: &str, values: impl Params) -> Result<()> {
-        self.connection.prepare_cached(query)?.execute(values).map(drop)
+        self.connection.lock().prepare_cached(query)?.execute(values).map(drop)
     }
 }
 

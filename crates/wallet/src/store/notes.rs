@@ -2,12 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Lock, Note, OwnedNote, Payee, Serial, encode};
-use rusqlite::{OptionalExtension, Result, Row};
+use harbormint_protocol::{Denomination, KeysetId, Lock, Note, OwnedNote, Payee, Serial, encode};
+use rusqlite::{OptionalExtension, Params, Result, Row};
 use zeroize::Zeroizing;
 
 use super::{Store, decoded};
-use crate::{Kind, Operation};
+use crate::{Kind, Operation, tally::Tally};
 
 /// Where a note stands.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub(crate) enum State {
     Spent = 4,
     /// From a locked token. Ours alone, but it must be reissued before it can be passed on.
     Locked = 5,
+    /// In an unclaimed token that we locked to a payee. Such notes are only tallied.
+    SentLocked = 6,
 }
 
 impl State {
@@ -43,9 +45,72 @@ pub(crate) enum Exposure {
     OtherDevice,
 }
 
+/// What the key that spends a note follows from.
+pub(crate) enum Secret {
+    Seed(Zeroizing<[u8; 32]>),
+    Lock(Payee, Lock),
+}
+
 impl Store {
     pub fn notes(&self, state: State) -> Result<Vec<Note>> {
         self.read("SELECT note FROM notes WHERE state = ?", [state as u8], |row| decoded(row, 0))
+    }
+
+    /// Of those that were sent, it leaves out the ones that have been seen spent.
+    pub fn tally(&self, state: State) -> Result<Tally> {
+        self.tally_where("state = ?", [state as u8])
+    }
+
+    /// Of the notes in these keysets that are free to spend.
+    pub fn tally_held(&self, keysets: &[KeysetId]) -> Result<Tally> {
+        let names = serde_json::json!(keysets).to_string();
+        self.tally_where("state = 0 AND keyset IN (SELECT unhex(value) FROM json_each(?))", [names])
+    }
+
+    /// So many of those notes, oldest first, as far as there are that many.
+    pub fn held(&self, keysets: &[KeysetId], mut counts: Tally) -> Result<Vec<Note>> {
+        // A bare parameter as the limit would have SQLite plan the query anew each time.
+        let query = "SELECT note FROM notes INDEXED BY held_notes
+            WHERE state = 0 AND keyset = ? AND denomination = ? ORDER BY operation LIMIT ? + 0";
+        let mut notes = Vec::new();
+        for (keyset, d) in keysets.iter().flat_map(|it| Denomination::all().map(move |d| (it, d))) {
+            if counts[d] > 0 {
+                let more: Vec<Note> =
+                    self.read(query, (keyset.0, encode(&d), counts[d]), |row| decoded(row, 0))?;
+                counts[d] -= more.len() as u64;
+                notes.extend(more);
+            }
+        }
+        Ok(notes)
+    }
+
+    /// The newest of each keyset and denomination that is free to spend, oldest first.
+    pub fn newest_held(&self) -> Result<Vec<Note>> {
+        let query = "SELECT note FROM notes WHERE rowid IN (
+                SELECT (
+                    SELECT rowid FROM notes INDEXED BY held_notes
+                    WHERE state = 0 AND keyset = tallies.keyset AND denomination = tallies.denomination
+                    ORDER BY operation DESC LIMIT 1
+                ) FROM tallies WHERE state = 0 AND count > 0
+            ) ORDER BY operation";
+        self.read(query, (), |row| decoded(row, 0))
+    }
+
+    fn tally_where(&self, which: &str, values: impl Params) -> Result<Tally> {
+        let (query, mut tally) =
+            (format!("SELECT denomination, count FROM tallies WHERE {which}"), Tally::EMPTY);
+        for (d, count) in
+            self.read(&query, values, |row| Ok((decoded(row, 0)?, row.get::<_, u64>(1)?)))?
+        {
+            tally[d] += count;
+        }
+        Ok(tally)
+    }
+
+    /// Forgets a note, if it is in this state.
+    pub fn remove_note(&self, serial: Serial, state: State) -> Result<Option<Note>> {
+        let query = "DELETE FROM notes WHERE serial = ? AND state = ? RETURNING note";
+        Ok(self.read(query, (serial.0, state as u8), |row| decoded(row, 0))?.pop())
     }
 
     /// The notes that `operation` put in this state.
@@ -63,7 +128,17 @@ impl Store {
 
     pub fn key(&self, serial: Serial) -> Result<SigningKey> {
         let parse = |row: &Row| Ok(SigningKey::from_seed(*Zeroizing::new(row.get(0)?)));
-        self.connection.query_row("SELECT key FROM notes WHERE serial = ?", [serial.0], parse)
+        let query = "SELECT key FROM notes WHERE serial = ?";
+        self.connection.lock().prepare_cached(query)?.query_row([serial.0], parse)
+    }
+
+    pub fn secret(&self, serial: Serial) -> Result<Secret> {
+        let parse = |row: &Row| match row.get_ref(1)?.as_blob_or_null()? {
+            None => Ok(Secret::Seed(Zeroizing::new(row.get(0)?))),
+            Some(_) => decoded(row, 1).map(|(payee, lock)| Secret::Lock(payee, lock)),
+        };
+        let query = "SELECT key, lock FROM notes WHERE serial = ?";
+        self.connection.lock().prepare_cached(query)?.query_row([serial.0], parse)
     }
 
     /// What a note is locked with, if it is locked.
@@ -73,14 +148,17 @@ impl Store {
     }
 
     pub fn is_known(&self, serial: Serial) -> Result<bool> {
-        self.connection.prepare_cached("SELECT 1 FROM notes WHERE serial = ?")?.exists([serial.0])
+        self.connection
+            .lock()
+            .prepare_cached("SELECT 1 FROM notes WHERE serial = ?")?
+            .exists([serial.0])
     }
 
     /// Whether the serial is known, other than as this very note in this state.
     pub fn is_known_unless(&self, note: &Note, state: State) -> Result<bool> {
         let query = "SELECT 1 FROM notes WHERE serial = ? AND (state != ? OR note != ?)";
         let values = (note.serial.0, state as u8, encode(note));
-        Ok(self.connection.query_row(query, values, |_| Ok(())).optional()?.is_some())
+        Ok(self.connection.lock().query_row(query, values, |_| Ok(())).optional()?.is_some())
     }
 
     /// Leaves a note that is known as it is.

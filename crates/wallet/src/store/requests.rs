@@ -21,11 +21,12 @@ impl Store {
         self.write("DELETE FROM own_requests", ())
     }
 
-    /// Notes that `operation` answers `request`, if there is one.
-    pub fn answer(&self, operation: u64, request: Option<&PaymentRequest>) -> Result<()> {
-        let Some(request) = request else { return Ok(()) };
-        let query = "INSERT INTO answers (operation, digest, request) VALUES (?, ?, ?)";
-        self.write(query, (operation, request.digest().0, encode(request)))
+    /// Notes that `operation` answers `request`.
+    pub fn answer(&self, operation: u64, request: &PaymentRequest) -> Result<()> {
+        let query =
+            "INSERT INTO answers (operation, digest, request, is_for_a_shop) VALUES (?, ?, ?, ?)";
+        let is_for_a_shop = request.terms().deliver_to.is_some();
+        self.write(query, (operation, request.digest().0, encode(request), is_for_a_shop))
     }
 
     pub fn acknowledge(&self, operation: u64, evidence: &PaymentEvidence) -> Result<()> {
@@ -50,10 +51,11 @@ impl Store {
         self.read(query, [digest.0], |row| decoded(row, 0))
     }
 
-    /// The numbers of the operations with this status that answer a request, with no word from a shop.
+    /// The numbers of the operations with this status that pay a shop, and have no word from it.
     pub fn unacknowledged(&self, status: Status) -> Result<Vec<u64>> {
-        let query = "SELECT number FROM operations JOIN answers ON number = answers.operation
-            WHERE status = ? AND acknowledgement = x'00' ORDER BY number";
+        let query = "SELECT number FROM answers INDEXED BY unacknowledged
+            CROSS JOIN operations ON number = answers.operation
+            WHERE is_for_a_shop AND acknowledgement = x'00' AND status = ? ORDER BY answers.operation";
         self.read(query, [encode(&status)], |row| row.get(0))
     }
 }

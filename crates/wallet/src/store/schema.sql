@@ -19,11 +19,20 @@ CREATE TABLE wallet (
     suspicion BLOB NOT NULL DEFAULT x'00'
 ) STRICT;
 
+-- Further series of counters, for many payments at once.
+CREATE TABLE side_series (
+    number INTEGER PRIMARY KEY,
+    next_counter INTEGER NOT NULL,
+    recorded_counter INTEGER NOT NULL
+) STRICT;
+
 CREATE TABLE operations (
     number INTEGER PRIMARY KEY,
     status BLOB NOT NULL,
-    operation BLOB NOT NULL
+    operation BLOB NOT NULL,
+    began_at_s INTEGER NOT NULL
 ) STRICT;
+CREATE INDEX operations_by_time ON operations (began_at_s);
 CREATE INDEX operations_by_status ON operations (status);
 
 CREATE TABLE notes (
@@ -36,11 +45,57 @@ CREATE TABLE notes (
     operation INTEGER NOT NULL,
     -- The operation whose token has the note, until the note is seen spent.
     payment INTEGER,
-    exposure BLOB NOT NULL DEFAULT x'00'
+    exposure BLOB NOT NULL DEFAULT x'00',
+    keyset BLOB AS (substr(note, 1, 8)),
+    denomination BLOB AS (substr(note, 9, 1)),
+    -- Its state, unless it is known to be spent.
+    counts_as INTEGER AS (iif(state = 4 OR state = 3 AND payment IS NULL, NULL, state))
 ) STRICT;
 CREATE INDEX notes_by_state ON notes (state, operation);
+CREATE INDEX held_notes ON notes (keyset, denomination, operation) WHERE state = 0;
 
-CREATE TABLE locked_tokens (operation INTEGER PRIMARY KEY, token BLOB NOT NULL) STRICT;
+-- How many notes there are, so that a balance need not read them.
+CREATE TABLE tallies (
+    state INTEGER,
+    keyset BLOB,
+    denomination BLOB,
+    count INTEGER NOT NULL,
+    PRIMARY KEY (state, keyset, denomination)
+) STRICT, WITHOUT ROWID;
+CREATE TRIGGER note_added AFTER INSERT ON notes WHEN new.counts_as IS NOT NULL BEGIN
+    INSERT INTO tallies VALUES (new.counts_as, new.keyset, new.denomination, 1)
+        ON CONFLICT DO UPDATE SET count = count + 1;
+END;
+CREATE TRIGGER note_moved AFTER UPDATE ON notes WHEN old.counts_as IS NOT new.counts_as BEGIN
+    UPDATE tallies SET count = count - 1
+        WHERE state = old.counts_as AND keyset = old.keyset AND denomination = old.denomination;
+    INSERT INTO tallies SELECT new.counts_as, new.keyset, new.denomination, 1 WHERE new.counts_as IS NOT NULL
+        ON CONFLICT DO UPDATE SET count = count + 1;
+END;
+CREATE TRIGGER note_removed AFTER DELETE ON notes BEGIN
+    UPDATE tallies SET count = count - 1
+        WHERE state = old.counts_as AND keyset = old.keyset AND denomination = old.denomination;
+END;
+
+CREATE TABLE locked_tokens (
+    operation INTEGER PRIMARY KEY,
+    token BLOB NOT NULL,
+    -- The serial whose spending shows that the token is claimed.
+    telltale BLOB
+) STRICT;
+CREATE INDEX locked_tokens_by_telltale ON locked_tokens (telltale);
+
+-- A key is used again only after its payment has failed or come back.
+CREATE TABLE labels (operation INTEGER PRIMARY KEY, key TEXT NOT NULL, memo TEXT NOT NULL) STRICT;
+CREATE INDEX labels_by_key ON labels (key);
+
+-- The tokens that an operation takes whole or not at all, less those that it has refused.
+CREATE TABLE whole_tokens (
+    key BLOB PRIMARY KEY,
+    operation INTEGER NOT NULL,
+    serials BLOB NOT NULL
+) STRICT;
+CREATE INDEX whole_tokens_by_operation ON whole_tokens (operation);
 
 -- The addresses that the member has given a restore, for locks whose records have no memo.
 CREATE TABLE named_payees (payee BLOB PRIMARY KEY) STRICT;
@@ -59,8 +114,10 @@ CREATE TABLE answers (
     operation INTEGER PRIMARY KEY,
     digest BLOB NOT NULL,
     request BLOB NOT NULL,
+    is_for_a_shop INTEGER NOT NULL,
     acknowledgement BLOB NOT NULL DEFAULT x'00'
 ) STRICT;
 CREATE INDEX answers_by_digest ON answers (digest);
+CREATE INDEX unacknowledged ON answers (operation) WHERE is_for_a_shop AND acknowledgement = x'00';
 
 CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;

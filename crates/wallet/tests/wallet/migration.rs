@@ -33,7 +33,10 @@ impl Member {
             UPDATE notes SET is_exposed = exposure = x'01';
             ALTER TABLE notes DROP COLUMN exposure;
             DROP TABLE named_payees; DROP TABLE payout_accounts; DROP TABLE own_notices;
-            DROP TABLE own_requests; DROP TABLE answers;
+            DROP TABLE own_requests; DROP TABLE answers; DROP TABLE labels; DROP TABLE whole_tokens;
+            DROP TRIGGER note_added; DROP TRIGGER note_moved; DROP TRIGGER note_removed;
+            DROP TABLE tallies; DROP INDEX held_notes; DROP INDEX operations_by_time;
+            DROP INDEX locked_tokens_by_telltale; DROP TABLE side_series;
             PRAGMA user_version = 5;";
         file.execute_batch(columns).unwrap();
     }

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use harbormint_ordering::{
-    Digest, LANE_WINDOW_BYTES, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
+    BLOCK_LANE_BYTES_MAX, Digest, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
     wire::{Bulk, Control},
 };
 use harbormint_protocol::{Entry, encode};
@@ -111,7 +111,7 @@ impl Attacker for FloodRedemptions {
         };
         let weight = |batch: &SignedBatch| batch.payload.len().max(BATCH_WEIGHT_BYTES_MIN);
         let carried = std::mem::take(&mut self.carried);
-        if self.waiting.iter().map(weight).sum::<usize>() < LANE_WINDOW_BYTES {
+        if self.waiting.iter().map(weight).sum::<usize>() < BLOCK_LANE_BYTES_MAX {
             self.fill(cheat, carried);
         }
     }

@@ -30,7 +30,7 @@ impl Attacker for ForgedBatches {
         if let Some(Control::Report(mut report)) = letter.read(Channel::Control) {
             while let Some((author, tip)) = self.unseen.pop_first() {
                 report.tips[usize::from(author)] = tip;
-                cheat.did("false_voucher");
+                cheat.did("false_attestation");
             }
             letter.rewrite(&Control::Report(report));
         }
@@ -59,7 +59,9 @@ fn forge(cheat: &mut Cheat) -> Request {
     let keyset = cheat.federation.active_keyset().id();
     let (key, tag) = (SigningKey::random(&mut cheat.rng), SigningKey::random(&mut cheat.rng));
     let serial = Serial::of(&key);
-    let share = cheat.keys.share(keyset, denomination).expect("a guardian has every share");
+    // The key file lacks a later keyset's shares, but any share makes a forgery.
+    let share = cheat.federation.keysets().find_map(|it| cheat.keys.share(it.id(), denomination));
+    let share = share.expect("a guardian has the shares of the first keyset");
     let note = Note { keyset, denomination, serial, signature: share.sign_message(&serial.0) };
     let outputs = vec![OutputSecret::from_seed(denomination, &cheat.rng.random()).output()];
     let terms = Terms { tag: Tag::of(&tag), keyset, outputs, payout: None };

@@ -8,7 +8,7 @@ use commonware_runtime::{Blob, Runner as _, Storage, WriteOptions};
 use harbormint_disk::Partition;
 use harbormint_runtime as runtime;
 
-use super::Workload;
+use super::{Workload, workload::Kind};
 use crate::local::{Local, Node, version};
 
 /// Whether `program` is that release. Every later build names its source in its version.
@@ -22,6 +22,11 @@ pub fn check(workload: &Workload) -> Result<()> {
         !workload.faults.iter().any(|fault| fault.kind.is_dishonest()),
         "guardians that cheat are this build, which the first release does not talk to: \
          take the cheats out of the workload, or leave out --program"
+    );
+    ensure!(
+        !workload.mix.contains_key(&Kind::Race),
+        "racers are this build's direct clients, which get no shares from the first release: \
+         take `race` out of the mix, or leave out --program"
     );
     ensure!(workload.all_workers().next().is_none(), "the first release has no workers");
     Ok(())

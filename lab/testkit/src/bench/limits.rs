@@ -64,10 +64,10 @@ pub const SEGMENT_NOTES: usize = 1_500_000;
 pub const SEGMENTS_BUILT_AT_ONCE: usize = 16;
 
 /// Answers are checked in batches of at most this many, since each waits for its whole batch,
-pub const BATCH_ANSWERS_MAX: usize = 160;
+pub const BATCH_ANSWERS_MAX: usize = 96;
 
 /// and smaller batches are this far apart, since each pays for a pairing with every key.
-pub const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How often a batch that is not full looks for more.
 pub const BATCH_TICK: Duration = Duration::from_millis(2);
@@ -181,3 +181,15 @@ pub const LOG_LINE_INTERVAL_S: u64 = 5;
 
 /// How often Ctrl-C tries to remove a folder that is still in use.
 pub const REMOVALS_MAX: usize = 10;
+
+/// Keysets that a run may begin with.
+pub const PRELOADED_KEYSETS_MAX: usize = 32;
+
+/// How long a rotation announces its keyset. Gateways learn of it in that time, also with f guardians away.
+pub const ROTATION_NOTICE_S: u32 = 8;
+
+/// How long the old keyset then serves.
+pub const ROTATION_OVERLAP_S: u32 = 10;
+
+/// How often members ask for amendments while a rotation is to come.
+pub const ROTATION_POLL_INTERVAL: Duration = Duration::from_millis(500);

@@ -9,18 +9,22 @@
 //! - `links` delays, loses and queues what passes between them.
 //! - `load` sends the requests on time and checks the answers, with public keys only.
 //! - `strangers` floods guardians with questions that anyone may ask.
+//! - `payments` is apart from all that: it times one member's shop, payroll and wallet.
+//! - `cores` is a benchmark of its own, which leaves out the curves.
 //! - `report` turns the [`Results`] of all parts into figures and a verdict.
 //!
-//! `docs/benchmarks.md` gives the commands, and `workloads/README.md` the meaning of each figure.
+//! `docs/benchmarking.md` gives the commands, and `workloads/README.md` the meaning of each figure.
 
 #![expect(clippy::disallowed_methods, reason = "the machines of a run agree on time by wall clock")]
 
 mod clock;
+mod cores;
 mod first_release;
 mod folder;
 mod limits;
 mod links;
 mod load;
+mod payments;
 mod prepare;
 mod progress;
 mod report;
@@ -35,9 +39,11 @@ mod tls;
 mod watch;
 mod workload;
 
+pub use cores::{CoreReport, measure_cores};
 pub use first_release::is_first_release;
 pub use harbormint_wan::claim_rights;
 pub use links::Packets;
+pub use payments::Payments;
 pub use report::Report;
 pub use results::Results;
 pub use run::Run;

@@ -48,7 +48,10 @@ impl Run {
         setup.check(&machine)?;
         // The proxies between 31 guardians alone take more than the usual 1,024.
         descriptors_max();
-        let dealt = setup.deal(&machine)?;
+        let mut dealt = setup.deal(&machine)?;
+        let retire = |number| dealt.add_keyset(&mut setup.seed.rng("keyset", number));
+        let retired: Vec<_> =
+            (1..setup.workload.preloaded_keysets).map(retire).collect::<Result<_, _>>()?;
         let folder = Folder::of(&setup, &machine, &dealt)?;
         let _interrupts = folder.remove_on_interrupt()?;
         let outputs = Arc::new(Outputs::new(setup.seed));
@@ -68,7 +71,8 @@ impl Run {
             }
             for generator in machine.parts.iter().filter_map(Part::generator) {
                 let plan = Plan::new(&setup, generator);
-                let workshop = Workshop { plan, dealt: &dealt, outputs: &outputs };
+                let workshop =
+                    Workshop { plan, dealt: &dealt, retired: &retired, outputs: &outputs };
                 tape::write(&folder.tape(generator), &workshop)?;
             }
             redemptions::write(&setup, &machine.parts, &dealt, &folder)?;

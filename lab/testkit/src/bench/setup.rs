@@ -64,6 +64,8 @@ pub struct Machine {
     pub packets: Option<Packets>,
     /// Whether something other than the workload may cause faults.
     pub outside_faults: bool,
+    /// Whether the guardians list the gateways.
+    pub lists_gateways: bool,
     /// How many connections each generator opens to the gateways. By default, enough for its rate.
     pub connections: Option<usize>,
 }

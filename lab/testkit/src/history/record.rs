@@ -1,6 +1,7 @@
 //! Keeping events, and reading them back.
 //!
-//! A part's folder holds `federation.json`, `opening.bin` and numbered `.events` files. Each of
+//! A part's folder holds `federation.json`, `opening.bin`, perhaps `amendments.bin`, and numbered
+//! `.events` files. Each of
 //! those is a *chunk*: whole events in Borsh, each after its time in microseconds. Chunks are
 //! independent, so that they can be checked side by side and never need be in memory together.
 
@@ -14,7 +15,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
-use harbormint_protocol::{Federation, encode};
+use harbormint_protocol::{Chain, Federation, encode};
 
 use super::{Event, Opening};
 
@@ -67,12 +68,13 @@ struct Recording {
 enum Sink {
     Memory(Vec<Chunk>),
     /// A thread of its own does the writing, so that a slow disk does not show up as latency.
-    Folder(mpsc::SyncSender<Vec<u8>>, thread::JoinHandle<Result<Vec<Chunk>, RecordError>>),
+    Folder(PathBuf, mpsc::SyncSender<Vec<u8>>, thread::JoinHandle<Result<Vec<Chunk>, RecordError>>),
 }
 
 const CHUNK_BYTES: usize = 4 << 20;
 const UNWRITTEN_CHUNKS_MAX: usize = 256;
 const FEDERATION_FILE: &str = "federation.json";
+const AMENDMENTS_FILE: &str = "amendments.bin";
 const OPENING_FILE: &str = "opening.bin";
 const CHUNK_EXTENSION: &str = "events";
 
@@ -97,13 +99,13 @@ impl Recorder {
         write(&folder.join(OPENING_FILE), &encode(&opening))?;
 
         let (sender, chunks) = mpsc::sync_channel(UNWRITTEN_CHUNKS_MAX);
-        let folder = folder.to_owned();
+        let (path, folder) = (folder.join(AMENDMENTS_FILE), folder.to_owned());
         let save = move |(number, bytes): (usize, Vec<u8>)| {
             let path = folder.join(format!("{number:06}.{CHUNK_EXTENSION}"));
             write(&path, &bytes).map(|()| Chunk::File { path, size_bytes: bytes.len() as u64 })
         };
         let writer = thread::spawn(move || chunks.into_iter().enumerate().map(save).collect());
-        Ok(Self::new(federation, opening, Sink::Folder(sender, writer)))
+        Ok(Self::new(federation, opening, Sink::Folder(path, sender, writer)))
     }
 
     /// Adds an event, in any order. `time` is on one monotonic clock for the whole part.
@@ -126,7 +128,8 @@ impl Recorder {
         let Recording { federation, opening, sink, .. } = recording;
         let chunks = match sink {
             Sink::Memory(chunks) => chunks,
-            Sink::Folder(sender, writer) => {
+            Sink::Folder(amendments, sender, writer) => {
+                write(&amendments, &encode(&*federation.amendments()))?;
                 drop(sender);
                 writer.join().expect("the writer does not panic")?
             }
@@ -150,7 +153,7 @@ impl Recording {
         match &mut self.sink {
             Sink::Memory(chunks) => chunks.push(Chunk::Memory(Arc::new(bytes))),
             // The writer hangs up only on an error, which it keeps for `finish`.
-            Sink::Folder(sender, _) => drop(sender.send(bytes)),
+            Sink::Folder(_, sender, _) => drop(sender.send(bytes)),
         }
     }
 }
@@ -163,6 +166,7 @@ impl History {
 
     /// Joins the records of different parts of one run.
     pub fn merge(mut self, other: Self) -> Result<Self, RecordError> {
+        self.federation.follow(&other.federation.amendments().0);
         self.parts.extend(other.parts);
         self.parts.sort_by_key(|part| part.opening.part);
         let related = |a: &Part, b: &Part| {
@@ -207,7 +211,11 @@ impl History {
     }
 
     fn load(folder: &Path, mut paths: Vec<PathBuf>) -> Result<Self, RecordError> {
-        let federation = read(&folder.join(FEDERATION_FILE), |b| Ok(serde_json::from_slice(b)?))?;
+        let federation: Federation =
+            read(&folder.join(FEDERATION_FILE), |b| Ok(serde_json::from_slice(b)?))?;
+        if folder.join(AMENDMENTS_FILE).exists() {
+            federation.follow(&read(&folder.join(AMENDMENTS_FILE), borsh::from_slice::<Chain>)?.0);
+        }
         let opening = read(&folder.join(OPENING_FILE), borsh::from_slice)?;
         paths.retain(|path| path.extension().is_some_and(|e| e == CHUNK_EXTENSION));
         let chunk = |path: PathBuf| {

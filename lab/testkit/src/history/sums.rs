@@ -11,6 +11,8 @@ pub struct Sums {
     pub(super) parts: u16,
     pub(super) accepted: u64,
     pub(super) redemptions: u64,
+    /// The same for all parts that have seen the last.
+    pub(super) amendments: u64,
     /// Notes issued, less notes spent.
     pub(super) change: i128,
     /// That of the last acceptance.
@@ -33,6 +35,7 @@ impl Sums {
         self.parts += other.parts;
         self.accepted += other.accepted;
         self.redemptions += other.redemptions;
+        self.amendments = self.amendments.max(other.amendments);
         self.change += other.change;
         self.position = self.position.max(other.position);
         self.closings.extend(other.closings);
@@ -47,8 +50,11 @@ impl Sums {
         let outstanding = i128::from(self.run.outstanding) + self.change;
         let last = self.closings.iter().filter(|(_, books)| books.position.0 >= self.position);
         last.filter_map(move |(guardian, books)| {
-            // Every position that holds no request acknowledges a payout.
-            let made = books.position.0.saturating_sub(self.run.position + self.accepted);
+            // Every position that holds no request or amendment acknowledges a payout.
+            let made = books
+                .position
+                .0
+                .saturating_sub(self.run.position + self.accepted + self.amendments);
             let ordered = self.redemptions;
             let how = if i128::from(books.outstanding.0) != outstanding {
                 format!("has {} outstanding, not {outstanding}", books.outstanding)

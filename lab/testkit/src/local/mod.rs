@@ -10,11 +10,10 @@ pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
 
 pub use self::{
     cheats::Cheats,
-    dealer::{dealt, enlist_worker},
+    dealer::{dealt, enlist_worker, write_keys},
     programs::{companion, version},
 };
 pub(crate) use self::{
     cheats::orders_file,
-    dealer::write_keys,
     faketime::{FakeClocks, find_libfaketime},
 };

@@ -32,7 +32,10 @@ use crate::{
 
 /// Machines 0 to n-1 are the guardians, the next n stand by for their twins, and clients follow.
 pub(super) struct Cluster {
+    /// As the members know it.
     pub federation: Arc<Federation>,
+    /// As a guardian knows it when it starts.
+    founded: Federation,
     pub network: Arc<Network>,
     pub reserve: RemoteReserve,
     pub omissions: Omissions,
@@ -144,6 +147,7 @@ impl Cluster {
         let (backups, faulty, twins) = (vec![Vec::new(); n], BTreeMap::new(), BTreeMap::new());
         let mut cluster = Self {
             federation,
+            founded: dealt.federation.clone(),
             network,
             reserve,
             omissions: Omissions::default(),
@@ -217,6 +221,7 @@ impl Cluster {
             return;
         }
         self.setups[index].monitor = Monitor::new(&self.federation);
+        self.setups[index].federation = Arc::new(self.founded.clone());
         let setup = self.setups[index].clone();
         let switches =
             self.guardian_on(id).and_then(|guardian| self.attackers.get(&guardian)).cloned();
@@ -387,7 +392,7 @@ impl Cluster {
                     info!(guardian = %conviction.guardian, "a forgetful guardian voted twice");
                     continue;
                 }
-                Misconduct::Ordering(_) | Misconduct::Checkpoint(_) => {
+                Misconduct::Ordering(_) | Misconduct::Checkpoint(_) | Misconduct::Dealing(_) => {
                     Event::Convicted(conviction.guardian)
                 }
             });

@@ -26,8 +26,8 @@ use crate::history::Event;
 
 /// Something that a member does.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Errand {
-    /// A deposit that gives the other errands their first notes.
+pub(super) enum Action {
+    /// A deposit that gives the other actions their first notes.
     Endow,
     Deposit,
     /// Two requests claim one deposit.
@@ -70,7 +70,7 @@ struct Draft {
     secrets: Vec<OutputSecret>,
 }
 
-/// One errand under way.
+/// One action under way.
 pub(super) struct Member {
     pub context: Context,
     pub members: Arc<Members>,
@@ -80,7 +80,7 @@ const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(500);
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(8);
 
-impl Errand {
+impl Action {
     pub const MIX: [Self; 16] = [
         Self::Deposit,
         Self::DepositTwice,
@@ -145,26 +145,26 @@ impl Members {
 }
 
 impl Member {
-    /// Runs `errand` to its end, however long that takes. Without the notes for it, deposits.
-    pub async fn run(mut self, errand: Errand) {
-        let done = match errand {
-            Errand::Endow => self.deposit(Amount(32), 1).await,
-            Errand::Deposit => None,
-            Errand::DepositTwice => self.deposit(Amount(2), 2).await,
-            Errand::Reissue => self.reissue(false).await,
-            Errand::Redeem => self.reissue(true).await,
-            Errand::Race => self.race().await,
-            Errand::ShareTag => self.share_tag().await,
-            Errand::Replay => self.replay().await,
-            Errand::Retry => self.repeat(false).await,
-            Errand::Collect => self.repeat(true).await,
-            Errand::Read => self.read().await,
-            Errand::Forge => self.forge().await,
+    /// Runs `action` to its end, however long that takes. Without the notes for it, deposits.
+    pub async fn run(mut self, action: Action) {
+        let done = match action {
+            Action::Endow => self.deposit(Amount(32), 1).await,
+            Action::Deposit => None,
+            Action::DepositTwice => self.deposit(Amount(2), 2).await,
+            Action::Reissue => self.reissue(false).await,
+            Action::Redeem => self.reissue(true).await,
+            Action::Race => self.race().await,
+            Action::ShareTag => self.share_tag().await,
+            Action::Replay => self.replay().await,
+            Action::Retry => self.repeat(false).await,
+            Action::Collect => self.repeat(true).await,
+            Action::Read => self.read().await,
+            Action::Forge => self.forge().await,
         };
         if done.is_none() {
             self.deposit(Amount(4), 1).await;
         }
-        info!("errand: {:?}", done.map_or(Errand::Deposit, |()| errand));
+        info!("action: {:?}", done.map_or(Action::Deposit, |()| action));
     }
 
     async fn deposit(&mut self, amount: Amount, claims: usize) -> Option<()> {
@@ -204,15 +204,20 @@ impl Member {
         };
         let attested = self.persist(attest).await;
         let amount = attested.fact.amount;
-        let mut drafts = Vec::new();
-        for _ in 0..claims {
-            let tag = self.key();
-            let (terms, secrets) = self.terms(&tag, amount.0 - self.fee(), None);
-            let request =
-                Request::deposit(members.federation.id(), attested.clone(), claim, terms, &tag);
-            drafts.push(Draft { request: Arc::new(request), secrets });
+        // All may be refused, if their keyset is retired meanwhile.
+        loop {
+            let mut drafts = Vec::new();
+            for _ in 0..claims {
+                let tag = self.key();
+                let (terms, secrets) = self.terms(&tag, amount.0 - self.fee(), None);
+                let request =
+                    Request::deposit(members.federation.id(), attested.clone(), claim, terms, &tag);
+                drafts.push(Draft { request: Arc::new(request), secrets });
+            }
+            if self.submit_all(drafts).await.contains(&true) {
+                return;
+            }
         }
-        self.submit_all(drafts).await;
     }
 
     async fn reissue(&mut self, is_redemption: bool) -> Option<()> {
@@ -373,6 +378,9 @@ impl Member {
         loop {
             match call().await {
                 Ok(answer) => return answer,
+                // Guardians that are behind may not know the keyset yet.
+                Err(Error::Rejected(Rejection::UnknownKeyset))
+                    if !self.members.federation.amendments().0.is_empty() => {}
                 Err(Error::Rejected(rejection)) => panic!("a sound call was rejected: {rejection}"),
                 Err(error) => debug!(%error, "a member tries again"),
             }

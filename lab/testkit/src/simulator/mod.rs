@@ -2,7 +2,7 @@
 //!
 //! The guardians, their ordering, store and transport, and the members' client are the production
 //! code, with the real cryptography. Only clocks, disks and wires are simulated, in [`runtime`].
-//! A run is a storm of [`Fault`]s, then healing, after which every errand must end and every honest
+//! A run is a storm of [`Fault`]s, then healing, after which every action must end and every honest
 //! guardian be live. Its record then goes to the [`history`](crate::history) checker.
 
 mod cluster;
@@ -16,6 +16,7 @@ mod ordeal;
 mod prober;
 mod reserve;
 mod restarts;
+mod rotations;
 mod run;
 pub mod runtime;
 mod scenario;
@@ -68,7 +69,8 @@ pub fn simulate(ordeal: Ordeal, seed: u64, print: Option<Level>) -> Report {
     let dealt = scenario.keys();
     let mark = harbormint_ledger::Books::new(dealt.federation.id()).mark();
     let opening = Opening { part: 0, parts: 1, mark, outstanding: Amount::ZERO };
-    let recorder = Recorder::in_memory(Arc::new(dealt.federation.clone()), opening);
+    let federation = Arc::new(dealt.federation.clone());
+    let recorder = Recorder::in_memory(federation.clone(), opening);
     let listener = Listener::new(print);
 
     let config = deterministic::Config::default().with_seed(seed).with_cycle(SCHEDULER_TURN);
@@ -79,6 +81,7 @@ pub fn simulate(ordeal: Ordeal, seed: u64, print: Option<Level>) -> Report {
         let mut run = Run::found(runtime, &scenario, &dealt, log.clone()).await;
         let outcome = run.play(&scenario).await;
         run.record_the_rest().await;
+        federation.follow(&run.cluster.federation.amendments().0);
         (outcome.err(), Digest(run.cluster.network.trace()), log.now())
     };
     let ended = tracing::subscriber::with_default(listener.clone(), || {

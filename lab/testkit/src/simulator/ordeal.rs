@@ -62,6 +62,8 @@ pub enum Ordeal {
     RestoredReserve,
     /// Anything, and guardians have workers that die, hang and slow down.
     Workers,
+    /// Anything, for twice as long, while the keys are rotated.
+    Rotations,
 }
 
 impl Ordeal {
@@ -71,11 +73,16 @@ impl Ordeal {
         match self {
             Self::Mixed => Scenario::draw(seed),
             Self::Workers => Scenario::draw(seed).with_workers(seed, 1.0),
+            Self::Rotations => {
+                let usual = Scenario::draw(seed);
+                Scenario { storm: usual.storm * 2, actions: usual.actions * 2, ..usual }
+                    .with_rotations(seed, 1.0)
+            }
             Self::Fees => Scenario { note_fee: NoteFee(Amount(1)), ..Scenario::draw(seed) },
             Self::RestoredReserve => Scenario { starts_calm: true, ..Scenario::draw(seed) }
                 .with_restored_reserve(seed, 1.0),
             // If it has missed just one segment, the cheat is the first to be asked for it.
-            Self::BadDonor => Scenario { errands: 2, ..hurried(seed) },
+            Self::BadDonor => Scenario { actions: 2, ..hurried(seed) },
             Self::FleetingTail => {
                 let mut scenario = hurried(seed);
                 scenario.epochs.segment_entries_min = 1 << 20;
@@ -134,7 +141,7 @@ impl Ordeal {
                 Scenario {
                     n: [4, 7][seed as usize % 2],
                     cheats: [(GuardianId(1), [(attack, 0.1)].into())].into(),
-                    errands: 4,
+                    actions: 4,
                     ..orderly(seed, Fault::ClockStep)
                 }
             }
@@ -144,7 +151,7 @@ impl Ordeal {
                 let mut distances = vec![Duration::ZERO; n];
                 distances[3] = ms([500, 1_000, 1_500][seed as usize % 3]);
                 let cheats = cheats.iter().map(cheat).collect();
-                Scenario { n, cheats, distances, errands: 4, ..orderly(seed, Fault::ClockStep) }
+                Scenario { n, cheats, distances, actions: 4, ..orderly(seed, Fault::ClockStep) }
             }
             Self::SlowVoter => Scenario {
                 sync_times_max: vec![ms(4), ms(4), ms(4), ms(140)],
@@ -185,7 +192,7 @@ impl Ordeal {
                     faults,
                     storm: ms(20_000),
                     fault_gap: ms(700),
-                    errands: 50,
+                    actions: 50,
                     ..plain(seed)
                 }
             }
@@ -225,7 +232,7 @@ fn orderly(seed: u64, fault: Fault) -> Scenario {
         fault_gap: ms(400),
         faults: vec![fault],
         victim: Some(GuardianId(0)),
-        errands: 50,
+        actions: 50,
         ..plain(seed)
     }
 }

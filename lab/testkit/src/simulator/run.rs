@@ -16,8 +16,9 @@ use super::{
     cluster::{BACKUP_INTERVAL, Cluster},
     faults::{Fault, Storm},
     keeper::Keeper,
-    members::{Errand, Member, Members},
+    members::{Action, Member, Members},
     prober,
+    rotations::Rotations,
     runtime::Context,
     scenario::{Scenario, pick},
 };
@@ -36,7 +37,8 @@ pub(super) struct Run {
     members: Arc<Members>,
     /// Only in a run whose reserve goes back.
     keeper: Option<Keeper>,
-    errands: Vec<(Errand, Handle<()>)>,
+    rotations: Rotations,
+    actions: Vec<(Action, Handle<()>)>,
     last_words: Vec<watch::Receiver<Option<Attested>>>,
     log: Log,
 }
@@ -64,26 +66,38 @@ impl Run {
             let rng = ChaCha8Rng::from_rng(&mut runtime.child("keeper"));
             Keeper::new(scenario, cluster.reserve.local.clone(), rng)
         });
-        Self { runtime, cluster, clients, members, keeper, errands: Vec::new(), last_words, log }
+        let rotations = Rotations::new(scenario.rotations.clone());
+        Self {
+            runtime,
+            cluster,
+            clients,
+            members,
+            keeper,
+            rotations,
+            actions: Vec::new(),
+            last_words,
+            log,
+        }
     }
 
     /// An error is a failure that the record cannot show: a guardian stopped, or progress did.
     pub async fn play(&mut self, scenario: &Scenario) -> Result<(), String> {
-        self.begin(Errand::Endow);
+        self.begin(Action::Endow);
         if scenario.starts_calm {
-            self.finish_errands().await?;
+            self.finish_actions().await?;
         }
         self.weather(scenario).await?;
         if let Some(gap) = scenario.traffic_gap {
-            self.finish_errands_in_traffic(gap).await?;
+            self.finish_actions_in_traffic(gap).await?;
         }
-        self.finish_errands().await?;
+        self.finish_actions().await?;
+        self.wait("the keys to be rotated", |run| run.rotations.are_over(&run.cluster)).await?;
 
         // The mint must take new work, and every note's past must still be there.
-        for errand in [Errand::Reissue, Errand::Replay, Errand::Collect, Errand::Retry] {
-            self.begin(errand);
+        for action in [Action::Reissue, Action::Replay, Action::Collect, Action::Retry] {
+            self.begin(action);
         }
-        self.finish_errands().await?;
+        self.finish_actions().await?;
         // Until then nothing is pruned, so cheats that could prevent it could fill the disks.
         let epoch = self.latest_epoch();
         self.wait("the present epoch to be certified without the cheats", |run| {
@@ -123,7 +137,8 @@ impl Run {
     async fn weather(&mut self, scenario: &Scenario) -> Result<(), String> {
         let mut storm = Storm::new(scenario, ChaCha8Rng::from_rng(&mut self.runtime));
         let (start, mut next_backup) = (self.log.now(), Duration::ZERO);
-        let errands_per_tick = f64::from(scenario.errands) * TICK.div_duration_f64(scenario.storm);
+        self.rotations.begin(start);
+        let actions_per_tick = f64::from(scenario.actions) * TICK.div_duration_f64(scenario.storm);
         while let now = self.log.now() - start
             && now < scenario.storm
         {
@@ -131,11 +146,12 @@ impl Run {
                 self.cluster.back_up();
                 next_backup = now + BACKUP_INTERVAL;
             }
-            if self.runtime.random_bool(errands_per_tick) {
-                let errand = pick(&mut self.runtime, &Errand::MIX);
-                self.begin(errand);
+            if self.runtime.random_bool(actions_per_tick) {
+                let action = pick(&mut self.runtime, &Action::MIX);
+                self.begin(action);
             }
             self.cluster.supervise()?;
+            self.rotations.advance(&self.cluster, self.log.now())?;
             storm.advance(&mut self.cluster, now);
             self.keeper.iter_mut().for_each(|keeper| keeper.blunder(now));
             self.mend_reserve().await;
@@ -154,33 +170,33 @@ impl Run {
         }
     }
 
-    fn begin(&mut self, errand: Errand) {
+    fn begin(&mut self, action: Action) {
         let members = self.members.clone();
         let machine = &self.clients[self.runtime.random_range(0..self.clients.len())];
-        let run = move |context| Member { context, members }.run(errand);
-        self.errands.push((errand, machine.child("member").spawn(run)));
+        let run = move |context| Member { context, members }.run(action);
+        self.actions.push((action, machine.child("member").spawn(run)));
     }
 
-    async fn finish_errands(&mut self) -> Result<(), String> {
+    async fn finish_actions(&mut self) -> Result<(), String> {
         let have_ended = |run: &mut Self| {
-            run.errands.retain_mut(|(_, task)| task.now_or_never().is_none());
-            run.errands.is_empty()
+            run.actions.retain_mut(|(_, task)| task.now_or_never().is_none());
+            run.actions.is_empty()
         };
-        self.wait("every errand to end", have_ended).await
+        self.wait("every action to end", have_ended).await
     }
 
-    /// Begins a deposit every `gap` until the errands that were under way have ended.
-    async fn finish_errands_in_traffic(&mut self, gap: Duration) -> Result<(), String> {
-        let (mut earlier, mut next) = (std::mem::take(&mut self.errands), self.log.now());
+    /// Begins a deposit every `gap` until the actions that were under way have ended.
+    async fn finish_actions_in_traffic(&mut self, gap: Duration) -> Result<(), String> {
+        let (mut earlier, mut next) = (std::mem::take(&mut self.actions), self.log.now());
         let have_ended = |run: &mut Self| {
             if run.log.now() >= next {
-                run.begin(Errand::Deposit);
+                run.begin(Action::Deposit);
                 next += gap;
             }
             earlier.retain_mut(|(_, task)| task.now_or_never().is_none());
             earlier.is_empty()
         };
-        self.wait("the storm's errands to end", have_ended).await
+        self.wait("the storm's actions to end", have_ended).await
     }
 
     /// Makes blocks until one more epoch must have ended, and returns its number. Without this,
@@ -191,8 +207,8 @@ impl Run {
             if self.latest_epoch() >= next {
                 break;
             }
-            self.begin(Errand::Deposit);
-            self.finish_errands().await?;
+            self.begin(Action::Deposit);
+            self.finish_actions().await?;
         }
         Ok(next)
     }
@@ -246,6 +262,7 @@ impl Run {
                 return Err(format!("waited in vain for {what}\n{}", self.describe()));
             }
             self.cluster.supervise()?;
+            self.rotations.advance(&self.cluster, self.log.now())?;
             self.mend_reserve().await;
             self.runtime.sleep(TICK).await;
         }
@@ -264,7 +281,7 @@ impl Run {
             None => format!("  guardian {guardian}: off\n"),
         };
         let lines: String = self.cluster.federation.guardian_ids().map(line).collect();
-        let errands: Vec<_> = self.errands.iter().map(|(errand, _)| errand).collect();
-        format!("{lines}  unfinished: {errands:?}")
+        let actions: Vec<_> = self.actions.iter().map(|(action, _)| action).collect();
+        format!("{lines}  unfinished: {actions:?}")
     }
 }

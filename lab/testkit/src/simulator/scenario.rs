@@ -59,11 +59,13 @@ pub struct Scenario {
     /// The guardian that is hit by faults which pick one at random, if it is always the same.
     pub victim: Option<GuardianId>,
     /// How many things members do during the storm.
-    pub errands: u32,
+    pub actions: u32,
     /// The time between deposits that keep the ledger changing after the storm, until those end.
     pub traffic_gap: Option<Duration>,
     /// The guardian of each worker.
     pub workers: Vec<GuardianId>,
+    /// When operators order new keys, from the start of the storm.
+    pub rotations: Vec<Duration>,
     /// The guardians that cheat, at most f. They go on until every honest guardian is live again.
     pub cheats: BTreeMap<GuardianId, Orders>,
 }
@@ -107,6 +109,18 @@ impl Scenario {
             .with_little_memory(seed, 0.3)
             .with_restored_reserve(seed, 0.1)
             .with_workers(seed, 0.2)
+            .with_rotations(seed, 0.1)
+    }
+
+    /// The same, with this `chance` that the keys are rotated once or twice.
+    pub(super) fn with_rotations(mut self, seed: u64, chance: f64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(47);
+        if rng.random_bool(chance) {
+            let latest = [self.storm / 4, self.storm].into_iter().take(rng.random_range(1..=2));
+            self.rotations = latest.map(|end| rng.random_range(Duration::ZERO..end)).collect();
+        }
+        self
     }
 
     /// The same, with this `chance` that the first four guardians have a few workers among them.
@@ -247,9 +261,10 @@ impl Scenario {
             slow_links: Vec::new(),
             reserve_mishaps: Vec::new(),
             victim: None,
-            errands: rng.random_range(15..35),
+            actions: rng.random_range(15..35),
             traffic_gap: None,
             workers: Vec::new(),
+            rotations: Vec::new(),
             cheats: draw_cheats(rng, n),
         }
     }

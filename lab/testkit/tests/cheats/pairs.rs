@@ -76,7 +76,7 @@ fn two_forgers_who_vouch_for_each_other_make_no_money() {
             world.assert_convicted(cheats).await;
             changes.push(world.status(0).mark.position.0 - before);
         }
-        world.assert_did(2, ForgedBatches, &["forged_batch", "false_voucher"]);
+        world.assert_did(2, ForgedBatches, &["forged_batch", "false_attestation"]);
         assert_eq!(changes[0], changes[1], "the ledger took more than the members' payments");
     });
 }

@@ -9,6 +9,7 @@ mod samples;
 /// The name by which `cargo xtask fuzz` finds the tests.
 #[path = "."]
 mod fuzz {
+    mod amendments;
     mod clients;
     mod files;
     mod peers;

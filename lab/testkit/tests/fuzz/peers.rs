@@ -107,6 +107,7 @@ fn control_messages() {
             complaint: Some(3),
             missing: 4,
             view_ms: 5,
+            full: 7,
             backlog_ms: 6,
             activity: Default::default(),
             acks: vec![Default::default(); 4],

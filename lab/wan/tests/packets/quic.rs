@@ -50,6 +50,29 @@ fn a_link_that_loses_packets_in_either_direction_moves_to_quic_and_loses_no_byte
 }
 
 #[test]
+fn a_link_goes_back_to_tcp_when_its_loss_ends_and_can_move_again() {
+    if ran_in_a_user_namespace() {
+        return;
+    }
+    let wan = far_apart(0.05);
+    with_echo(&wan, Some(Trust::Earned), async |context| {
+        let (mut call, start) = (Call::on_quic(&context).await, Instant::now());
+        set_both_ways(&wan, far(0.0));
+        // Many packets without a loss, and then a rate that TCP can take over.
+        for pause in [[0; 250].as_slice(), &[150; 30]].concat().into_iter().cycle() {
+            call.exchange_blocks(if pause == 0 { 3 } else { 1 }).await.unwrap();
+            tokio::time::sleep(pause * MS).await;
+            if call.transport() == Transport::Tcp {
+                break;
+            }
+            assert!(start.elapsed() < PATIENCE);
+        }
+        set_both_ways(&wan, far(0.05));
+        call.until_on_quic().await;
+    });
+}
+
+#[test]
 fn where_udp_goes_dead_the_link_ends_and_the_next_one_serves_over_tcp() {
     if ran_in_a_user_namespace() {
         return;
@@ -121,13 +144,18 @@ impl Call {
     }
 
     async fn on_quic(context: &Context) -> Self {
-        let (mut call, start) = (Self::open(context).await, Instant::now());
-        while call.transport() == Transport::Tcp {
-            call.exchange().await.unwrap();
+        let mut call = Self::open(context).await;
+        call.until_on_quic().await;
+        call
+    }
+
+    async fn until_on_quic(&mut self) {
+        let start = Instant::now();
+        while self.transport() == Transport::Tcp {
+            self.exchange().await.unwrap();
             assert!(start.elapsed() < PATIENCE);
         }
-        call.exchange().await.unwrap();
-        call
+        self.exchange().await.unwrap();
     }
 
     /// Long after the loss that would have moved it.
@@ -144,9 +172,13 @@ impl Call {
     }
 
     async fn exchange(&mut self) -> Result<(), Error> {
-        let block = random(BLOCK_BYTES);
+        self.exchange_blocks(1).await
+    }
+
+    async fn exchange_blocks(&mut self, count: usize) -> Result<(), Error> {
+        let block = random(count * BLOCK_BYTES);
         self.sink.send(block.clone()).await?;
-        assert!(self.stream.recv(BLOCK_BYTES).await?.coalesce().as_ref() == block);
+        assert!(self.stream.recv(block.len()).await?.coalesce().as_ref() == block);
         Ok(())
     }
 }
@@ -187,10 +219,17 @@ async fn echo(mut sink: Sink, mut stream: Stream, trust: Option<Trust>) -> Resul
 
 fn far_apart(loss: f64) -> Wan {
     let wan = Wan::new([None; 3]).unwrap();
-    for (from, to) in [(CALLER, SERVER), (SERVER, CALLER)] {
-        wan.set(from, to, Conditions { delay: 5 * MS, loss, ..Conditions::default() });
-    }
+    set_both_ways(&wan, far(loss));
     wan
+}
+
+fn far(loss: f64) -> Conditions {
+    Conditions { delay: 5 * MS, loss, ..Conditions::default() }
+}
+
+fn set_both_ways(wan: &Wan, conditions: Conditions) {
+    wan.set(CALLER, SERVER, conditions.clone());
+    wan.set(SERVER, CALLER, conditions);
 }
 
 /// Not the host's first address, from which a reply would come unless a socket chose.
@@ -199,5 +238,7 @@ fn server() -> SocketAddr {
 }
 
 fn random(len: usize) -> Vec<u8> {
-    rand::rng().random_iter().take(len).collect()
+    let mut bytes = vec![0; len];
+    rand::rng().fill(&mut bytes[..]);
+    bytes
 }

@@ -63,12 +63,6 @@ impl<F: Field, const TIGHT: bool> Element<F, TIGHT> {
         Element(self.0.square_sub(raw(minus)))
     }
 
-    /// `self · other + term / 8`.
-    #[inline(always)]
-    pub fn mul_add_eighth<const T: bool>(&self, other: &Element<F, T>, term: &Fe<F>) -> Fe<F> {
-        Element(self.0.mul_add_eighth(&other.0, &term.0))
-    }
-
     /// `other` in the given lanes, and `self` in the rest. The lanes may be secret.
     #[inline(always)]
     pub fn select(&self, lanes: Lanes, other: &Self) -> Self {
@@ -94,6 +88,17 @@ impl<F: Field> Fe<F> {
     #[inline(always)]
     pub fn mul_to_words(&self, other: &Self) -> Words {
         self.mul(other).0.to_words()
+    }
+
+    #[inline(always)]
+    pub fn mul_assign<const T: bool>(&mut self, other: &Element<F, T>) {
+        self.0.mul_assign(&other.0);
+    }
+
+    /// Makes it `self / 8 + a · b`.
+    #[inline(always)]
+    pub fn eighth_add_mul<const T: bool>(&mut self, a: &Self, b: &Element<F, T>) {
+        self.0.eighth_add_mul(&a.0, &b.0);
     }
 
     #[inline(always)]

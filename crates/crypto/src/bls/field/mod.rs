@@ -18,6 +18,8 @@ use blst::blst_fp;
 pub use element::{Element, Fe, loose, tight};
 pub use portable::BlstField;
 
+use crate::instructions::Instructions;
+
 /// One bit for each lane.
 pub type Lanes = u8;
 
@@ -41,7 +43,7 @@ pub const P: [u64; 6] = [
 ///
 /// Only [`Self::from_words`] makes a value out of nothing, so a value proves that the processor has
 /// this back end's instructions. All `unsafe` calls of those rest on that.
-pub trait Field: Copy {
+pub trait Field: Copy + Instructions {
     const LANES: usize;
     const SHIFT: u32;
     /// From this many points on, signing by `lanes/chain.rs` makes up for its inversions.
@@ -49,15 +51,11 @@ pub trait Field: Copy {
     /// One lane's element by itself.
     type Single: Copy;
 
-    fn is_supported() -> bool;
-    /// Runs `work` in a function that may use the instructions, so that they can be inlined in it.
-    fn with_instructions<T>(&self, work: impl FnOnce() -> T) -> T;
-
     /// Takes integers of at most 2p as they are. [`BlstField`] takes those from p up only as factors.
     ///
     /// # Safety
     ///
-    /// [`Self::is_supported`] must hold.
+    /// [`Instructions::is_supported`] must hold.
     unsafe fn from_words(words: &Words) -> Self;
     /// The integers of a product, each reduced below p.
     fn to_words(&self) -> Words;
@@ -70,8 +68,13 @@ pub trait Field: Copy {
     fn mul_sub<const N: usize>(&self, other: &Self, minus: [&Self; N]) -> Self;
     /// `self² − Σ minus`.
     fn square_sub<const N: usize>(&self, minus: [&Self; N]) -> Self;
-    /// `self · other + term / 8`.
-    fn mul_add_eighth(&self, other: &Self, term: &Self) -> Self;
+    /// Makes it `self · other`. A back end may do that without the copy.
+    #[inline(always)]
+    fn mul_assign(&mut self, other: &Self) {
+        *self = self.mul_sub(other, []);
+    }
+    /// Makes it `self / 8 + a · b`.
+    fn eighth_add_mul(&mut self, a: &Self, b: &Self);
     /// `Σ plus − Σ minus`, which may be 2p larger for each term.
     fn loose<const P: usize, const N: usize>(plus: [&Self; P], minus: [&Self; N]) -> Self;
     /// `Σ plus − Σ minus`.

@@ -5,18 +5,13 @@ use std::{array, hint::black_box};
 use blst::blst_fp;
 
 use super::{Field, Lanes, Words};
-use crate::bls::fp;
+use crate::{bls::fp, instructions::Instructions};
 
 /// One element.
 #[derive(Clone, Copy)]
 pub struct BlstField(blst_fp);
 
-impl Field for BlstField {
-    const LANES: usize = 1;
-    const SHIFT: u32 = 384;
-    const CHAIN_POINTS_MIN: usize = 16;
-    type Single = Self;
-
+impl Instructions for BlstField {
     fn is_supported() -> bool {
         true
     }
@@ -25,6 +20,13 @@ impl Field for BlstField {
     fn with_instructions<T>(&self, work: impl FnOnce() -> T) -> T {
         work()
     }
+}
+
+impl Field for BlstField {
+    const LANES: usize = 1;
+    const SHIFT: u32 = 384;
+    const CHAIN_POINTS_MIN: usize = 16;
+    type Single = Self;
 
     #[inline(always)]
     unsafe fn from_words(words: &Words) -> Self {
@@ -57,14 +59,14 @@ impl Field for BlstField {
     }
 
     #[inline(always)]
-    fn mul_add_eighth(&self, other: &Self, term: &Self) -> Self {
-        // p is 3 modulo 8, so this multiple of it makes the term divisible. The eighth is below p.
-        let (times, mut sum) = (term.0.l[0].wrapping_mul(5) & 7, [0; 7]);
+    fn eighth_add_mul(&mut self, a: &Self, b: &Self) {
+        // p is 3 modulo 8, so this multiple of it makes `self` divisible. The eighth is below p.
+        let (times, mut sum) = (self.0.l[0].wrapping_mul(5) & 7, [0; 7]);
         for i in 0..6 {
-            (sum[i], sum[i + 1]) = times.carrying_mul_add(super::P[i], sum[i], term.0.l[i]);
+            (sum[i], sum[i + 1]) = times.carrying_mul_add(super::P[i], sum[i], self.0.l[i]);
         }
         let eighth = blst_fp { l: array::from_fn(|i| sum[i] >> 3 | sum[i + 1] << 61) };
-        Self(fp::add(&fp::mul(&self.0, &other.0), &eighth))
+        self.0 = fp::add(&fp::mul(&a.0, &b.0), &eighth);
     }
 
     #[inline(always)]

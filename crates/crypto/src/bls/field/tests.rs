@@ -30,7 +30,11 @@ fn compare<F: Field>(_: &Curve<F>, rng: &mut impl Rng) {
 
     let eighth = fp::invert(&fp::reduce(&[8])).unwrap();
     let expected = |i| fp::add(&product::<F>(&a.1[i], &b.1[i]), &fp::mul(&plus.1[i], &eighth));
-    assert_tight(a.0.mul_add_eighth(&b.0, &plus.0), expected);
+    let (mut sum, mut factor) = (plus.0, a.0);
+    sum.eighth_add_mul(&a.0, &b.0);
+    assert_tight(sum, expected);
+    factor.mul_assign(&b.0);
+    assert_tight(factor, |i| product::<F>(&a.1[i], &b.1[i]));
     let (lanes, equal) = (rng.next_u32() as Lanes, a.0.equal(&b.0));
     assert_tight(F::tight([&a.0.select(lanes, &b.0)], []), |i| {
         [a.1, b.1][usize::from(lanes >> i & 1)][i]
@@ -93,7 +97,7 @@ fn edge<F: Field>(rng: &mut impl Rng) -> Both<F> {
             3 => words[5] = rng.next_u64() >> (rng.next_u32() % 64),
             4 | 5 => {
                 // Limbs with a sign are largest at half their radix, and the others just below it.
-                let bits = pick(rng, &[49, 49, 52]);
+                let bits = pick(rng, &[49, 49, 51]);
                 let limbs = [(1u64 << (bits - 1)) - 1, 1 << (bits - 1), (1 << bits) - 1];
                 let (usual, is_mixed) = (pick(rng, &limbs), rng.next_u32() & 1 == 1);
                 let limbs = [(); 8].map(|()| if is_mixed { pick(rng, &limbs) } else { usual });

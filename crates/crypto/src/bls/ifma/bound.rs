@@ -8,10 +8,10 @@
 #[cfg(test)]
 const PRODUCTS_MAX: i64 = 12;
 
-/// Factors up to this keep the sum of those products below 2⁴¹⁶·p, as the reduction needs:
-/// 12·(2¹⁵·p)² < 2³⁴·p² < 2⁴¹⁵·p.
+/// Factors up to this keep the sum of those products below 2⁴⁰⁷·p, as the reduction needs:
+/// 12·(2¹¹·p)² < 2²⁶·p². It leaves half of p of that, and adds little more than p.
 #[cfg(test)]
-const FACTOR_MAX: i64 = 1 << 15;
+const FACTOR_MAX: i64 = 1 << 11;
 
 /// A sum's weight bounds its limbs, in multiples of 2⁵². Up to this, they stay within 2⁶².
 #[cfg(test)]
@@ -33,10 +33,10 @@ impl Bound {
         Self { low: 0, high, weight: 1 }
     }
 
-    /// A column takes at most 15 terms from each product, 15 from the reduction, and a carry.
+    /// A column takes less than 32·2⁵² from each product, and as much from the reduction.
     pub fn reduced(products: i64) -> Self {
         assert!(products <= PRODUCTS_MAX, "too many products share this reduction");
-        Self { low: 0, high: 2, weight: 16 * (products + 1) }
+        Self { low: 0, high: 2, weight: 32 * (products + 1) }
     }
 
     pub fn exactly(multiple: i64) -> Self {

@@ -2,7 +2,11 @@
 
 use std::{arch::x86_64::*, mem};
 
-use super::{IfmaField, field::Fp, limbs::Constant};
+use super::{
+    IfmaField,
+    field::Fp,
+    limbs::{Constant, SHIFT},
+};
 use crate::bls::field::{Field, Words};
 
 impl Fp {
@@ -10,7 +14,7 @@ impl Fp {
     pub fn load(elements: Words) -> Self {
         // SAFETY: this function has the instructions.
         let IfmaField(foreign) = unsafe { IfmaField::from_words(&elements) };
-        foreign.mul(&Self::splat(&const { Constant::power_of_two(2 * 416 - 384) }))
+        foreign.mul(&Self::splat(&const { Constant::power_of_two(2 * SHIFT - 384) }))
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]

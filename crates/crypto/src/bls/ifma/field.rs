@@ -1,6 +1,6 @@
 //! Eight elements of the base field at once, one in each 64-bit lane of a vector.
 //!
-//! An element is kept times 2⁴¹⁶, in eight limbs of 52 bits. That is 35 bits more than p needs, so
+//! An element is kept times 2⁴⁰⁸, in eight limbs of 51 bits. That is 27 bits more than p needs, so
 //! nothing is ever reduced conditionally: a product is below 2p, and a sum is simply larger. A
 //! difference adds a multiple of p to stay positive. `bound.rs` checks all of this.
 //!
@@ -10,11 +10,11 @@ use std::arch::x86_64::*;
 
 use super::{
     bound::Bound,
-    limbs::{Constant, MASK, P},
+    limbs::{BITS, Constant, MASK, P},
 };
-use crate::bls::field::Lanes;
+use crate::{avx512::splat, bls::field::Lanes};
 
-/// Eight field elements. Every limb is below 2⁵², since the multiplier ignores higher bits.
+/// Eight field elements. Every limb is below 2⁵¹, so that the multiplier takes the sum of two.
 #[derive(Clone, Copy)]
 pub struct Fp {
     pub(super) limbs: [__m512i; 8],
@@ -46,7 +46,7 @@ macro_rules! unroll {
         unroll!(@ $i, $body, 0 1 2 3 4 5 6 7)
     };
     (@ $i:ident, $body:expr, $($n:literal)*) => {
-        $({ let $i: usize = $n; $body; })*
+        { $({ let $i: usize = $n; $body; })* }
     };
 }
 pub(super) use unroll;
@@ -145,18 +145,12 @@ impl<T: Term> Term for &T {
     }
 }
 
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn splat(word: u64) -> __m512i {
-    _mm512_set1_epi64(word as i64)
-}
-
-/// Brings all limbs but the last into 0..2⁵². The last takes the sign.
+/// Brings all limbs but the last into 0..2⁵¹. The last takes the sign.
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn carry(limbs: &mut [__m512i; 8]) {
     for i in 0..7 {
-        limbs[i + 1] = _mm512_add_epi64(limbs[i + 1], _mm512_srai_epi64::<52>(limbs[i]));
+        limbs[i + 1] = _mm512_add_epi64(limbs[i + 1], _mm512_srai_epi64::<BITS>(limbs[i]));
         limbs[i] = _mm512_and_si512(limbs[i], splat(MASK));
     }
 }

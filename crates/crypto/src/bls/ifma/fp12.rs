@@ -111,13 +111,18 @@ impl Fp12 {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn dot(left: &[Self], right: &[Factor], real: Option<(&Self, &Fp)>) -> [Sum; 2] {
-        let terms = || left.iter().zip(right);
-        let re = terms().flat_map(|(a, b)| [(&a.re, &b.re), (&a.im, &b.minus_im)]);
-        let im = terms().flat_map(|(a, b)| [(&a.re, &b.im), (&a.im, &b.re)]);
-        [
-            Fp::dot(re.chain(real.map(|(a, b)| (&a.re, b)))),
-            Fp::dot(im.chain(real.map(|(a, b)| (&a.im, b)))),
-        ]
+        let [mut re, mut im] = [[(&left[0].re, &left[0].re); 12]; 2];
+        let mut len = 0;
+        for (a, b) in left.iter().zip(right) {
+            re[len..len + 2].copy_from_slice(&[(&a.re, &b.re), (&a.im, &b.minus_im)]);
+            im[len..len + 2].copy_from_slice(&[(&a.re, &b.im), (&a.im, &b.re)]);
+            len += 2;
+        }
+        if let Some((a, b)) = real {
+            (re[len], im[len]) = ((&a.re, b), (&a.im, b));
+            len += 1;
+        }
+        [Fp::dot(&re[..len]), Fp::dot(&im[..len])]
     }
 
     #[inline]

@@ -1,16 +1,24 @@
 //! [`Field`] on the products of `product.rs`.
 
-use std::{arch::x86_64::*, array, hint::black_box, mem::transmute};
+use std::{
+    arch::{asm, x86_64::*},
+    array,
+    mem::transmute,
+};
 
 use super::{
-    Ifma,
     bound::Bound,
-    field::{Fp, Sum, splat},
-    limbs::{MASK, P},
+    field::{Fp, Sum},
+    limbs::{BITS, P, SHIFT},
+    product::Product,
 };
-use crate::bls::field::{Field, Lanes, Words, pack};
+use crate::{
+    avx512::{self, splat, transpose},
+    bls::field::{Field, Lanes, Words, pack},
+    instructions::requires,
+};
 
-/// Eight elements, each in eight limbs of 52 bits.
+/// Eight elements, each in eight limbs of 51 bits.
 #[derive(Clone, Copy)]
 pub struct IfmaField(pub(super) Fp);
 
@@ -20,25 +28,13 @@ pub struct Single(__m512i);
 
 type Limbs = [__m512i; 8];
 
+requires!(IfmaField, avx512);
+
 impl Field for IfmaField {
     const LANES: usize = 8;
-    const SHIFT: u32 = 416;
+    const SHIFT: u32 = SHIFT;
     const CHAIN_POINTS_MIN: usize = 208;
     type Single = Single;
-
-    fn is_supported() -> bool {
-        Ifma::detect().is_some()
-    }
-
-    #[inline(always)]
-    fn with_instructions<T>(&self, work: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx512ifma,avx512dq")]
-        fn run<T>(work: impl FnOnce() -> T) -> T {
-            work()
-        }
-        // SAFETY: `self` exists.
-        unsafe { run(work) }
-    }
 
     #[inline(always)]
     unsafe fn from_words(words: &Words) -> Self {
@@ -50,10 +46,7 @@ impl Field for IfmaField {
             }
             let words = transpose(limbs);
             for (i, limb) in limbs.iter_mut().enumerate() {
-                let (word, shift) = (52 * i / 64, 52 * i as u64 % 64);
-                let low = _mm512_srlv_epi64(words[word], splat(shift));
-                let high = _mm512_sllv_epi64(words[word + 1], splat(64 - shift));
-                *limb = _mm512_and_si512(_mm512_or_si512(low, high), splat(MASK));
+                *limb = avx512::limb(&words, i);
             }
             Self(wrap(limbs))
         }
@@ -63,7 +56,7 @@ impl Field for IfmaField {
     fn to_words(&self) -> Words {
         // SAFETY: `self` exists, and any bytes are a value of either type.
         let lanes: [[u64; 8]; 8] = unsafe { transmute(transpose(self.0.limbs)) };
-        array::from_fn(|lane| pack(lanes[lane], 52))
+        array::from_fn(|lane| pack(lanes[lane], BITS as usize))
     }
 
     #[inline(always)]
@@ -87,41 +80,27 @@ impl Field for IfmaField {
     #[inline(always)]
     fn mul_sub<const N: usize>(&self, other: &Self, minus: [&Self; N]) -> Self {
         // SAFETY: `self` exists.
-        unsafe { subtract(self.0.mul_lazy(&other.0), minus) }
+        unsafe {
+            if N == 0 { Self(self.0.mul(&other.0)) } else { mul_sub(&self.0, &other.0, minus) }
+        }
     }
 
     #[inline(always)]
     fn square_sub<const N: usize>(&self, minus: [&Self; N]) -> Self {
         // SAFETY: `self` exists.
-        unsafe { subtract(self.0.square_lazy(), minus) }
+        unsafe { square_sub(&self.0, minus) }
     }
 
     #[inline(always)]
-    fn mul_add_eighth(&self, other: &Self, term: &Self) -> Self {
-        /// p is 3 modulo 8. Lane n has the multiple of it that makes n divisible by 8.
-        static MULTIPLES: Limbs = {
-            let (mut table, mut n) = ([0u64; 64], 0);
-            while n < 64 {
-                table[n] = (5 * n as u64 % 8) * P[n / 8];
-                n += 1;
-            }
-            // SAFETY: any bytes are a value of either type.
-            unsafe { transmute(table) }
-        };
+    fn mul_assign(&mut self, other: &Self) {
         // SAFETY: `self` exists.
-        unsafe {
-            let mut limbs = self.0.mul_lazy(&other.0).0.limbs;
-            for i in 0..8 {
-                let multiple = _mm512_permutexvar_epi64(term.0.limbs[0], MULTIPLES[i]);
-                let whole = _mm512_add_epi64(term.0.limbs[i], multiple);
-                limbs[i] = _mm512_add_epi64(limbs[i], _mm512_srli_epi64::<3>(whole));
-                if i > 0 {
-                    let rest = _mm512_slli_epi64::<49>(_mm512_and_si512(whole, splat(7)));
-                    limbs[i - 1] = _mm512_add_epi64(limbs[i - 1], rest);
-                }
-            }
-            tighten(limbs)
-        }
+        unsafe { mul_assign(&mut self.0, &other.0) }
+    }
+
+    #[inline(always)]
+    fn eighth_add_mul(&mut self, a: &Self, b: &Self) {
+        // SAFETY: `self` exists.
+        unsafe { eighth_add_mul(&mut self.0, &a.0, &b.0) }
     }
 
     #[inline(always)]
@@ -158,7 +137,7 @@ impl Field for IfmaField {
         // SAFETY: `self` exists.
         unsafe {
             // A compiler that knew this for a mask would put it on the loads, which might then skip.
-            let mask = black_box(_mm512_movm_epi64(lanes));
+            let mask = opaque(_mm512_movm_epi64(lanes));
             for (limb, other) in limbs.iter_mut().zip(&other.0.limbs) {
                 *limb = _mm512_ternarylogic_epi64::<0xca>(mask, *other, *limb);
             }
@@ -171,6 +150,47 @@ impl Field for IfmaField {
 #[inline(always)]
 fn wrap(limbs: Limbs) -> Fp {
     Fp { limbs, bound: Bound::at_most(2) }
+}
+
+/// Hides a value from the compiler. `black_box` would also send every other register through memory.
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn opaque(mut vector: __m512i) -> __m512i {
+    // SAFETY: it has no instruction.
+    unsafe {
+        asm!("/* {} */", inout(zmm_reg) vector, options(pure, nomem, nostack, preserves_flags))
+    };
+    vector
+}
+
+// Each kind of product is one function, so that its columns go from the registers to the result.
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn mul_sub<const N: usize>(a: &Fp, b: &Fp, minus: [&IfmaField; N]) -> IfmaField {
+    // SAFETY: this function has the instructions.
+    unsafe { subtract(Product::of(&[(a, b)]).reduce(), minus) }
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn square_sub<const N: usize>(a: &Fp, minus: [&IfmaField; N]) -> IfmaField {
+    // SAFETY: this function has the instructions.
+    unsafe { subtract(Product::square(a).reduce(), minus) }
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn mul_assign(a: &mut Fp, b: &Fp) {
+    // SAFETY: this function has the instructions.
+    *a = unsafe { Product::of(&[(a, b)]).reduce() }.carry();
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn eighth_add_mul(sum: &mut Fp, a: &Fp, b: &Fp) {
+    // SAFETY: this function has the instructions.
+    *sum = unsafe { Product::of(&[(a, b)]).plus_eighth(sum).reduce() }.carry();
 }
 
 // Each function below needs the instructions. `target_feature` cannot go with `inline(always)`.
@@ -229,21 +249,4 @@ unsafe fn tighten(mut limbs: Limbs) -> IfmaField {
         }
         IfmaField(Sum(wrap(limbs)).carry())
     }
-}
-
-#[inline(always)]
-unsafe fn transpose(mut rows: Limbs) -> Limbs {
-    // SAFETY: the caller's.
-    unsafe {
-        let even = _mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14);
-        let odd = _mm512_setr_epi64(1, 3, 5, 7, 9, 11, 13, 15);
-        for _ in 0..3 {
-            let old = rows;
-            for i in 0..4 {
-                rows[i] = _mm512_permutex2var_epi64(old[2 * i], even, old[2 * i + 1]);
-                rows[i + 4] = _mm512_permutex2var_epi64(old[2 * i], odd, old[2 * i + 1]);
-            }
-        }
-    }
-    rows
 }

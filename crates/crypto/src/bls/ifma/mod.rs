@@ -25,9 +25,7 @@ pub struct Ifma(());
 
 impl Ifma {
     pub fn detect() -> Option<Self> {
-        let present =
-            is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
-        present.then_some(Self(()))
+        crate::avx512::is_supported().then_some(Self(()))
     }
 
     /// What a member of G2 brings to every pairing. `None` means that blst must pair this one.

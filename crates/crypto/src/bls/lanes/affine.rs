@@ -45,27 +45,30 @@ impl<F: Field> Curve<F> {
     pub(super) fn add_distinct(&self, sums: &mut [Affine<F>], terms: &[Affine<F>]) -> Option<()> {
         assert_eq!(sums.len(), terms.len());
         fast!(self, {
-            // Each run, and its rise times all the runs before it.
-            let (mut work, mut product) = (Vec::with_capacity(sums.len()), self.one);
-            for (a, b) in sums.iter().zip(terms) {
-                let (run, rise) = (loose([&b.x], [&a.x]), loose([&b.y], [&a.y]));
-                let next = product.mul(&run);
-                work.push((run, rise.mul(&product)));
-                product = next;
+            // Each rise times all the runs before it. Their inverse then makes it the slope.
+            let mut slopes = Vec::with_capacity(sums.len());
+            let (mut runs, mut product) = (Vec::with_capacity(sums.len()), self.one);
+            for (i, (a, b)) in sums.iter().zip(terms).enumerate() {
+                runs.push(loose([&b.x], [&a.x]));
+                slopes.push(product);
+                product.mul_assign(&runs[i]);
+                slopes[i].mul_assign(&loose([&b.y], [&a.y]));
             }
-            let Some((_, rise)) = work.last() else { return Some(()) };
+            let Some(last) = slopes.last_mut() else { return Some(()) };
             let mut inverse = self.invert(&product)?;
-            // Each slope is made a step ahead, so that no product waits for the one before.
-            let mut slope = inverse.mul(rise);
-            for i in (1..sums.len()).rev() {
-                inverse = inverse.mul(&work[i].0);
-                let sum = &mut sums[i];
-                let x = slope.square_sub([&sum.x, &terms[i].x]);
-                let next = inverse.mul(&work[i - 1].1);
-                sum.y = slope.mul_sub(&loose([&sum.x], [&x]), [&sum.y]);
-                (sum.x, slope) = (x, next);
+            last.mul_assign(&inverse);
+            for (i, sum) in sums.iter_mut().enumerate().rev() {
+                if i > 0 {
+                    inverse.mul_assign(&runs[i]);
+                }
+                let x = slopes[i].square_sub([&sum.x, &terms[i].x]);
+                // Each slope is made a step ahead, so that no product waits for the one before.
+                if i > 0 {
+                    slopes[i - 1].mul_assign(&inverse);
+                }
+                sum.y = slopes[i].mul_sub(&loose([&sum.x], [&x]), [&sum.y]);
+                sum.x = x;
             }
-            sums[0] = sums[0].add_along(&slope, &terms[0].x);
             Some(())
         })
     }

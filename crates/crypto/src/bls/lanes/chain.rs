@@ -10,6 +10,8 @@
 
 use std::slice;
 
+use zeroize::Zeroizing;
+
 use super::{Affine, Curve, LaneDigits, fast, sign::Products};
 use crate::bls::{
     curve::Z,
@@ -34,7 +36,7 @@ struct Buckets<F> {
     digits: LaneDigits,
     term: Affine<F>,
     run: Fe<F>,
-    /// Times all the runs before it.
+    /// Times all the runs before it. Their inverse then makes it the slope.
     rise: Fe<F>,
 }
 
@@ -46,7 +48,7 @@ impl<F: Field> Curve<F> {
         points: &[Affine<F>],
         keys: &[&Multiplier],
     ) -> Option<Products<F>> {
-        let (members, mut chain) = self.chain(points);
+        let (members, mut chain) = self.chain(points, true);
         if members.iter().any(|lanes| *lanes != Self::ALL) {
             self.replace_strangers(&mut chain, &members);
         }
@@ -63,18 +65,26 @@ impl<F: Field> Curve<F> {
         Some(Products { members, products, void: vec![0; points.len()] })
     }
 
-    /// The lanes that are in G1, and the multiples.
-    fn chain(&self, points: &[Affine<F>]) -> (Vec<Lanes>, Chain<F>) {
-        let mut chain =
-            Chain { rows: Vec::with_capacity(PLACES * points.len()), doubles: Vec::new() };
+    /// The lanes of each group that are in G1. There must be a group.
+    pub(super) fn members_by_chain(&self, points: &[Affine<F>]) -> Vec<Lanes> {
+        self.chain(points, false).0
+    }
+
+    /// The lanes that are in G1, and the multiples if it `keeps` them.
+    fn chain(&self, points: &[Affine<F>], keeps: bool) -> (Vec<Lanes>, Chain<F>) {
+        let rows = Vec::with_capacity(if keeps { PLACES * points.len() } else { 0 });
+        let mut chain = Chain { rows, doubles: Vec::new() };
         let (mut members, mut multiples) = (vec![Self::ALL; points.len()], points.to_vec());
         for _ in 0..2 {
             let (mut powers, mut scratch) = (std::mem::take(&mut multiples), Vec::new());
-            chain.rows.extend_from_slice(&powers);
+            if keeps {
+                chain.rows.extend_from_slice(&powers);
+            }
             let mut product = self.wind_up(&powers, &mut scratch);
             for bit in 1..=Z.ilog2() {
-                let kept = (bit % 2 == 0).then_some(&mut chain.rows);
-                product = self.double_all(&mut powers, &mut scratch, &product, kept);
+                let is_forth = bit % 2 == 0;
+                let kept = (keeps && is_forth).then_some(&mut chain.rows);
+                product = self.double_all(&mut powers, &mut scratch, &product, is_forth, kept);
                 if chain.doubles.is_empty() {
                     chain.doubles.clone_from(&powers);
                 }
@@ -111,39 +121,41 @@ impl<F: Field> Curve<F> {
     /// Doubles all of `points`, given the `product` of every y and that of those `before` each.
     ///
     /// With s = 3/y, twice (x, y) is (x·(¼ − s²), y/8 + s·(3 − 2s²)). One pass unwinds this doubling's
-    /// products and winds up the next one's, so passes go to and fro. Those that go forth are `kept`.
+    /// products and winds up the next one's, so passes go to and fro. Only one that goes forth can be `kept`.
     fn double_all(
         &self,
         points: &mut [Affine<F>],
         before: &mut [Fe<F>],
         product: &Fe<F>,
+        is_forth: bool,
         mut kept: Option<&mut Vec<Affine<F>>>,
     ) -> Fe<F> {
         fast!(self, {
-            let (last, is_forth) = (points.len() - 1, kept.is_some());
+            let last = points.len() - 1;
             let at = |step: usize| if is_forth { step.min(last) } else { last - step.min(last) };
             let mut inverse =
                 self.invert(&product.mul(&self.third)).expect("no point has order two");
-            let (mut s, mut product) = (inverse.mul(&before[at(0)]), self.one);
+            let mut product = self.one;
+            before[at(0)].mul_assign(&inverse);
             for step in 0..=last {
                 if let Some(next) = kept.as_mut().and_then(|rows| rows.spare_capacity_mut().get(1))
                 {
                     prefetch(next);
                 }
                 let point = &mut points[at(step)];
-                inverse = inverse.mul(&point.y);
-                let ss = s.square();
-                // A step ahead, so that no product waits for the one before.
-                let next = inverse.mul(&before[at(step + 1)]);
-                let factor = tight([&self.quarter], [&ss]);
-                point.y =
-                    s.mul_add_eighth(&loose([&factor, &factor, &self.five_halves], []), &point.y);
-                point.x = point.x.mul(&factor);
-                before[at(step)] = product;
-                if let Some(rows) = &mut kept {
-                    rows.push(*point);
+                inverse.mul_assign(&point.y);
+                let ss = before[at(step)].square();
+                // Each s is made a step ahead, so that no product waits for the one before.
+                if step < last {
+                    before[at(step + 1)].mul_assign(&inverse);
                 }
-                (product, s) = (product.mul(&point.y), next);
+                point.y.eighth_add_mul(&before[at(step)], &loose([&self.three], [&ss, &ss]));
+                point.x.mul_assign(&loose([&self.quarter], [&ss]));
+                before[at(step)] = product;
+                product.mul_assign(&point.y);
+                if let Some(rows) = &mut kept {
+                    rows.extend_from_slice(slice::from_ref(point));
+                }
             }
             product
         })
@@ -152,7 +164,7 @@ impl<F: Field> Curve<F> {
     /// Puts the generator's multiples in every lane but those of `members`.
     #[cold]
     fn replace_strangers(&self, chain: &mut Chain<F>, members: &[Lanes]) {
-        let (_, stand_in) = self.chain(slice::from_ref(&self.generator));
+        let (_, stand_in) = self.chain(slice::from_ref(&self.generator), true);
         let rows = chain.rows.chunks_mut(members.len()).chain([&mut chain.doubles[..]]);
         fast!(self, {
             for (row, stand_in) in rows.zip(stand_in.rows.iter().chain(&stand_in.doubles)) {
@@ -170,28 +182,30 @@ impl<F: Field> Curve<F> {
             let start = |&term: &Affine<F>| Buckets { sums: [term; 3], digits, term, run, rise };
             let mut all: Vec<_> = chain.doubles.iter().map(start).collect();
             let (last, mut inverse) = (all.len() - 1, self.one);
+            let digits = Zeroizing::new(Vec::from_iter(keys.chunks(F::LANES).map(Self::digits)));
             for place in 0..=PLACES {
                 let at = |step: usize| {
                     if place % 2 == 0 { step.min(last) } else { last - step.min(last) }
                 };
                 let row = &chain.rows[place % PLACES * (last + 1)..];
-                let (mut slope, mut product) = (inverse.mul(&all[at(0)].rise), self.one);
+                let mut product = self.one;
+                all[at(0)].rise.mul_assign(&inverse);
                 for step in 0..=last {
                     let (group, after) = (at(step), at(step + 1));
                     prefetch(&row[after]);
                     if place > 0 {
-                        let Buckets { term, run, .. } = &all[group];
-                        inverse = inverse.mul(run);
+                        let Buckets { term, run, rise: slope, .. } = &all[group];
+                        inverse.mul_assign(run);
                         let x = slope.square_sub([run, &term.x, &term.x]);
-                        let next = inverse.mul(&all[after].rise);
-                        let sum =
-                            Affine { y: slope.mul_sub(&loose([&term.x], [&x]), [&term.y]), x };
-                        all[group].put(&sum);
-                        slope = next;
+                        if step < last {
+                            all[after].rise.mul_assign(&inverse);
+                        }
+                        let Buckets { term, rise: slope, .. } = &all[group];
+                        let y = slope.mul_sub(&loose([&term.x], [&x]), [&term.y]);
+                        all[group].put(&x, &y);
                     }
                     if place < PLACES {
-                        let keys = &keys[group * F::LANES..];
-                        let digits = LaneDigits::new::<F, _>(keys, |key| key.chain.0[place]);
+                        let digits = LaneDigits(digits[group][place]);
                         self.begin(&mut all[group], &row[group], digits, &mut product);
                     }
                 }
@@ -199,6 +213,17 @@ impl<F: Field> Curve<F> {
             }
             all
         })
+    }
+
+    /// One group's [`LaneDigits`] at each place. Idle lanes repeat the last key.
+    fn digits(keys: &[&Multiplier]) -> [u64; PLACES] {
+        let mut all = [0; PLACES];
+        for lane in 0..F::LANES {
+            for (digits, digit) in all.iter_mut().zip(&keys[lane.min(keys.len() - 1)].chain.0) {
+                *digits |= u64::from(*digit) << (8 * lane);
+            }
+        }
+        all
     }
 
     /// A digit of zero goes through the motions with the first bucket.
@@ -212,21 +237,24 @@ impl<F: Field> Curve<F> {
     ) {
         let Buckets { sums: [a, b, c], term, run, rise, .. } = buckets;
         let turn = self.one.select(digits.with(TURNS[0]), &self.beta);
-        term.x = multiple.x.mul(&turn.select(digits.with(TURNS[1]), &self.beta_squared));
+        term.x = turn.select(digits.with(TURNS[1]), &self.beta_squared);
+        term.x.mul_assign(&multiple.x);
         term.y = multiple.y.select(digits.with(NEGATIVE), &multiple.y.negative());
-        let sum = a.select(digits.with(BUCKETS[1]), b).select(digits.with(BUCKETS[2]), c);
-        *run = tight([&sum.x], [&term.x]);
-        *rise = loose([&sum.y], [&term.y]).mul(product);
-        *product = product.mul(run);
+        let (in_b, in_c) = (digits.with(BUCKETS[1]), digits.with(BUCKETS[2]));
+        *rise = *product;
+        rise.mul_assign(&loose([&a.y.select(in_b, &b.y).select(in_c, &c.y)], [&term.y]));
+        *run = tight([&a.x.select(in_b, &b.x).select(in_c, &c.x)], [&term.x]);
+        product.mul_assign(run);
         buckets.digits = digits;
     }
 }
 
 impl<F: Field> Buckets<F> {
     #[inline(always)]
-    fn put(&mut self, sum: &Affine<F>) {
+    fn put(&mut self, x: &Fe<F>, y: &Fe<F>) {
         for (old, bucket) in self.sums.iter_mut().zip(BUCKETS) {
-            *old = old.select(self.digits.with(bucket), sum);
+            old.x = old.x.select(self.digits.with(bucket), x);
+            old.y = old.y.select(self.digits.with(bucket), y);
         }
     }
 }

@@ -8,9 +8,9 @@ use crate::bls::{
     recode::Multiplier,
 };
 
-/// A part has this many bytes of each coordinate. Its buckets then stay in the second-level cache,
-/// and its chain takes 8 MiB.
-const PART_BYTES_MAX: usize = 64 << 10;
+/// A part has this many bytes of each coordinate, so that a usual job is one part, and pays for its
+/// inversions once. Its buckets then take 1 MiB, and its chain 12 MiB.
+const PART_BYTES_MAX: usize = 96 << 10;
 
 /// What an algorithm has made of some groups.
 pub(super) struct Products<F> {

@@ -18,6 +18,10 @@ impl<F: Field> Curve<F> {
 
     /// The lanes of each group that are in G1.
     pub fn members(&self, points: &[Affine<F>]) -> Vec<Lanes> {
+        // Without signing, it takes twice as many points to make up for the chain's inversions.
+        if points.len() * F::LANES >= 2 * F::CHAIN_POINTS_MIN {
+            return self.members_by_chain(points);
+        }
         points.iter().map(|point| self.check(point).0).collect()
     }
 

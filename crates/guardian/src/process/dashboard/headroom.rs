@@ -18,6 +18,8 @@ pub struct Headroom {
     pub disk_free_bytes: Option<u64>,
     /// The size of that disk.
     pub disk_bytes: Option<u64>,
+    /// What this process may have: the machine's, or its container's or unit's.
+    pub memory_bytes: Option<u64>,
     /// How much of the memory that this process may have it is using.
     pub memory_used_percent: Option<u64>,
 }
@@ -45,6 +47,7 @@ impl Headroom {
         Self {
             disk_free_bytes: disk.as_ref().map(|it| it.f_bavail.saturating_mul(it.f_frsize)),
             disk_bytes: disk.map(|it| it.f_blocks.saturating_mul(it.f_frsize)),
+            memory_bytes: memory.map(|(_, all)| all),
             memory_used_percent: memory.and_then(|(used, all)| (100 * used).checked_div(all)),
         }
     }
@@ -90,7 +93,7 @@ mod tests {
         assert!(measured.disk_free_bytes.is_some() && measured.memory_used_percent.is_some());
         let warnings = |free_gb: u64, used| {
             let disk_free_bytes = Some(free_gb * 1_000_000_000);
-            Headroom { disk_free_bytes, memory_used_percent: Some(used), disk_bytes: None }
+            Headroom { disk_free_bytes, memory_used_percent: Some(used), ..Headroom::default() }
                 .warnings()
         };
         assert!(warnings(13, 75).is_empty());

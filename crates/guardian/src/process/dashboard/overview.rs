@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::SystemTime};
 
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Digest, GuardianId};
+use harbormint_protocol::{Digest, GuardianId, Unit};
 use harbormint_runtime::LinkReport;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use crate::{
 pub struct Overview {
     /// The mint's name.
     pub mint: String,
+    /// What its amounts are counted in.
+    pub unit: Option<Unit>,
     /// Of the federation file.
     pub fingerprint: Digest,
     /// The program's version.
@@ -41,11 +43,19 @@ pub struct Overview {
     pub backing: Option<Backing>,
     /// What its machine has left.
     pub headroom: Headroom,
+    /// When the disk will be full, at the rate of the last day.
+    pub disk_days_left: Option<u64>,
+    /// What is running out.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// Its own threads, and then the machines that work for it.
     #[serde(default)]
     pub workers: Vec<Worker>,
     /// Says to add a worker, when it is time to.
     pub workers_advice: Option<String>,
+    /// The amendments that wait for approval, and the rotation under way.
+    #[serde(default)]
+    pub amendments: Vec<String>,
     /// The proofs at `/proofs`.
     pub charges: Vec<Charge>,
     /// One for each second, oldest first.
@@ -80,6 +90,8 @@ pub struct Peer {
     /// Where this guardian would dial it.
     #[serde(default)]
     pub address: String,
+    /// The program that it last said that it runs.
+    pub version: Option<String>,
     /// The connection that carries its votes,
     pub votes_link: Option<LinkReport>,
     /// and the one for batches and segments.
@@ -154,10 +166,22 @@ impl Peer {
             silent_ms,
             muted: false,
             address: String::new(),
+            version: None,
             votes_link: None,
             bulk_link: None,
         }
     }
+}
+
+/// Guardians of different protocol versions refuse each other, and so seem to be down.
+pub(super) fn version_warning(guardians: &[Peer], ours: &str) -> Option<String> {
+    let differs = |peer: &&Peer| peer.version.as_ref().is_some_and(|it| it != ours);
+    let count = guardians.iter().filter(differs).filter(|it| it.state == PeerState::Down).count();
+    (count > 0).then(|| {
+        format!(
+            "{count} of those that are down last ran another version, which may refuse this one"
+        )
+    })
 }
 
 /// The gravest thing first.

@@ -1,15 +1,13 @@
 //! Keeps what only watching over time can tell, and gives the verdicts to Prometheus too.
 
-use std::{
-    collections::VecDeque, convert::Infallible, mem, ops::Range, sync::Arc, time::SystemTime,
-};
+use std::{convert::Infallible, mem, ops::Range, sync::Arc, time::SystemTime};
 
 use commonware_macros::select;
 use commonware_runtime::{
     Clock,
     telemetry::metrics::{Gauge, MetricsExt},
 };
-use commonware_utils::sync::Mutex;
+use commonware_utils::{SystemTimeExt, sync::Mutex};
 use harbormint_ledger::Credit;
 use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, Federation, GuardianId, Nonce};
@@ -18,16 +16,19 @@ use harbormint_runtime::Context;
 use rand_core::Rng;
 
 use super::{
-    Backing, Headroom, Verdict,
+    Backing, Headroom, Settings, Verdict,
     backing::Earlier,
-    overview::{Charge, Overview, Peer, PeerState, Sample, judge},
+    door::claim,
+    history::{History, Minute},
+    overview::{Charge, Overview, Peer, PeerState, Sample, judge, version_warning},
     reconciliation::{Account, Reconciliation},
+    versions::Versions,
     workers::{self, Looks},
 };
 use crate::{
     Conviction, Monitor, Phase, Setup, Status,
     channels::{Class, addresses},
-    limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, INQUIRY_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
+    limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, DISK_DAYS_MIN, INQUIRY_INTERVAL, SAMPLE_INTERVAL},
     lost_history::roll_call::RollCall,
     metrics::show,
 };
@@ -39,7 +40,9 @@ pub(super) struct Recorder {
     me: GuardianId,
     peer_overrides: Option<Vec<String>>,
     monitor: Monitor,
-    history: Mutex<VecDeque<Sample>>,
+    history: Mutex<History>,
+    version: &'static str,
+    versions: Versions,
     reading: Mutex<Option<Reading>>,
     headroom: Arc<Mutex<Headroom>>,
     workers: Mutex<Looks>,
@@ -80,7 +83,7 @@ struct Gauges {
 }
 
 impl Recorder {
-    pub fn new<R>(context: Context, setup: &Setup<R>) -> Self {
+    pub fn new<R>(context: Context, setup: &Setup<R>, settings: &Settings) -> Self {
         let Setup { federation, keys, monitor, .. } = setup;
         let gauges = Gauges {
             workers_busy_percent: context.gauge(
@@ -100,14 +103,20 @@ impl Recorder {
         };
         show(&gauges.quorum, federation.t());
         let folder = setup.folder.clone();
+        let me = federation.charter().find(&keys.identity.public()).expect("the keys are checked");
+        let day = settings.run_folder.join(format!("{}-{me}.day", federation.id()));
         Self {
             context,
             federation: federation.clone(),
             fingerprint: federation.fingerprint(),
-            me: federation.charter().find(&keys.identity.public()).expect("the keys are checked"),
+            me,
             peer_overrides: setup.peers.clone(),
             monitor: monitor.clone(),
-            history: Mutex::default(),
+            history: Mutex::new(History::kept_in(
+                claim(&settings.run_folder).is_ok().then_some(day),
+            )),
+            version: settings.version,
+            versions: Versions::new(federation.clone()),
             reading: Mutex::default(),
             headroom: Headroom::follow(move || Headroom::measure(folder.path())),
             workers: Mutex::default(),
@@ -115,7 +124,14 @@ impl Recorder {
         }
     }
 
-    pub fn overview(&self) -> Overview {
+    /// The Unix time here, and the minutes before it.
+    pub fn day(&self) -> (u64, Vec<Minute>) {
+        (self.context.current().epoch().as_secs(), self.history.lock().minutes.clone().into())
+    }
+
+    pub async fn overview(&self) -> Overview {
+        let mut versions = self.versions.get().await;
+        versions[self.me.index()] = Some(self.version.into());
         let (status, backing) = (self.monitor.status(), self.backing());
         let (mut guardians, quorum) = (self.guardians(&status), self.federation.t());
         let addresses = addresses(&self.federation, self.peer_overrides.as_deref());
@@ -124,6 +140,13 @@ impl Recorder {
             [peer.votes_link, peer.bulk_link] = [Class::Votes, Class::Bulk]
                 .map(|class| self.monitor.links.peer(identity, class as u8));
         }
+        guardians.iter_mut().zip(versions).for_each(|(peer, version)| peer.version = version);
+        let (headroom, disk_days_left) =
+            (*self.headroom.lock(), self.history.lock().disk_days_left());
+        let filling = disk_days_left.filter(|days| *days < DISK_DAYS_MIN);
+        let filling =
+            filling.map(|days| format!("at this rate the disk is full within {} days", days + 1));
+        let refused = version_warning(&guardians, self.version);
         let (health, headline) = judge(&status, &guardians, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
@@ -134,7 +157,8 @@ impl Recorder {
         Overview {
             mint: self.federation.charter().name.clone(),
             fingerprint: self.fingerprint,
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: self.version.into(),
+            unit: self.federation.charter().unit.clone(),
             me: self.me,
             quorum,
             health,
@@ -143,11 +167,17 @@ impl Recorder {
             guardians,
             client_links: self.monitor.links.clients(),
             backing,
-            headroom: *self.headroom.lock(),
+            headroom,
+            disk_days_left,
+            warnings: headroom.warnings().into_iter().chain(filling).chain(refused).collect(),
+            amendments: super::amendments::pending(
+                &self.federation,
+                &self.monitor.ballots.ledger.get(),
+            ),
             workers_advice: workers::advice(&workers),
             workers,
             charges: self.monitor.convictions().into_iter().map(charge).collect(),
-            history: self.history.lock().iter().copied().collect(),
+            history: self.history.lock().seconds.clone().into(),
         }
     }
 
@@ -187,16 +217,13 @@ impl Recorder {
             before = counts;
             let waits = mem::take(&mut *metrics.order_waits.lock());
 
-            let mut history = self.history.lock();
-            if history.len() == SAMPLES_MAX {
-                history.pop_front();
-            }
-            history.push_back(Sample {
+            let sample = Sample {
                 decided_per_s,
                 turned_away_per_s,
                 order_mean_ms: (waits.total.as_millis() as u64).checked_div(waits.count),
                 order_longest_ms: (waits.count > 0).then_some(waits.longest.as_millis() as u64),
-            });
+            };
+            self.history.lock().add(now.epoch().as_secs(), sample, ready, headroom);
         }
     }
 

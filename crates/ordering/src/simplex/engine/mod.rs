@@ -3,7 +3,7 @@
 pub(super) mod bridge;
 pub(super) mod clock;
 mod leap;
-pub(super) mod lookout;
+pub(super) mod observer;
 pub(super) mod questions;
 pub(super) mod reminder;
 pub(super) mod slowed;
@@ -35,7 +35,7 @@ use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
     leap::Leaping,
-    lookout::{FALSE_FINALIZATION, Lookout},
+    observer::{CertificateObserver, FALSE_FINALIZATION},
     slowed::Slowed,
 };
 use crate::{
@@ -79,7 +79,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         };
 
         self.bridge.floor_view = floor.as_ref().map_or(0, |it| it.view().get());
-        let lookout = Lookout {
+        let observer = CertificateObserver {
             receiver: self.certificates.1,
             scheme: self.scheme.clone(),
             progress: self.bridge.progress.clone(),
@@ -89,7 +89,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         let votes = Leaping::votes(self.votes.1, bridge.clone(), |bytes: IoBuf| {
             Some(Vote::decode(bytes).ok()?.view().get())
         });
-        let certificates = Leaping::certificates(lookout, bridge.clone(), move |bytes: IoBuf| {
+        let certificates = Leaping::certificates(observer, bridge.clone(), move |bytes: IoBuf| {
             let certificate = Certificate::<Scheme, blake3::Digest>::decode_cfg(bytes, &codec);
             Some(certificate.ok()?.view().get())
         });

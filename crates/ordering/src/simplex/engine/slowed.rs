@@ -1,4 +1,4 @@
-//! The runtime that the engine is given: its clock follows a dial, and its disk has a fuse.
+//! The runtime that the engine is given: its clock follows a dial, and a disk error stops it.
 
 use std::{
     ops::RangeInclusive,
@@ -14,34 +14,34 @@ use super::clock::Dial;
 use crate::{
     Runtime,
     simplex::vote_log::{
-        fuse::{Fuse, Fused},
+        fail_stop::{FailStop, FailStopBlob},
         stock::Stock,
         vote_watermark::{VoteWatermark, view_of},
     },
 };
 
-/// The runtime `E`, but for its clock, and with a fuse on its disk.
-pub(crate) type Slowed<E> = Overlay<E, DialledClock<E>, FusedDisk<E>>;
+/// The runtime `E`, but for its clock, and with a fail-stop disk.
+pub(crate) type Slowed<E> = Overlay<E, DialledClock<E>, FailStopDisk<E>>;
 
 pub(crate) struct DialledClock<E> {
     pub dial: Arc<Dial<E>>,
 }
 
-pub(crate) struct FusedDisk<E: Runtime> {
+pub(crate) struct FailStopDisk<E: Runtime> {
     inner: E,
     stock: Stock<E>,
-    fuse: Fuse,
+    fail_stop: FailStop,
     watermark: VoteWatermark<E::Blob>,
 }
 
 pub(crate) fn slowed<E: Runtime>(
     context: E,
     dial: Arc<Dial<E>>,
-    fuse: Fuse,
+    fail_stop: FailStop,
     watermark: VoteWatermark<E::Blob>,
 ) -> Slowed<E> {
     let stock = Stock::new(context.child("sections"));
-    let disk = FusedDisk { inner: context.child("disk"), stock, fuse, watermark };
+    let disk = FailStopDisk { inner: context.child("disk"), stock, fail_stop, watermark };
     Overlay::new(context).with_clock(DialledClock { dial }).with_disk(disk)
 }
 
@@ -69,8 +69,8 @@ impl<E: Clock> governor::clock::Clock for DialledClock<E> {
 
 impl<E: Clock> governor::clock::ReasonablyRealtime for DialledClock<E> {}
 
-impl<E: Runtime> Storage for FusedDisk<E> {
-    type Blob = Fused<E::Blob>;
+impl<E: Runtime> Storage for FailStopDisk<E> {
+    type Blob = FailStopBlob<E::Blob>;
 
     async fn open_versioned(
         &self,
@@ -79,20 +79,20 @@ impl<E: Runtime> Storage for FusedDisk<E> {
         _: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let view = view_of(name).expect("the journal has been read once already");
-        let (blob, length) = self.fuse.pass(self.stock.open(view).await).await?;
-        let (fuse, watermark) = (self.fuse.clone(), self.watermark.clone());
+        let (blob, length) = self.fail_stop.pass(self.stock.open(view).await).await?;
+        let (fail_stop, watermark) = (self.fail_stop.clone(), self.watermark.clone());
         let version = *Partition::VOTES.versions().end();
-        Ok((Fused { blob, fuse, view, watermark, length: 0.into() }, length, version))
+        Ok((FailStopBlob { blob, fail_stop, view, watermark, length: 0.into() }, length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         if let Some(view) = name.and_then(view_of) {
             self.watermark.forget(view).await;
-            self.fuse.pass(self.stock.prune(view).await).await?;
+            self.fail_stop.pass(self.stock.prune(view).await).await?;
         }
         match self.inner.remove(partition, name).await {
             missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,
-            removed => self.fuse.pass(removed).await,
+            removed => self.fail_stop.pass(removed).await,
         }
     }
 
@@ -100,7 +100,7 @@ impl<E: Runtime> Storage for FusedDisk<E> {
         match self.inner.scan(partition).await {
             missing @ Err(Error::PartitionMissing(_)) => missing,
             names => {
-                let mut names = self.fuse.pass(names).await?;
+                let mut names = self.fail_stop.pass(names).await?;
                 names.retain(|name| Partition::VOTES.can_hold(name));
                 Ok(names)
             }

@@ -1,6 +1,6 @@
 //! The engine's votes on disk, and the checks that tell whether all of them are still there.
 
-pub(super) mod fuse;
+pub(super) mod fail_stop;
 pub(super) mod inspected;
 pub(super) mod journal;
 pub(super) mod mirror;

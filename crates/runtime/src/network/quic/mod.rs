@@ -10,7 +10,7 @@ use std::{
     net::{SocketAddr, UdpSocket},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -34,6 +34,7 @@ use super::{
         ACK_DELAY_MAX, EARNED_WINDOW_BYTES, KEEP_ALIVE_INTERVAL, KNOWN_WINDOW_BYTES,
         PACKETS_PER_ACK, SILENCE_TIMEOUT, SOCKET_BYTES, UNSENT_BYTES_MAX,
     },
+    link::Handover,
 };
 
 /// For the first packets, where TCP has not told.
@@ -54,12 +55,24 @@ pub struct Outgoing {
     window: Window,
     /// What quinn was last told that it may hold.
     buffer_bytes: u64,
+    is_recalled: Arc<AtomicBool>,
 }
 
 /// The other end's stream, and where in the connection's bytes it begins.
 pub struct Incoming {
     pub tcp_bytes: u64,
     pub stream: RecvStream,
+    /// To be told when the stream has been read to its end.
+    pub drained: oneshot::Sender<()>,
+}
+
+/// How a connection ended.
+#[derive(Debug, PartialEq, Eq)]
+pub enum End {
+    /// The link goes on over TCP.
+    Returned,
+    Silent,
+    Failed,
 }
 
 /// The congestion window, as its controller last set it.
@@ -126,7 +139,7 @@ fn transport(window: &Window, round_trip: Duration) -> Arc<TransportConfig> {
         .stream_receive_window(window.bytes_max.into())
         .receive_window(window.bytes_max.into())
         .max_concurrent_uni_streams(1_u8.into())
-        .max_concurrent_bidi_streams(0_u8.into())
+        .max_concurrent_bidi_streams(1_u8.into())
         .datagram_receive_buffer_size(None)
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
         .max_idle_timeout(Some(SILENCE_TIMEOUT.try_into().expect("it is short")));
@@ -138,23 +151,57 @@ impl Connection {
         &self.quinn
     }
 
-    /// Hands its streams to the halves, and waits for its end. Returns whether it fell silent.
-    pub async fn carry(
-        self,
-        to_sink: oneshot::Sender<Outgoing>,
-        to_stream: oneshot::Sender<Incoming>,
-    ) -> bool {
-        let (quinn, window) = (self.quinn.clone(), self.window.clone());
-        _ = to_sink.send(Outgoing { quinn, stream: None, window, buffer_bytes: 0 });
-        let incoming = async {
+    /// Hands its streams to the halves, and waits for its end.
+    ///
+    /// The link goes back to TCP once `calm` has returned at the caller, and then at the other end.
+    pub async fn carry(self, handover: &Handover, calm: impl Future<Output = ()>) -> End {
+        let is_recalled = Arc::<AtomicBool>::default();
+        _ = handover.to_sink.send(Outgoing {
+            quinn: self.quinn.clone(),
+            stream: None,
+            window: self.window.clone(),
+            buffer_bytes: 0,
+            is_recalled: is_recalled.clone(),
+        });
+        let carried = async {
             let mut stream = self.quinn.accept_uni().await.ok()?;
-            Some(Incoming { tcp_bytes: stream.read_u64_le().await.ok()?, stream })
+            let (tcp_bytes, (drained, is_drained)) =
+                (stream.read_u64_le().await.ok()?, oneshot::channel());
+            handover.to_stream.send(Incoming { tcp_bytes, stream, drained }).ok()?;
+            let (mut say, mut hear) = self.agree(calm).await?;
+            is_recalled.store(true, Relaxed);
+            is_drained.await.ok()?;
+            // Closing discards what is under way. So the caller does it, once both have read all.
+            if self.quinn.side().is_client() {
+                hear.read_u8().await.ok().map(drop)
+            } else {
+                say.write_all(&[0]).await.ok()?;
+                _ = timeout(SILENCE_TIMEOUT, self.quinn.closed()).await;
+                Some(())
+            }
         };
-        let Some(incoming) = incoming.await else {
-            return self.quinn.close_reason() == Some(ConnectionError::TimedOut);
+        let carried = tokio::select! {
+            biased;
+            carried = carried => carried,
+            _ = self.quinn.closed() => None,
         };
-        _ = to_stream.send(incoming);
-        self.quinn.closed().await == ConnectionError::TimedOut
+        match (carried, self.quinn.close_reason()) {
+            (Some(()), _) => End::Returned,
+            (None, Some(ConnectionError::TimedOut)) => End::Silent,
+            (None, _) => End::Failed,
+        }
+    }
+
+    /// Each end in turn sends a byte when it is `calm`, on a stream for that alone.
+    async fn agree(&self, calm: impl Future<Output = ()>) -> Option<(SendStream, RecvStream)> {
+        let is_caller = self.quinn.side().is_client();
+        let stream =
+            if is_caller { self.quinn.open_bi().await } else { self.quinn.accept_bi().await };
+        let (mut say, mut hear) = stream.ok()?;
+        calm.await;
+        say.write_all(&[0]).await.ok()?;
+        hear.read_u8().await.ok()?;
+        Some((say, hear))
     }
 }
 
@@ -165,7 +212,12 @@ impl Drop for Connection {
 }
 
 impl Outgoing {
-    /// `tcp_bytes` have been written to TCP, and none will follow.
+    /// Whether the next bytes belong on TCP. Dropping this then ends its stream, with nothing lost.
+    pub fn is_recalled(&self) -> bool {
+        self.is_recalled.load(Relaxed)
+    }
+
+    /// `tcp_bytes` have been written to TCP, and none will follow until this is recalled.
     pub async fn write(&mut self, tcp_bytes: u64, mut bytes: IoBufs) -> io::Result<()> {
         let stream = match &mut self.stream {
             Some(stream) => stream,

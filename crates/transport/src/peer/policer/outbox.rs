@@ -3,14 +3,12 @@
 //! The network's queue for a peer counts messages. A cheat that asks for large answers and never
 //! reads them could fill it with half a gigabyte.
 
-use std::sync::Arc;
 use std::time::SystemTime;
 
-use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
-use commonware_runtime::{IoBuf, IoBufs};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use commonware_runtime::IoBufs;
+use harbormint_runtime::SendWindow;
 
 use super::Tariff;
 use crate::keys::PeerKey;
@@ -20,19 +18,13 @@ use crate::keys::PeerKey;
 pub struct Outbox<S>(Vec<Route<S>>);
 
 /// The peers that a message may go to now, as far as the channel's quota goes.
-pub struct Checked<'a, S: LimitedSender>(Vec<(S::Checked<'a>, &'a Arc<Semaphore>)>);
+pub struct Checked<'a, S: LimitedSender>(Vec<(S::Checked<'a>, &'a SendWindow)>);
 
 #[derive(Clone)]
 struct Route<S> {
     peer: PeerKey,
     sender: S,
-    room: Arc<Semaphore>,
-}
-
-/// A message that gives its room back when the network drops it, sent or not.
-struct Unsent {
-    bytes: IoBuf,
-    _room: OwnedSemaphorePermit,
+    room: SendWindow,
 }
 
 impl<S: Clone> Outbox<S> {
@@ -41,7 +33,7 @@ impl<S: Clone> Outbox<S> {
         let route = |peer: &PeerKey| Route {
             peer: peer.clone(),
             sender: sender.clone(),
-            room: Arc::new(Semaphore::new(tariff.queue_bytes_max)),
+            room: SendWindow::new(tariff.queue_bytes_max),
         };
         Self(peers.iter().map(route).collect())
     }
@@ -82,15 +74,8 @@ impl<S: LimitedSender<PublicKey = PeerKey>> CheckedSender for Checked<'_, S> {
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let bytes = message.into().coalesce();
         let sent = self.0.into_iter().filter_map(|(checked, room)| {
-            let _room = room.clone().try_acquire_many_owned(bytes.len() as u32).ok()?;
-            Some(checked.send(Bytes::from_owner(Unsent { bytes: bytes.clone(), _room }), priority))
+            Some(checked.send(room.try_admit(bytes.clone())?, priority))
         });
         sent.max_by_key(|feedback| feedback.accepted()).unwrap_or(Unreliable::Rejected)
-    }
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        self.bytes.as_ref()
     }
 }

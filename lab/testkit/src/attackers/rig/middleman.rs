@@ -11,6 +11,7 @@ use harbormint_protocol::{
     Bulletin, FederationId, GuardianKeys, Header, Query, Reply, Statement, decode, encode,
     limits::{BULLETIN_STATEMENTS_MAX, FRAME_BYTES_MAX},
 };
+use harbormint_runtime::{Link, Trust};
 use harbormint_transport::session;
 use tokio::sync::{mpsc, watch};
 
@@ -82,9 +83,11 @@ impl Middleman {
         let inner =
             session::dial(context.child("dial"), namespace, &private, identity.public(), limit);
         let (mut to_guardian, mut from_guardian) = inner.await.ok()?;
+        let link = Link::of(&sink);
         let outer =
             session::accept(context.child("accept"), namespace, identity, sink, stream, limit);
         let (mut to_client, mut from_client) = outer.await.ok()?;
+        link.inspect(|link| _ = link.allow_quic(Trust::Known));
         if self.workers.borrow().contains_key(&from_client.peer()) {
             let key = identity.public();
             let inner = session::dial_as(context, namespace, identity, &private, key, limit);

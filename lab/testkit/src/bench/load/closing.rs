@@ -110,7 +110,9 @@ impl Members {
             blames.push(Blame { guardian, lied_at_s: None, proved_at_s: clock.at(charge.seen_at) });
             self.diary.note(match charge.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof),
-                Misconduct::Ordering(_) | Misconduct::Checkpoint(_) => Event::Convicted(guardian),
+                Misconduct::Ordering(_) | Misconduct::Checkpoint(_) | Misconduct::Dealing(_) => {
+                    Event::Convicted(guardian)
+                }
             });
         }
         for held in
@@ -141,7 +143,9 @@ impl Members {
         let name = OutputsName { contender: u8::MAX, is_real: false, ..earlier.outputs };
         let tag = prepare::tag_key(self.setup.seed, name);
         let outputs = outputs.make(name, &denominations);
-        let terms = Terms { tag: Tag::of(&tag), keyset: *keyset, outputs, payout: None };
+        self.keysets.move_on(name);
+        let keyset = self.federation.active_keyset().id();
+        let terms = Terms { tag: Tag::of(&tag), keyset, outputs, payout: None };
         let request = Request::spend(self.federation.id(), &notes, terms, &tag);
         Some(Prepared { request: Arc::new(request), outputs: name })
     }

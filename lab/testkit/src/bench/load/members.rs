@@ -9,7 +9,7 @@ use harbormint_client::{
     gateway::{Endpoint, Hints},
 };
 use harbormint_protocol::{
-    Certificate, Deposit, Federation, GuardianId, Nonce, Request, Serial, Terms, encode,
+    Certificate, Conflict, Deposit, Federation, GuardianId, Nonce, Request, Serial, Terms, encode,
     limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, HttpReserve};
@@ -21,6 +21,7 @@ use super::{
     diary::Diary,
     direct::Direct,
     gateways::Gateways,
+    keysets::Keysets,
     memory::Memory,
     patience::{Miss, Patience},
     scores::{Scores, Ticket},
@@ -31,7 +32,7 @@ use crate::{
     bench::{
         Setup,
         limits::{LOST_ANSWER_DELAY, POLL_INTERVAL},
-        prepare::{self, Errand, Job, OutputsName, Prepared},
+        prepare::{self, Action, Job, OutputsName, Prepared},
     },
     history::Event,
 };
@@ -47,6 +48,7 @@ pub struct Members {
     pub diary: Diary,
     pub scores: Arc<Scores>,
     pub patience: Patience,
+    pub keysets: Keysets,
     pub memory: Memory,
 }
 
@@ -71,20 +73,20 @@ impl Members {
         self.scores.sending(&ticket);
         let visit = Visit { ticket: &ticket, member: job.member, entry: job.entry };
         let answered = |()| Ending::ANSWERED;
-        let ending = match job.errand {
-            Errand::Spend(prepared) => self.spend(visit, &prepared).await,
-            Errand::SpendAndCollect(prepared) => {
+        let ending = match job.action {
+            Action::Spend(prepared) => self.spend(visit, &prepared).await,
+            Action::SpendAndCollect(prepared) => {
                 self.spend_and_collect(visit, &prepared).await.map(answered)
             }
-            Errand::Deposit { terms, outputs } => self.deposit(visit, terms, outputs).await,
-            Errand::Check { hot, never_spent } => {
+            Action::Deposit { terms, outputs } => self.deposit(visit, terms, outputs).await,
+            Action::Check { hot, never_spent } => {
                 self.check(visit, hot, never_spent).await.map(answered)
             }
-            Errand::Replay { request, after } => {
+            Action::Replay { request, after } => {
                 self.replay(visit, &request, after).await.map(answered)
             }
-            Errand::Race(contenders) => self.race(visit, &contenders).await.map(answered),
-            Errand::Invalid(bytes) => self.offer_invalid(visit, bytes).await.map(answered),
+            Action::Race(contenders) => self.race(visit, &contenders).await.map(answered),
+            Action::Invalid(bytes) => self.offer_invalid(visit, bytes).await.map(answered),
         };
         if let Err(miss) = &ending {
             self.scores.miss(format_args!("{} number {}", job.kind, job.number), miss);
@@ -94,14 +96,14 @@ impl Members {
 
     /// Has a sound request accepted.
     pub async fn spend(&self, visit: Visit<'_>, prepared: &Prepared) -> Result<Ending, Miss> {
-        let answer = self.submit(visit, &prepared.request).await?;
-        expect(self.judge(prepared, answer).await?, Fate::Accepted)?;
+        let (prepared, answer) = self.submit_current(visit, prepared).await?;
+        expect(self.judge(&prepared, answer).await?, Fate::Accepted)?;
         let Request { inputs, terms, .. } = &*prepared.request;
         Ok(Ending::Answered { notes_in: inputs.notes().len(), notes_out: terms.outputs.len() })
     }
 
     async fn spend_and_collect(&self, visit: Visit<'_>, prepared: &Prepared) -> Result<(), Miss> {
-        self.submit(visit, &prepared.request).await?;
+        let prepared = &self.submit_current(visit, prepared).await?.0;
         sleep(LOST_ANSWER_DELAY).await;
         // Another gateway, if there is one, which cannot have kept anything.
         let gateways = self.gateways.of(visit.member + 1);
@@ -118,7 +120,8 @@ impl Members {
         outputs: OutputsName,
     ) -> Result<Ending, Miss> {
         let (seed, federation) = (self.setup.seed, &*self.federation);
-        let (owner, claim) = (prepare::member_key(seed, visit.member), seed.key("claim", outputs));
+        let (owner, claim) =
+            (prepare::member_key(seed, visit.member), prepare::claim_key(seed, outputs));
         let amount = terms.issued().expect("a pattern is worth little");
         let transfers = prepare::deposit(federation, &owner, amount, claim.public());
         let pay = async |reserve: &HttpReserve| {
@@ -183,11 +186,19 @@ impl Members {
         let contend = async |(prepared, entry): (&Prepared, _)| {
             let delay = within.mul_f64(rand::rng().random());
             sleep(delay).await;
-            let request = &prepared.request;
-            self.diary.note(Event::Sent { bytes: encode(request), suspect: false });
-            let submit = |at| Quorum::submit_via(at, request.clone(), Route::Exactly(entry));
-            let answer = self.patience.insist(visit.ticket, &[&self.direct.quorum], submit).await;
-            self.judge(prepared, self.record(request, answer)?).await
+            let mut prepared = self.keysets.renew(prepared).unwrap_or_else(|| prepared.clone());
+            loop {
+                let request = prepared.request.clone();
+                self.diary.note(Event::Sent { bytes: encode(&request), suspect: false });
+                let submit = |at| Quorum::submit_via(at, request.clone(), Route::Exactly(entry));
+                let answer =
+                    self.patience.insist(visit.ticket, &[&self.direct.quorum], submit).await;
+                let answer = self.record(&request, answer)?;
+                match self.anew(&prepared, &answer) {
+                    Some(renewed) => prepared = renewed,
+                    None => return self.judge(&prepared, answer).await,
+                }
+            }
         };
         let mut winners = 0;
         for fate in join_all(contenders.iter().zip(entries).map(contend)).await {
@@ -202,9 +213,33 @@ impl Members {
             Err(miss) => Err(miss),
             Ok(answer) => {
                 self.diary.answer(&answer);
-                Err(Miss::Wrong("it was given an outcome".into()))
+                require(is_retired(&answer), "it was given an outcome")
             }
         }
+    }
+
+    /// Submits `prepared` in the active keyset, and anew if that is retired before it is accepted.
+    async fn submit_current(
+        &self,
+        visit: Visit<'_>,
+        prepared: &Prepared,
+    ) -> Result<(Prepared, Answer), Miss> {
+        let mut prepared = self.keysets.renew(prepared).unwrap_or_else(|| prepared.clone());
+        loop {
+            let answer = self.submit(visit, &prepared.request).await?;
+            match self.anew(&prepared, &answer) {
+                Some(renewed) => prepared = renewed,
+                None => return Ok((prepared, answer)),
+            }
+        }
+    }
+
+    /// `prepared` in a later keyset, if it was refused in one that a rotation has left behind.
+    fn anew(&self, prepared: &Prepared, answer: &Answer) -> Option<Prepared> {
+        if is_retired(answer) && self.keysets.renew(prepared).is_none() {
+            self.keysets.move_on(prepared.outputs);
+        }
+        matches!(answer, Answer::Refused(_)).then(|| self.keysets.renew(prepared)).flatten()
     }
 
     async fn submit(&self, visit: Visit<'_>, request: &Request) -> Result<Answer, Miss> {
@@ -245,6 +280,10 @@ impl Members {
             }
         }
     }
+}
+
+fn is_retired(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(it) if it.fact.conflict == Conflict::KeysetRetired)
 }
 
 fn expect(fate: Fate, expected: Fate) -> Result<(), Miss> {

@@ -6,6 +6,7 @@ mod closing;
 mod diary;
 mod direct;
 mod gateways;
+mod keysets;
 mod members;
 mod memory;
 mod patience;
@@ -27,8 +28,8 @@ use tokio::{
 };
 
 use self::{
-    cheats::FloodRedemptions, diary::Diary, direct::Direct, gateways::Gateways, members::Members,
-    patience::Patience, scores::Scores, verifier::Verifier,
+    cheats::FloodRedemptions, diary::Diary, direct::Direct, gateways::Gateways, keysets::Keysets,
+    members::Members, patience::Patience, scores::Scores, verifier::Verifier,
 };
 pub use self::{
     tally::{Arrival, Count, Ending, Tally},
@@ -73,7 +74,7 @@ pub struct Generator<'a> {
 impl<'a> Generator<'a> {
     pub fn new(around: &'a Surroundings<'a>, number: u8) -> Result<Self> {
         let Surroundings { setup, machine, folder, federation, outstanding, .. } = around;
-        let books = prepare::books(federation, setup.workload.preloaded_spent, *outstanding);
+        let books = prepare::books(setup, federation, setup.workload.preloaded_spent, *outstanding);
         let opening = Opening {
             part: number.into(),
             parts: setup.generators.into(),
@@ -115,6 +116,7 @@ impl<'a> Generator<'a> {
             federation: federation.clone(),
             reserve: HttpReserve::new(federation, None),
             patience: Patience::new(around, clock, scores.clone()),
+            keysets: Keysets::new(setup.seed, federation.clone()),
             memory: Default::default(),
             gateways,
             direct,
@@ -125,6 +127,9 @@ impl<'a> Generator<'a> {
         let places = Arc::new(Semaphore::new(JOBS_OPEN_MAX));
 
         let shown = runtime.spawn(show_progress(scores.clone(), clock, setup.workload.seconds()));
+        let following = members.clone();
+        let rotated =
+            runtime.spawn(async move { following.keysets.follow(&following.setup, clock).await });
         let (metered, stretches) = (members.clone(), setup.workload.measured());
         let bytes = runtime.spawn(async move { metered.gateways.measure(clock, stretches).await });
         for job in jobs {
@@ -155,6 +160,11 @@ impl<'a> Generator<'a> {
             say("healing, and settling what is open");
             members.patience.heal();
             _ = places.acquire_many(JOBS_OPEN_MAX as u32).await;
+            if !matches!(rotated.await, Ok(true)) {
+                scores.update(|results| {
+                    results.failures.push("a rotation is not in force by the end".into())
+                });
+            }
             members.spend_sample(&around.outputs).await;
             if let Err(error) = members.close_books(watch, clock, &flood).await {
                 scores.update(|results| results.failures.push(format!("{error:#}")));

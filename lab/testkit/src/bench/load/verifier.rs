@@ -79,9 +79,10 @@ impl Shared {
 
     fn judge(&self, batch: Vec<Case>) {
         let mut verdicts: Vec<_> = batch.iter().map(|case| self.has_receipt(case)).collect();
-        let keyset = self.federation.active_keyset();
         let mut rows = Vec::new();
         for (owner, Case { prepared, issued, .. }) in batch.iter().enumerate() {
+            let keyset =
+                self.federation.keyset(prepared.request.terms.keyset).expect("we chose it");
             let outputs = prepared.request.terms.outputs.iter().zip(&issued.signatures);
             rows.extend(outputs.map(|(output, signature)| {
                 (owner, keyset.mint_key(output.denomination), &output.blinded, signature)
@@ -130,7 +131,7 @@ mod tests {
     use super::*;
     use crate::bench::{
         Seed, Setup,
-        prepare::{Errand, Outputs, Plan, Workshop},
+        prepare::{Action, Outputs, Plan, Workshop},
         workload::tests::minimal,
     };
 
@@ -159,10 +160,11 @@ mod tests {
         let setup = Setup { workload: minimal("").unwrap(), seed: Seed(1), generators: 1 };
         let dealt = Dealt::new(4, &mut setup.seed.rng("", ()), |_| ()).unwrap();
         let outputs = Outputs::new(setup.seed);
-        let workshop = Workshop { plan: Plan::new(&setup, 0), dealt: &dealt, outputs: &outputs };
+        let workshop =
+            Workshop { plan: Plan::new(&setup, 0), dealt: &dealt, retired: &[], outputs: &outputs };
         let verifier = Verifier::new(dealt.federation.clone().into()).unwrap();
-        let request = |number| match workshop.job(number, 0.0).errand {
-            Errand::Spend(prepared) => prepared,
+        let request = |number| match workshop.job(number, 0.0).action {
+            Action::Spend(prepared) => prepared,
             _ => panic!("the mix has only reissues"),
         };
         let of_another = issue(&dealt, &request(99)).receipt;

@@ -18,12 +18,12 @@ pub struct Job {
     pub member: u64,
     /// The guardian that is handed it first.
     pub entry: GuardianId,
-    pub errand: Errand,
+    pub action: Action,
 }
 
 /// What a member does.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub enum Errand {
+pub enum Action {
     /// Has a sound request accepted: a reissue, a retry or a redemption.
     Spend(Prepared),
     /// The same, and later asks for the signatures again.

@@ -14,10 +14,11 @@ pub mod redemptions;
 pub mod tape;
 mod workshop;
 
-pub use job::{Errand, Job, Prepared};
+pub use arrivals::arrivals;
+pub use job::{Action, Job, Prepared};
 pub use known::Known;
 pub use opening::{backing, books, deposit, initialize_guardians};
 pub use outputs::{Outputs, OutputsName};
 pub use plan::{Plan, outstanding};
 pub use preload::serials as preloaded_serials;
-pub use workshop::{Workshop, member_key, tag_key};
+pub use workshop::{Workshop, claim_key, member_key, note_key, tag_key};

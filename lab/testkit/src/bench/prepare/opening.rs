@@ -11,7 +11,7 @@ use harbormint_protocol::{Amount, Dealt, Federation, GuardianId, Nonce};
 use harbormint_reserve::{SignedTransfer, Transfer};
 use harbormint_store::{Manifest, PARTITION};
 
-use super::preload;
+use super::{plan::retired_worth, preload};
 use crate::{
     bench::{
         Seed, Setup,
@@ -56,7 +56,7 @@ pub fn initialize_guardians(
         // As if each epoch had sealed one segment.
         let epoch = segments.len() as u64 + 1;
         let (books, manifest) =
-            (books(federation, notes, outstanding), Manifest { segments, tail: None });
+            (books(setup, federation, notes, outstanding), Manifest { segments, tail: None });
         let checkpoint = Checkpoint::opening(federation, epoch, books, manifest);
         initialize_from(&data, federation, &checkpoint.certify(federation, &identities))?;
     }
@@ -64,9 +64,14 @@ pub fn initialize_guardians(
 }
 
 /// The books after the first `spent` of the preloaded notes.
-pub fn books(federation: &Federation, spent: u64, outstanding: Amount) -> Books {
+pub fn books(setup: &Setup, federation: &Federation, spent: u64, outstanding: Amount) -> Books {
     let keyset = federation.active_keyset().id();
-    Books::opening(federation.id(), preload::position(spent), keyset, outstanding)
+    let earlier = federation.keysets().take(setup.workload.preloaded_keysets - 1).enumerate();
+    let retired =
+        Vec::from_iter(earlier.map(|(number, it)| (it.id(), retired_worth(setup, number))));
+    let active = Amount(outstanding.0 - retired.iter().map(|(_, worth)| worth.0).sum::<u64>());
+    let books = Books::opening(federation.id(), preload::position(spent), keyset, active);
+    retired.into_iter().fold(books, |books, (keyset, worth)| books.with_retired(keyset, worth))
 }
 
 /// The transfers that bring `amount` into the mint's account. Nobody ever claims it.

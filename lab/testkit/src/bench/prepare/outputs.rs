@@ -10,6 +10,7 @@ use harbormint_crypto::bls::{BlindedMessage, Blinding};
 use harbormint_protocol::{Denomination, Output, OutputSecret};
 use rayon::prelude::*;
 
+use super::plan::Origin;
 use crate::bench::seed::Seed;
 
 /// Makes any blinded message of a run from its name.
@@ -27,6 +28,13 @@ pub struct OutputsName {
     pub number: u64,
     pub contender: u8,
     pub is_real: bool,
+}
+
+impl OutputsName {
+    /// That of a request which is the first to spend its notes.
+    pub fn origin(self) -> Origin {
+        Origin::Run { generator: self.generator, number: self.number }
+    }
 }
 
 impl Outputs {

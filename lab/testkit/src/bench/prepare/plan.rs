@@ -57,13 +57,23 @@ pub enum Origin {
 
 /// What all the valid, unspent notes of the generators and the cheats are worth.
 pub fn outstanding(setup: &Setup) -> Amount {
+    Amount(members_worth(setup, |_| true) + redemptions::worth(&setup.workload))
+}
+
+/// The part of that which is in the retired keyset with this number.
+pub fn retired_worth(setup: &Setup, keyset: usize) -> Amount {
+    Amount(members_worth(setup, |it| it == Some(keyset)))
+}
+
+fn members_worth(setup: &Setup, counts: impl Fn(Option<usize>) -> bool + Sync) -> u64 {
     let of_generator = |generator| {
         let plan = Plan::new(setup, generator);
-        let numbers = 0..plan.arrivals().count() as u64;
-        numbers.into_par_iter().map(|number| plan.unspent_worth(number)).sum::<u64>()
+        let drafts =
+            (0..plan.arrivals().count() as u64).into_par_iter().map(|number| plan.draft(number));
+        let drafts = drafts.filter(|draft| counts(plan.retired_keyset(draft.origin)));
+        drafts.map(|draft| plan.unspent_worth(draft)).sum::<u64>()
     };
-    let members: u64 = (0..setup.generators).into_par_iter().map(of_generator).sum();
-    Amount(members + redemptions::worth(&setup.workload))
+    (0..setup.generators).into_par_iter().map(of_generator).sum()
 }
 
 /// How many of the preloaded notes are real.
@@ -119,6 +129,14 @@ impl<'a> Plan<'a> {
         Origin::Run { generator: self.generator, number }
     }
 
+    /// The number of the retired keyset that the notes of `origin` are of, unless they are of the active one.
+    pub fn retired_keyset(&self, origin: Origin) -> Option<usize> {
+        let workload = Some(&self.setup.workload).filter(|it| it.old_notes > 0.0)?;
+        let rng = &mut self.setup.seed.rng("age", origin);
+        rng.random_bool(workload.old_notes)
+            .then(|| rng.random_range(..workload.preloaded_keysets - 1))
+    }
+
     /// Whether this request's new notes are real, to be unblinded and spent after the run.
     pub fn is_sampled(&self, number: u64) -> bool {
         let requests = self.setup.workload.requests() as u64 / u64::from(self.setup.generators);
@@ -156,8 +174,7 @@ impl<'a> Plan<'a> {
     }
 
     /// What the valid notes are worth that appear first in this request.
-    fn unspent_worth(&self, number: u64) -> u64 {
-        let Draft { kind, pattern, .. } = self.draft(number);
+    fn unspent_worth(&self, Draft { kind, pattern, .. }: Draft) -> u64 {
         let (first, others) = pattern.inputs.split_at(1);
         let (first, others) = (worth(first), worth(others));
         match kind {

@@ -37,7 +37,7 @@ pub fn build(
     notes: u64,
     folder: &Path,
 ) -> Result<Vec<SegmentRef>> {
-    let keyset = federation.active_keyset().id();
+    let keysets = &Vec::from_iter(federation.keysets().map(|it| it.id()));
     let known = &Arc::new(Known::new(setup, federation));
     let progress = &Progress::new("preloading spent notes", notes);
     let config = runtime::Config::new().with_storage_directory(folder);
@@ -45,7 +45,8 @@ pub fn build(
         let files = &Files::open(context).await?;
         let build = |range: Range<u64>| async move {
             let (setup, known, count) = (setup.clone(), known.clone(), range.end - range.start);
-            let segment = files.build(move || entries(&setup, &known, keyset, range)).await;
+            let keysets = keysets.clone();
+            let segment = files.build(move || entries(&setup, &known, &keysets, range)).await;
             progress.advance(count);
             segment
         };
@@ -95,7 +96,7 @@ fn serial(setup: &Setup, sample: u64) -> Serial {
 fn entries(
     setup: &Setup,
     known: &Known,
-    keyset: KeysetId,
+    keysets: &[KeysetId],
     notes: Range<u64>,
 ) -> Vec<(LedgerKey, Vec<u8>)> {
     let rng = &mut setup.seed.rng("segment", notes.start);
@@ -115,7 +116,7 @@ fn entries(
         let record = Record {
             acceptance: Acceptance { id: RequestId(rng.random()), position, payout: None },
             inputs_digest: Digest(rng.random()),
-            keyset,
+            keyset: keysets[position.0 as usize % keysets.len()],
             denominations: Denomination::all().take(OUTPUTS_PER_RECORD).collect(),
         };
         let (key, record) = known.record_at(position).unwrap_or((rng.random(), record));

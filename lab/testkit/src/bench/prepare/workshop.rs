@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use harbormint_crypto::ed25519::SigningKey;
+use harbormint_crypto::{bls::SecretKey, ed25519::SigningKey};
 use harbormint_protocol::{
-    Account, Amount, Dealt, Denomination, OwnedNote, Payout, Request, Serial, Tag, Terms, encode,
+    Account, Amount, Dealt, Denomination, KeysetId, Note, OwnedNote, Payout, Request, Serial, Tag,
+    Terms, encode,
 };
 use rand::{Rng, RngExt};
 
 use super::{
-    Errand, Job, Outputs, OutputsName, Prepared,
+    Action, Job, Outputs, OutputsName, Prepared,
     pattern::{Pattern, worth},
     plan::{Draft, Origin, Plan},
 };
@@ -19,6 +20,8 @@ use crate::bench::{seed::Seed, workload::Kind};
 pub struct Workshop<'a> {
     pub plan: Plan<'a>,
     pub dealt: &'a Dealt,
+    /// The earlier keysets, with their whole keys.
+    pub retired: &'a [(KeysetId, Vec<SecretKey>)],
     pub outputs: &'a Outputs,
 }
 
@@ -30,6 +33,16 @@ pub fn member_key(seed: Seed, member: u64) -> SigningKey {
 /// The key behind a request's recovery tag.
 pub fn tag_key(seed: Seed, name: OutputsName) -> SigningKey {
     seed.key("tag", name)
+}
+
+/// The key that claims a deposit.
+pub fn claim_key(seed: Seed, name: OutputsName) -> SigningKey {
+    seed.key("claim", name)
+}
+
+/// The key of one of the notes that a request hands in.
+pub fn note_key(seed: Seed, origin: Origin, name: OutputsName, index: usize) -> SigningKey {
+    if index == 0 { first_note_key(seed, origin) } else { seed.key("note", (name, index)) }
 }
 
 /// The key of a request's first note: the one that replays and races spend again.
@@ -48,10 +61,10 @@ impl Workshop<'_> {
     pub fn job(&self, number: u64, at_s: f64) -> Job {
         let draft = self.plan.draft(number);
         let Draft { kind, member, entry, .. } = draft;
-        Job { number, at_s, kind, member, entry, errand: self.errand(number, draft) }
+        Job { number, at_s, kind, member, entry, action: self.action(number, draft) }
     }
 
-    fn errand(&self, number: u64, draft: Draft) -> Errand {
+    fn action(&self, number: u64, draft: Draft) -> Action {
         let Draft { kind, member, origin, pattern, .. } = draft;
         let seed = self.seed();
         let earlier = match origin {
@@ -70,46 +83,49 @@ impl Workshop<'_> {
         let rng = &mut seed.rng("flaw", own);
 
         match kind {
-            Kind::Reissue => Errand::Spend(self.sign(unsigned(own))),
-            Kind::LostAnswer => Errand::SpendAndCollect(self.sign(unsigned(own))),
+            Kind::Reissue => Action::Spend(self.sign(unsigned(own))),
+            Kind::LostAnswer => Action::SpendAndCollect(self.sign(unsigned(own))),
             Kind::Retry => {
                 let original = earlier.expect("only requests of the run are retried");
-                Errand::Spend(self.sign(unsigned(name(original, 0))))
+                Action::Spend(self.sign(unsigned(name(original, 0))))
             }
             Kind::Redeem => {
                 let mut request = unsigned(own);
                 let amount = Amount(worth(&pattern.inputs));
                 request.terms.outputs.clear();
                 request.terms.payout = Some(Payout { account: account(), amount });
-                Errand::Spend(self.sign(request))
+                Action::Spend(self.sign(request))
             }
             Kind::Deposit => {
-                Errand::Deposit { terms: self.terms(own, &pattern.outputs), outputs: own }
+                Action::Deposit { terms: self.terms(own, &pattern.outputs), outputs: own }
             }
-            Kind::Check => Errand::Check {
+            Kind::Check => Action::Check {
                 hot: Serial::of(&first_note_key(seed, origin)),
                 never_spent: Serial::of(&seed.key("never spent", own)),
             },
-            Kind::Replay => Errand::Replay { request: self.sign(unsigned(own)), after: earlier },
+            Kind::Replay => Action::Replay { request: self.sign(unsigned(own)), after: earlier },
             Kind::Race => {
                 let contenders = 0..self.plan.setup.workload.race.contenders;
-                Errand::Race(contenders.map(|c| self.sign(unsigned(name(number, c)))).collect())
+                Action::Race(contenders.map(|c| self.sign(unsigned(name(number, c)))).collect())
             }
-            Kind::Forged => Errand::Invalid(self.bytes(self.forge(unsigned(own), rng))),
+            Kind::Forged => Action::Invalid(self.bytes(self.forge(unsigned(own), rng))),
             Kind::Unbalanced => {
-                Errand::Invalid(self.bytes(unbalance(unsigned(own), account(), rng)))
+                Action::Invalid(self.bytes(unbalance(unsigned(own), account(), rng)))
             }
-            Kind::Malformed => Errand::Invalid(mangle(self.bytes(unsigned(own)), rng)),
+            Kind::Malformed => Action::Invalid(mangle(self.bytes(unsigned(own)), rng)),
         }
     }
 
     fn unsigned(&self, name: OutputsName, origin: Origin, pattern: &Pattern) -> Unsigned {
+        let (keyset, mint_keys) = match self.plan.retired_keyset(origin) {
+            Some(number) => (self.retired[number].0, &self.retired[number].1),
+            None => (self.dealt.federation.active_keyset().id(), &self.dealt.mint_keys),
+        };
         let note = |(index, denomination): (usize, &Denomination)| {
-            let key = match index {
-                0 => first_note_key(self.seed(), origin),
-                _ => self.seed().key("note", (name, index)),
-            };
-            self.dealt.mint(*denomination, key)
+            let key = note_key(self.seed(), origin, name, index);
+            let (denomination, serial) = (*denomination, Serial::of(&key));
+            let signature = mint_keys[usize::from(denomination.exponent())].sign_message(&serial.0);
+            OwnedNote { note: Note { keyset, denomination, serial, signature }, key }
         };
         let notes = pattern.inputs.iter().enumerate().map(note).collect();
         Unsigned { notes, terms: self.terms(name, &pattern.outputs), name }
@@ -209,18 +225,22 @@ mod tests {
         let (mut notes, mut flaws) = (BTreeMap::new(), BTreeSet::new());
         let mut hidden = 0;
         for generator in 0..2 {
-            let workshop =
-                Workshop { plan: Plan::new(&setup, generator), dealt: &dealt, outputs: &outputs };
+            let workshop = Workshop {
+                plan: Plan::new(&setup, generator),
+                dealt: &dealt,
+                retired: &[],
+                outputs: &outputs,
+            };
             for number in 0..workshop.plan.arrivals().count() as u64 {
-                let Job { kind, errand, .. } = workshop.job(number, 0.0);
+                let Job { kind, action, .. } = workshop.job(number, 0.0);
                 let inputs = workshop.plan.draft(number).pattern.inputs;
-                let requests = match errand {
-                    Errand::Spend(request)
-                    | Errand::SpendAndCollect(request)
-                    | Errand::Replay { request, .. } => vec![request],
-                    Errand::Race(contenders) => contenders,
-                    Errand::Deposit { .. } | Errand::Check { .. } => Vec::new(),
-                    Errand::Invalid(bytes) => {
+                let requests = match action {
+                    Action::Spend(request)
+                    | Action::SpendAndCollect(request)
+                    | Action::Replay { request, .. } => vec![request],
+                    Action::Race(contenders) => contenders,
+                    Action::Deposit { .. } | Action::Check { .. } => Vec::new(),
+                    Action::Invalid(bytes) => {
                         let request = Request::decode(&bytes).map(Arc::new);
                         let flaw = request.map_or_else(Some, &mut verdict).unwrap();
                         flaws.insert((kind, flaw.code()));

@@ -128,7 +128,8 @@ impl Servers<'_> {
                 let exposure = Default::default();
                 self.links.begin(number, Trouble::Lossy { guardians, percent, exposure });
             }
-            FaultKind::FloodReads | FaultKind::FloodCollects => {}
+            FaultKind::RotateKeys if self.joined_s <= fault.at_s => self.order_rotation()?,
+            FaultKind::RotateKeys | FaultKind::FloodReads | FaultKind::FloodCollects => {}
             FaultKind::KillWorker | FaultKind::PauseWorker => {}
             FaultKind::Pause | FaultKind::ClockStep | FaultKind::Cheat(_) => {}
         }

@@ -3,7 +3,9 @@
 mod clocks;
 mod faults;
 mod floods;
+mod listing;
 mod meter;
+mod operators;
 mod processes;
 mod rot;
 mod workers;
@@ -120,6 +122,13 @@ impl<'a> Servers<'a> {
             }
             if machine.is_first_release {
                 first_release::drop_new_flags(&mut servers.processes.local, node);
+            } else if machine.lists_gateways {
+                listing::list(
+                    &mut servers.processes.local,
+                    node,
+                    setup.seed,
+                    hosts.gateways.len(),
+                )?;
             }
             if node != Node::Reserve {
                 servers

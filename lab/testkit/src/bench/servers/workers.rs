@@ -15,9 +15,18 @@ impl Servers<'_> {
         host: &str,
         is_proxied: bool,
     ) {
-        let ports = if is_proxied { &self.spare_ports } else { self.processes.local.ports() };
-        let address = format!("{host}:{}", ports.guardian(guardian)[1].port());
+        let address = self.address_for_workers(guardian, host, is_proxied);
         self.processes.local.command_line(worker).extend(["--address".into(), address.into()]);
+    }
+
+    pub fn address_for_workers(
+        &self,
+        guardian: GuardianId,
+        host: &str,
+        is_proxied: bool,
+    ) -> String {
+        let ports = if is_proxied { &self.spare_ports } else { self.processes.local.ports() };
+        format!("{host}:{}", ports.guardian(guardian)[1].port())
     }
 
     /// Whether each guardian that runs here has all its workers.

@@ -20,6 +20,7 @@ pub struct Fault {
     pub at_s: f64,
     #[serde(default = "whole_run")]
     pub for_s: f64,
+    #[serde(default = "nobody")]
     pub guardians: Victims,
     pub kind: FaultKind,
     #[serde(default = "every_request")]
@@ -65,6 +66,7 @@ pub enum FaultKind {
     Behind,
     FloodReads,
     FloodCollects,
+    RotateKeys,
     #[serde(untagged)]
     Cheat(Attack),
 }
@@ -118,6 +120,10 @@ impl Fault {
         if let Victims::Listed(listed) = &self.guardians {
             workload.check_guardians(listed)?;
         }
+        ensure!(
+            self.guardians != nobody() || self.kind == FaultKind::RotateKeys,
+            "it needs `guardians`"
+        );
         check_loss(self.loss_percent)?;
         ensure!(
             self.loss_percent.is_some() == (self.kind == FaultKind::Lossy),
@@ -195,6 +201,10 @@ impl fmt::Display for FaultKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(f)
     }
+}
+
+fn nobody() -> Victims {
+    Victims::Listed(Vec::new())
 }
 
 fn whole_run() -> f64 {

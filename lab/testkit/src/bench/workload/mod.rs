@@ -23,7 +23,7 @@ pub use mix::Kind;
 pub use network::Network;
 pub use workers::Workers;
 
-use super::limits::{FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
+use super::limits::{FLOOD_PRELOADED_MIN, PRELOADED_KEYSETS_MAX, RATE_MAX, RUN_SECONDS_MAX};
 
 /// A workload. One that came from [`Workload::read`] or from `parse` has been checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,10 @@ pub struct Workload {
     pub members: u64,
     #[serde(default)]
     pub preloaded_spent: u64,
+    #[serde(default = "default_keysets")]
+    pub preloaded_keysets: usize,
+    #[serde(default)]
+    pub old_notes: f64,
     pub guardian_memory_mb: Option<u64>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
@@ -181,6 +185,11 @@ impl Workload {
         behind.filter(|fault| fault.may_hit(guardian)).filter_map(|fault| fault.missed).max()
     }
 
+    /// How often the keys are rotated.
+    pub(crate) fn rotations(&self) -> usize {
+        self.faults.iter().filter(|fault| fault.kind == FaultKind::RotateKeys).count()
+    }
+
     /// Whether any fault needs strangers.
     pub(crate) fn has_strangers(&self) -> bool {
         self.faults.iter().any(|fault| fault.kind.is_by_strangers())
@@ -205,6 +214,15 @@ impl Workload {
             "`guardians` must be {GUARDIANS_MIN} to {GUARDIANS_MAX}"
         );
         ensure!(self.members > 0, "`members` must be at least 1");
+        ensure!(
+            (1..=PRELOADED_KEYSETS_MAX).contains(&self.preloaded_keysets),
+            "`preloaded_keysets` must be 1 to {PRELOADED_KEYSETS_MAX}"
+        );
+        ensure!((0.0..=1.0).contains(&self.old_notes), "`old_notes` must be from 0 to 1");
+        ensure!(
+            self.old_notes == 0.0 || self.preloaded_keysets > 1,
+            "`old_notes` needs at least 2 `preloaded_keysets`"
+        );
         ensure!(self.race.contenders >= 2, "a race needs at least 2 `contenders`");
         for phase in &self.phases {
             check_numbers("[[phase]]", [phase.seconds, phase.rate, phase.end_rate.unwrap_or(0.0)])?;
@@ -287,6 +305,10 @@ fn check_numbers(table: &str, numbers: impl IntoIterator<Item = f64>) -> Result<
 fn check_weights(table: &str, weights: impl Iterator<Item = f64> + Clone) -> Result<()> {
     ensure!(weights.clone().sum::<f64>() > 0.0, "{table} needs a weight above 0");
     check_numbers(table, weights)
+}
+
+fn default_keysets() -> usize {
+    1
 }
 
 fn default_members() -> u64 {

@@ -38,6 +38,7 @@ pub fn sums(run: &Run, parts: u16, order: &Order, facts: &Facts) -> Sums {
         parts,
         accepted: order.accepted.len() as u64,
         redemptions: order.redemptions.len() as u64,
+        amendments: run.federation.amendments().0.len() as u64,
         change: change(&order.accepted),
         position: order.accepted.last().map_or(0, |(position, _)| *position),
         closings: honest_closings(run, facts),

@@ -11,6 +11,7 @@ mod fates;
 mod order;
 mod privacy;
 mod reads;
+mod retired;
 mod sample;
 mod sent;
 mod spends;
@@ -65,6 +66,7 @@ impl History {
         run.judge_evidence(&facts);
         let fates = fates::decide(&run, &mut facts);
         let spends = Spends::check(&run, &fates, &facts.spent_before);
+        retired::check(&run, &fates);
         let order = order::check(&run, &fates, &facts);
         reads::check(&run, &fates, &spends, &facts);
         books::check(&run, &fates, &spends, &order, &facts);

@@ -1,7 +1,7 @@
 //! Promise 3: one sequence of changes, which agrees with the clients' clocks.
 
 use borsh::BorshSerialize;
-use harbormint_protocol::{LedgerHead, RequestId, hash};
+use harbormint_protocol::{Digest, LedgerHead, RequestId, hash};
 use rayon::prelude::*;
 
 use super::{Facts, Fate, Moment, Promise, Run, accepted};
@@ -11,6 +11,8 @@ pub struct Order<'a> {
     pub accepted: Vec<(u64, &'a Fate)>,
     /// Those of them that have a payout.
     pub redemptions: Vec<(u64, RequestId)>,
+    /// The amendments, as far as the heads show where they are.
+    amendments: Vec<(u64, Digest)>,
 }
 
 /// The highest position seen by each moment.
@@ -19,13 +21,19 @@ pub struct Timeline(Vec<(Moment, u64)>);
 /// What takes a position. Clients never see a `Paid`, so those are the gaps between acceptances,
 /// and each settles the oldest redemption that is still unpaid.
 #[derive(BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Change {
-    Accepted(RequestId),
-    Paid(RequestId),
+    Accepted(RequestId) = 0,
+    Paid(RequestId) = 1,
+    Amended(Digest) = 3,
 }
 
+/// The search for their places grows with the power of this.
+const AMENDMENTS_BETWEEN_MARKS_MAX: usize = 4;
+
 pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
-    let order = Order::new(run, fates);
+    let mut order = Order::new(run, fates);
 
     let honest = facts.marks.iter().filter(|&&(guardian, at, _)| run.was_honest(guardian, at));
     let mut marks: Vec<_> = honest.map(|(.., mark)| *mark).chain([run.opening.mark]).collect();
@@ -37,6 +45,9 @@ pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
     marks.dedup_by_key(|mark| mark.position);
     marks.retain(|mark| mark.position >= run.opening.mark.position);
 
+    if run.is_whole {
+        order.place_amendments(run, &marks);
+    }
     let positions_chained =
         marks.par_windows(2).map(|pair| order.chain(run, pair[0], pair[1])).sum();
     let end = marks.last().map_or(0, |mark| mark.position.0);
@@ -74,9 +85,11 @@ impl<'a> Order<'a> {
         &self.redemptions[..self.redemptions.partition_point(|(at, _)| *at <= position)]
     }
 
-    /// How many of the run's positions up to `position` hold no request that the record knows.
+    /// How many of the run's positions up to `position` hold no request or amendment that the record knows.
     pub fn gaps_up_to(&self, run: &Run, position: u64) -> u64 {
-        position.saturating_sub(run.opening.mark.position.0 + self.up_to(position).len() as u64)
+        let known =
+            self.up_to(position).len() + self.amendments.partition_point(|(at, _)| *at <= position);
+        position.saturating_sub(run.opening.mark.position.0 + known as u64)
     }
 
     fn new(run: &Run, fates: &'a [Fate]) -> Self {
@@ -91,7 +104,36 @@ impl<'a> Order<'a> {
         }
         let redemptions = accepted.par_iter().filter(|(_, fate)| fate.sent.payout.is_some());
         let redemptions = redemptions.map(|(position, fate)| (*position, fate.sent.id)).collect();
-        Self { accepted, redemptions }
+        Self { accepted, redemptions, amendments: Vec::new() }
+    }
+
+    /// A link does not say which position it took. Only one of the gaps leads to the next head.
+    fn place_amendments(&mut self, run: &Run, marks: &[LedgerHead]) {
+        let ids = Vec::from_iter(run.federation.amendments().0.iter().map(|it| it.amendment.id()));
+        for pair in marks.windows(2) {
+            let unplaced = &ids[self.amendments.len()..];
+            let mut counts = 0..=unplaced.len().min(AMENDMENTS_BETWEEN_MARKS_MAX);
+            if unplaced.is_empty()
+                || !counts.any(|count| self.place(run, &unplaced[..count], pair[0], pair[1]))
+            {
+                return;
+            }
+        }
+    }
+
+    fn place(&mut self, run: &Run, ids: &[Digest], from: LedgerHead, to: LedgerHead) -> bool {
+        let Some((id, later)) = ids.split_first() else { return self.follows(run, from, to) };
+        let start = self.amendments.last().map_or(0, |(at, _)| *at).max(from.position.0);
+        for position in start + 1..=to.position.0 {
+            if self.up_to(position).last().is_none_or(|(at, _)| *at != position) {
+                self.amendments.push((position, *id));
+                if self.place(run, later, from, to) {
+                    return true;
+                }
+                self.amendments.pop();
+            }
+        }
+        false
     }
 
     /// Each gap needs an earlier redemption of its own, or it hides a request that nobody sent.
@@ -114,19 +156,27 @@ impl<'a> Order<'a> {
         if !run.is_whole && known.len() as u64 != end - start {
             return 0;
         }
-        let settled = self.gaps_up_to(run, start) as usize;
-        let mut unpaid = self.redemptions.iter().skip(settled);
-        let mut known = known.iter().peekable();
-        let change = |position| match known.next_if(|(at, _)| *at == position) {
-            Some((_, fate)) => Some(Change::Accepted(fate.sent.id)),
-            None => Some(Change::Paid(unpaid.next().filter(|(at, _)| *at < position)?.1)),
-        };
-        let changes: Option<Vec<_>> = (start + 1..=end).map(change).collect();
-        if changes.is_some_and(|changes| leads(from, &changes, to)) {
+        if self.follows(run, from, to) {
             return end - start;
         }
         run.broken(Promise::OneOrder, format!("the head at {end} does not follow from {start}"));
         0
+    }
+
+    fn follows(&self, run: &Run, from: LedgerHead, to: LedgerHead) -> bool {
+        let (start, end) = (from.position.0, to.position.0);
+        let mut unpaid = self.redemptions.iter().skip(self.gaps_up_to(run, start) as usize);
+        let mut known = self.up_to(end)[self.up_to(start).len()..].iter().peekable();
+        let change = |position| {
+            let amendment = self.amendments.iter().find(|(at, _)| *at == position);
+            Some(match (known.next_if(|(at, _)| *at == position), amendment) {
+                (Some((_, fate)), _) => Change::Accepted(fate.sent.id),
+                (None, Some((_, id))) => Change::Amended(*id),
+                (None, None) => Change::Paid(unpaid.next().filter(|(at, _)| *at < position)?.1),
+            })
+        };
+        let changes: Option<Vec<_>> = (start + 1..=end).map(change).collect();
+        changes.is_some_and(|changes| leads(from, &changes, to))
     }
 }
 

@@ -23,6 +23,7 @@ pub struct Sent {
     pub notes: Box<[Spend]>,
     pub deposit: Option<Box<Deposit>>,
     pub payout: Option<Box<Payout>>,
+    pub keyset: KeysetId,
     pub outputs: usize,
     /// What the outputs are worth.
     pub issued: u128,
@@ -97,6 +98,7 @@ impl Sent {
                 | Inputs::WithMemo(..) => None,
             },
             payout: terms.payout.map(Box::new),
+            keyset: terms.keyset,
             outputs: denominations.len(),
             issued: denominations.iter().map(|&d| value(d)).sum(),
             record: record_key(inputs_digest, terms.keyset, &denominations),
@@ -129,7 +131,7 @@ impl Sent {
         let mut keysets =
             request.inputs.notes().iter().map(|note| note.keyset).chain([request.terms.keyset]);
         let handed_in = self.spent() + self.deposited();
-        let note_fee = u128::from(federation.charter().note_fee.0.0);
+        let note_fee = federation.keyset(self.keyset).map_or(0, |it| u128::from(it.note_fee().0.0));
         let fee = note_fee * (self.outputs + usize::from(self.deposit.is_some())) as u128;
         let needed = self.issued + self.redeemed() + fee;
         let signers = 1 + self.notes.len() + usize::from(self.deposit.is_some());

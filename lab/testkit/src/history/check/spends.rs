@@ -50,6 +50,7 @@ impl<'a> Spends<'a> {
                     inputs(&fate.sent).filter_map(|i| self.spender(i)).any(is_winner)
                 }
                 Conflict::TagUsed => find(&self.tags, fate.sent.tag).is_some_and(is_winner),
+                Conflict::KeysetRetired => continue,
                 // Only an overdraft closes a keyset, and with at most f cheats there is none.
                 Conflict::KeysetClosed | Conflict::Overdraft => {
                     let what = format!("{id} met a closed keyset ({conflict:?})");

@@ -13,7 +13,10 @@ use constants::P;
 use product::{Limbs, ROUNDER, carry, nearest, product};
 
 use super::{Field, Lanes, Words, limb, pack};
-use crate::fma::{self, splat, transpose, unroll};
+use crate::{
+    fma::{self, splat, transpose, unroll},
+    instructions::requires,
+};
 
 /// Four elements. All limbs are [carried](carry). A tight one is within 2p of zero.
 #[derive(Clone, Copy)]
@@ -23,25 +26,13 @@ pub struct Avx2Field(Limbs);
 #[derive(Clone, Copy)]
 pub struct Single([__m256d; 2]);
 
+requires!(Avx2Field, fma);
+
 impl Field for Avx2Field {
     const LANES: usize = 4;
     const SHIFT: u32 = 392;
     const CHAIN_POINTS_MIN: usize = 80;
     type Single = Single;
-
-    fn is_supported() -> bool {
-        fma::is_supported()
-    }
-
-    #[inline(always)]
-    fn with_instructions<T>(&self, work: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx2,fma")]
-        fn run<T>(work: impl FnOnce() -> T) -> T {
-            work()
-        }
-        // SAFETY: `self` exists.
-        unsafe { run(work) }
-    }
 
     #[inline(always)]
     unsafe fn from_words(words: &Words) -> Self {
@@ -113,9 +104,9 @@ impl Field for Avx2Field {
     }
 
     #[inline(always)]
-    fn mul_add_eighth(&self, other: &Self, term: &Self) -> Self {
+    fn eighth_add_mul(&mut self, a: &Self, b: &Self) {
         // SAFETY: `self` exists.
-        Self(unsafe { carry(product::<false, true>(&self.0, &other.0, &term.0)) })
+        self.0 = unsafe { carry(product::<false, true>(&a.0, &b.0, &self.0)) };
     }
 
     #[inline(always)]
@@ -151,12 +142,8 @@ impl Field for Avx2Field {
         let mut limbs = self.0;
         // SAFETY: `self` exists.
         unsafe {
-            let signs = _mm256_sllv_epi64(
-                _mm256_set1_epi64x(lanes.into()),
-                _mm256_setr_epi64x(63, 62, 61, 60),
-            );
             // A compiler that knew this for a mask might put it on the loads.
-            let mask = black_box(_mm256_castsi256_pd(signs));
+            let mask = black_box(fma::signs(lanes));
             unroll!(I => limbs[I] = _mm256_blendv_pd(limbs[I], other.0[I], mask));
         }
         Self(limbs)

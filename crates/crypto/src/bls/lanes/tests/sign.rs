@@ -59,7 +59,12 @@ fn awkward_points_get_the_verdicts_and_products_of_blst() {
             on!(backend, curve => assert_both_agree(curve, &items[items.len() - len..]));
         }
         let verdicts: Vec<_> = points.iter().map(|it| G1::decode(it).is_some()).collect();
-        assert_eq!(on!(backend, curve => curve.are_members(&Vec::from_iter(&points))), verdicts);
+        // A few are checked one group at a time, and many by the chain.
+        let many = Vec::from_iter(&points).repeat(3);
+        for size in [8, many.len()] {
+            let check = |part| on!(backend, curve => curve.are_members(part));
+            assert_eq!(Vec::from_iter(many.chunks(size).flat_map(check)), verdicts.repeat(3));
+        }
         assert!((50..170).contains(&verdicts.iter().filter(|it| **it).count()));
     });
 }
@@ -102,8 +107,8 @@ fn a_job_of_several_parts_keeps_its_order() {
     repeat(|backend, rng| {
         let points: Vec<_> = awkward_points(rng, 13).iter().map(CurvePoint::encode).collect();
         let keys: Vec<_> = (0..3).map(|_| Multiplier::from(Scalar::random(rng))).collect();
-        let items: Vec<_> = keys.iter().cycle().zip(points.iter().cycle()).take(39 * 36).collect();
-        assert!(on!(backend, curve => curve.sign(&items)) == by_blst(&items[..39]).repeat(36));
+        let items: Vec<_> = keys.iter().cycle().zip(points.iter().cycle()).take(39 * 54).collect();
+        assert!(on!(backend, curve => curve.sign(&items)) == by_blst(&items[..39]).repeat(54));
         assert_eq!(on!(backend, curve => curve.sign(&[])), []);
     });
 }

@@ -1,0 +1,68 @@
+//! t guardians give another its shares, and nobody learns anything else.
+//!
+//! A share is the sum of t others, each times its Lagrange weight (Laing and Stinson,
+//! <https://eprint.iacr.org/2017/1155>, section 4.1). Each pair of helpers hides those terms with a
+//! mask that one adds and the other takes away. They derive it, so one round is enough.
+
+use commonware_cryptography::bls12381::primitives::group::Scalar;
+use commonware_math::algebra::{Field, Ring};
+use harbormint_crypto::{agreement::SharedSecret, bls::SecretKey, ed25519::SigningKey};
+use harbormint_protocol::{Federation, GuardianId, KeysetId, SealedShares, hash};
+
+use super::sealed::Scalars;
+
+/// One request for a repair.
+pub struct Repair<'a> {
+    /// The mint.
+    pub federation: &'a Federation,
+    /// The keyset of the shares.
+    pub keyset: KeysetId,
+    /// Who lacks them.
+    pub asker: GuardianId,
+    /// t others.
+    pub helpers: &'a [GuardianId],
+}
+
+impl Repair<'_> {
+    /// The piece of a helper that holds `shares`.
+    pub fn piece(
+        &self,
+        (me, identity): (GuardianId, &SigningKey),
+        shares: &[SecretKey],
+    ) -> Option<SealedShares> {
+        // With fewer helpers, the pieces would add up to more than the asker's own share tells.
+        let helpers = self.helpers;
+        (helpers.len() == self.federation.t() && helpers.is_sorted_by(|a, b| a < b))
+            .then_some(())?;
+        let seat = |guardian: GuardianId| Scalar::from_u64(u64::from(guardian.0) + 1);
+        let others = self.helpers.iter().copied().filter(|helper| *helper != me);
+        let weight = others.clone().fold(Scalar::one(), |weight, other| {
+            weight * &(seat(self.asker) - &seat(other)) * &(seat(me) - &seat(other)).inv()
+        });
+        let mut piece = Scalars(Scalars::of(shares)?.0.map(|share| share * &weight));
+        for other in others {
+            let mask = self.pad(identity, other)?;
+            piece = if me < other { piece.plus(&mask) } else { piece.minus(&mask) };
+        }
+        Some(piece.seal(&self.pad(identity, self.asker)?))
+    }
+
+    /// What the helpers' pieces add up to for the asker. It must check that against the keyset.
+    pub fn join<'a>(
+        &self,
+        identity: &SigningKey,
+        piece_of: impl Fn(GuardianId) -> Option<&'a SealedShares>,
+    ) -> Option<Vec<SecretKey>> {
+        let add = |sum: Scalars, helper: &GuardianId| {
+            Some(sum.plus(&Scalars::unseal(piece_of(*helper)?, &self.pad(identity, *helper)?)?))
+        };
+        self.helpers.iter().try_fold(Scalars::zero(), add)?.into_keys()
+    }
+
+    /// The same request always gets the same pieces, so asking again reveals nothing.
+    fn pad(&self, identity: &SigningKey, other: GuardianId) -> Option<Scalars> {
+        let secret = SharedSecret::new(identity, &self.federation.guardian(other)?.identity)?;
+        let request = (self.federation.id(), self.keyset, self.asker, self.helpers);
+        Some(Scalars::pad(&secret, hash("harbormint/1/repair", &request)))
+    }
+}

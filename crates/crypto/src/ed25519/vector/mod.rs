@@ -1,0 +1,137 @@
+//! The batch check of ZIP-215 on vectors. Half of a library's time goes to square roots, one at a time.
+//!
+//! With random z, and k the hash of each claim, 8·(Σ z·R + Σ z·k·A − (Σ z·s)·B) must be nothing. That
+//! sum is made by buckets (Pippenger), and each lane takes another window of the same scalar.
+
+#![allow(unsafe_code)]
+
+mod avx2;
+mod field;
+mod ifma;
+mod points;
+#[cfg(test)]
+mod tests;
+
+use std::array;
+
+pub use avx2::Avx2Field;
+use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
+use field::{Field, Lanes, Words, bits};
+pub use ifma::IfmaField;
+use points::{Affine, Curve, Extended, fast};
+use rand_chacha::ChaCha20Rng;
+use rand_core::Rng;
+use sha2::{Digest, Sha512};
+
+use super::{Signed, plain_batch, prefixed};
+
+/// Each z has this many bits, and each other scalar this many. A window's digit takes one more.
+const SHORT_BITS: u32 = 127;
+const LONG_BITS: u32 = 253;
+
+/// # Panics
+///
+/// If the processor lacks the instructions.
+pub fn all_valid<F: Field>(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
+    if items.len() < F::ITEMS_MIN {
+        return plain_batch(items, rng);
+    }
+    let curve = Curve::<F>::detect().expect("the caller has chosen the back end");
+    let (mut short, mut long, mut total) = (Vec::new(), Vec::new(), Scalar::ZERO);
+    for Signed { key, message, signature } in items {
+        let ([r, s], _) = signature.0.as_chunks() else {
+            unreachable!("a signature has two halves")
+        };
+        let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };
+        let hash =
+            Sha512::new().chain_update(r).chain_update(key.0).chain_update(prefixed(message));
+        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+        let random = u128::from(rng.next_u64()) << 64 | u128::from(rng.next_u64());
+        let z = Scalar::from(random >> (128 - SHORT_BITS));
+        short.push((words(r), words(z.as_bytes())));
+        long.push((words(&key.0), words((z * k).as_bytes())));
+        total -= z * s;
+    }
+    long.push((words(&ED25519_BASEPOINT_COMPRESSED.0), words(total.as_bytes())));
+    let (encoded, scalars): (Vec<_>, Vec<_>) = long.into_iter().chain(short).unzip();
+    is_small(&curve, &encoded, &scalars, items.len() + 1)
+}
+
+/// Whether all are points, and eight times their weighted sum is nothing. Those after the first
+/// `long` have short scalars.
+fn is_small<F: Field>(curve: &Curve<F>, encoded: &[Words], scalars: &[Words], long: usize) -> bool {
+    let mut points = Vec::with_capacity(encoded.len().div_ceil(F::LANES) + 1);
+    for both in encoded.chunks(2 * F::LANES) {
+        let point = |index: usize| both[index.min(both.len() - 1)];
+        let group = |half: usize| array::from_fn(|lane| point(half * F::LANES + lane));
+        let Some(two) = curve.decompress(&[group(0), group(1)]) else { return false };
+        points.extend(two);
+    }
+
+    let lanes = F::LANES as u32;
+    let groups = |bits: u32, width: u32| (bits + 1).div_ceil(lanes * width);
+    let additions = |width: &u32| {
+        let per_group = long + (5 << width) / 4;
+        groups(LONG_BITS, *width) as usize * per_group
+            + groups(SHORT_BITS, *width) as usize * (scalars.len() - long)
+    };
+    let width = (2..=10).min_by_key(additions).expect("the range is not empty");
+    // From here on, every lane of this is the same.
+    let (mut total, mut sums) = (curve.identity, Vec::new());
+    for group in (0..groups(LONG_BITS, width)).rev() {
+        let count = if group < groups(SHORT_BITS, width) { scalars.len() } else { long };
+        let windows = window_sums(curve, &points, &scalars[..count], lanes * group, width);
+        fast!(curve, windows.scatter(|_, sum| sums.push(sum)));
+        while let Some(sum) = sums.pop() {
+            (0..width).for_each(|_| total = curve.add(&total, &total));
+            total = curve.add(&total, &fast!(curve, Extended::gather(|_| &sum)));
+        }
+    }
+    (0..3).for_each(|_| total = curve.add(&total, &total));
+    total.identities() == Curve::<F>::ALL
+}
+
+/// `Σ digit · point` for a window in each lane, from the `first` up.
+fn window_sums<F: Field>(
+    curve: &Curve<F>,
+    points: &[Affine<F>],
+    scalars: &[Words],
+    first: u32,
+    width: u32,
+) -> Extended<F> {
+    fast!(curve, {
+        // Each digit has a row, with a bucket for each lane. Nothing reads the row of zero.
+        let mut row = Vec::new();
+        curve.identity.scatter(|_, identity| row.push(identity));
+        let mut buckets = row.repeat((1 << (width - 1)) + 1);
+        for (index, scalar) in scalars.iter().enumerate() {
+            let (mut at, mut negative) = ([0; 8], 0);
+            for (lane, at) in at.iter_mut().enumerate().take(F::LANES) {
+                let digit = digit(scalar, first + lane as u32, width);
+                *at = digit.unsigned_abs() as usize * F::LANES + lane;
+                negative |= Lanes::from(digit < 0) << lane;
+            }
+            let sums = Extended::gather(|lane| &buckets[at[lane]]);
+            let sums = sums.add_lane(&points[index / F::LANES], index % F::LANES, negative);
+            sums.scatter(|lane, sum| buckets[at[lane]] = sum);
+        }
+        let (mut running, mut total) = (curve.identity, curve.identity);
+        for row in buckets[F::LANES..].rchunks(F::LANES) {
+            running = curve.add(&running, &Extended::gather(|lane| &row[lane]));
+            total = curve.add(&total, &running);
+        }
+        total
+    })
+}
+
+/// Booth's digit, within 2^(`width` − 1) of zero: a window's top bit counts as minus, and again in the next.
+#[inline]
+fn digit(scalar: &Words, window: u32, width: u32) -> i64 {
+    let own = bits(scalar, window * width, width) as i64;
+    let below = (window * width).checked_sub(1).map_or(0, |start| bits(scalar, start, 1) as i64);
+    own + below - (own >> (width - 1) << width)
+}
+
+fn words(bytes: &[u8; 32]) -> Words {
+    array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i]))
+}

@@ -1,0 +1,97 @@
+//! A shop at a local federation, and a caller of its API.
+
+use std::{path::PathBuf, process::Command};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_protocol::Invite;
+use serde_json::Value;
+use ureq::Agent;
+
+use crate::{Launch, Local, Node, PATIENCE, arguments, poll, process::Process};
+
+/// A shop's process. Dropping it is `kill -9`.
+pub struct LocalShop {
+    /// How it is started.
+    pub launch: Launch,
+    /// Calls it with its owner's key.
+    pub api: ShopApi,
+    /// Its `--data`.
+    pub folder: PathBuf,
+    log: PathBuf,
+    running: Option<Process>,
+}
+
+/// Calls a shop. It fails only without an answer: a refusal is JSON like any other.
+#[derive(Clone)]
+pub struct ShopApi {
+    /// Where the shop listens.
+    pub url: String,
+    /// The API key.
+    pub key: String,
+    agent: Agent,
+}
+
+impl LocalShop {
+    /// Makes its folder and a key, and starts nothing yet.
+    pub fn new(local: &Local) -> Result<Self> {
+        let (folder, address) = (local.layout().root().join("shop"), local.ports().shop());
+        let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+        let arguments = arguments! {
+            "shop",
+            "--data" = folder,
+            "--invite" = invite.to_string(),
+            "--listen" = address.to_string(),
+        };
+        let agent = Agent::config_builder().proxy(None).http_status_as_error(false);
+        let agent = agent.timeout_recv_response(Some(PATIENCE)).build().into();
+        let mut shop = Self {
+            launch: Launch::new(local.program(), arguments),
+            api: ShopApi { url: format!("http://{address}"), key: String::new(), agent },
+            log: local.layout().log(Node::Reserve).with_file_name("shop.log"),
+            folder,
+            running: None,
+        };
+        shop.api.key = shop.command("key add owner")?;
+        Ok(shop)
+    }
+
+    /// What one of the owner's commands prints.
+    pub fn command(&self, words: &str) -> Result<String> {
+        let mut command = Command::new(&self.launch.program);
+        let output =
+            command.arg("shop").args(words.split(' ')).arg("--data").arg(&self.folder).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?.trim().into())
+    }
+
+    /// Kills it if it runs, starts it, and returns its process id once it answers.
+    pub fn restart(&mut self) -> Result<u32> {
+        self.kill();
+        let process = self.running.insert(Process::start(&self.launch, self.log.clone())?);
+        let is_ready = || self.api.agent.get(format!("{}/ready", self.api.url)).call().is_ok();
+        poll(|| process.check_running().map(|()| is_ready())).context("the shop")?;
+        Ok(process.id())
+    }
+
+    /// `kill -9`.
+    pub fn kill(&mut self) {
+        self.running = None;
+    }
+}
+
+impl ShopApi {
+    /// `GET path`.
+    pub fn get(&self, path: &str) -> Result<Value> {
+        let call = self.agent.get(format!("{}{path}", self.url));
+        let mut answer = call.header("authorization", format!("Bearer {}", self.key)).call()?;
+        Ok(answer.body_mut().read_to_string()?.parse()?)
+    }
+
+    /// `POST path`, perhaps with an idempotency key.
+    pub fn post(&self, path: &str, once: Option<&str>, body: &Value) -> Result<Value> {
+        let call = self.agent.post(format!("{}{path}", self.url)).content_type("application/json");
+        let call = call.header("authorization", format!("Bearer {}", self.key));
+        let call = once.into_iter().fold(call, |call, key| call.header("idempotency-key", key));
+        Ok(call.send(body.to_string())?.body_mut().read_to_string()?.parse()?)
+    }
+}

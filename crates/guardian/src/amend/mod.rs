@@ -1,0 +1,159 @@
+//! A guardian's part in amendments: it orders the operators' ballots, endorses what the ledger has
+//! carried, and takes its steps in rotating keys. The rules are `amendments.rs` in the ledger.
+
+mod inspection;
+mod keyring;
+mod rotator;
+mod shown;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use commonware_macros::select;
+use harbormint_ledger::{Amendments, Rotations};
+use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
+use harbormint_reserve::Board;
+pub(crate) use keyring::Keyring;
+use rotator::{Due, Rotator};
+use tokio::sync::watch;
+
+pub(crate) use self::shown::Shown;
+
+use crate::{
+    Error, Misconduct, Runtime,
+    guardian::Guardian,
+    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL},
+    metrics::Stage,
+    spread::Admitted,
+};
+
+/// What passes between a guardian's amendments and its pages.
+#[derive(Clone, Default)]
+pub(crate) struct Ballots {
+    /// As the ledger has them.
+    pub ledger: Arc<Shown>,
+    /// Each operator's newest that was handed in here, verified.
+    pub handed_in: watch::Sender<BTreeMap<GuardianId, Ballot>>,
+}
+
+impl Ballots {
+    /// `ballot` must be verified. To hand it in again costs the lane nothing.
+    pub fn hand_in(&self, ballot: Ballot) {
+        self.handed_in.send_if_modified(|all| {
+            let is_news = all.get(&ballot.guardian).is_none_or(|it| it.number < ballot.number);
+            if is_news {
+                all.insert(ballot.guardian, ballot);
+            }
+            is_news
+        });
+    }
+}
+
+/// Puts each step that is due into the lane, again and again until the ledger has it.
+pub(crate) async fn run<E: Runtime>(guardian: Arc<Guardian<E>>) -> Result<Infallible, Error> {
+    let (clock, ballots) = (&guardian.context, &guardian.monitor.ballots);
+    let mut handed_in = ballots.handed_in.subscribe();
+    let (mut under_way, mut retry_at) = (Vec::new(), clock.current());
+    let mut rotator = Rotator::new(guardian.keyring.clone());
+    loop {
+        // An endorsement is an answer: a ledger that may have gone back must give none.
+        let may_answer = guardian.monitor.lifecycle().may_answer();
+        let amendments = ballots.ledger.get();
+        let has_rotations = amendments.rotations != Rotations::default();
+        let mut rotating = Due::default();
+        if may_answer && has_rotations {
+            let now_s = clock.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            let amendments = amendments.clone();
+            let decide =
+                move |rng: &mut _| (rotator.due(&amendments.rotations, now_s, rng), rotator);
+            (rotating, rotator) = guardian.pool.run(Stage::Background, decide).await;
+        }
+        for proof in rotating.proofs {
+            guardian.try_case(Misconduct::Dealing(proof)).await;
+        }
+        let cast = handed_in.borrow_and_update().clone().into_values();
+        let cast = cast.filter(|ballot| amendments.is_news(ballot)).map(AmendmentStep::Ballot);
+        let mut due = Vec::from_iter(cast.chain(endorsement(&guardian, &amendments)));
+        due.extend(rotating.steps.into_iter().map(AmendmentStep::Rotation));
+
+        if clock.current() >= retry_at {
+            under_way.clear();
+            retry_at = clock.current() + ENTRY_ORDERING_PATIENCE;
+        }
+        let is_waiting = !due.is_empty() || has_rotations && !may_answer;
+        let timer =
+            rotating.again_at_s.and_then(|it| UNIX_EPOCH.checked_add(Duration::from_secs(it)));
+        let wake_at = timer.into_iter().chain(is_waiting.then_some(retry_at)).min();
+        due.retain(|step| may_answer && !under_way.contains(step));
+        for step in due {
+            under_way.push(step.clone());
+            let entry = Admitted::amendment(step, &guardian.federation).expect("it is verified");
+            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+        }
+        let retry = async {
+            match wake_at {
+                Some(at) => clock.sleep_until(at).await,
+                None => std::future::pending().await,
+            }
+        };
+        select! {
+            _ = ballots.ledger.until(|it| !Arc::ptr_eq(it, &amendments)) => {},
+            _ = handed_in.changed() => {},
+            () = retry => {},
+        }
+    }
+}
+
+/// Shows the reserve each new link, and all of them again if it has gone back to a backup.
+pub(crate) async fn remind_reserve<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    reserve: impl Board,
+) -> Result<Infallible, Error> {
+    let ledger = &guardian.monitor.ballots.ledger;
+    loop {
+        let amendments = ledger.until(|it| !it.chain.0.is_empty()).await;
+        let length = amendments.chain.0.len();
+        let knows_all = show_links(&guardian, &reserve, &amendments.chain).await;
+        let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { ENTRY_ORDERING_PATIENCE };
+        select! {
+            _ = ledger.until(|it| it.chain.0.len() > length) => {},
+            () = guardian.context.sleep(gap) => {},
+        }
+    }
+}
+
+/// Returns whether the reserve says that it has the whole chain.
+async fn show_links<E: Runtime>(
+    guardian: &Guardian<E>,
+    reserve: &impl Board,
+    chain: &Chain,
+) -> bool {
+    let mut next = chain.0.last();
+    for _ in 0..=chain.0.len() {
+        let Some(link) = next else { break };
+        let Ok(known) = guardian.ask_reserve(reserve.amend(link.clone())).await else { break };
+        next = chain.link(known.saturating_add(1));
+    }
+    next.is_none()
+}
+
+/// This guardian's endorsement of what the ledger has carried, if the ledger lacks it.
+fn endorsement<E: Runtime>(
+    guardian: &Guardian<E>,
+    amendments: &Amendments,
+) -> Option<AmendmentStep> {
+    let Guardian { keys, federation, me, .. } = guardian;
+    let carried = amendments.carried.as_ref();
+    let id =
+        carried.filter(|it| it.endorsements.iter().all(|it| it.guardian != *me))?.amendment.id();
+    Some(AmendmentStep::Endorsement(
+        id,
+        Endorsement::sign(&keys.identity, federation.id(), *me, id),
+    ))
+}

@@ -1,0 +1,72 @@
+//! `harbormint shop`: a server that takes payments, and its owner's commands.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use harbormint_shop::{ApiKeys, Config, Role, serve, webhook_secret};
+
+/// Take payments for a program or at a till, through a JSON API.
+#[derive(Args)]
+pub struct Command {
+    #[command(subcommand)]
+    task: Option<Task>,
+
+    /// The folder for its books and its wallet [default: ~/.harbormint/shop]
+    #[arg(long, global = true, env = "HARBORMINT_DATA")]
+    data: Option<PathBuf>,
+
+    #[command(flatten)]
+    config: Config,
+}
+
+#[derive(Subcommand)]
+enum Task {
+    /// Add, list or remove API keys. The shop may be running.
+    #[command(subcommand)]
+    Key(KeyTask),
+    /// Print the secret with which the shop signs its webhooks.
+    WebhookSecret,
+}
+
+#[derive(Subcommand)]
+enum KeyTask {
+    /// Print a new key. It is shown only once.
+    Add {
+        /// Who will use it.
+        name: String,
+        /// Let it only make, read and cancel orders. Any other key can take all the money.
+        #[arg(long)]
+        till: bool,
+    },
+    /// List their names.
+    List,
+    /// Make a key worthless.
+    Remove { name: String },
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let home = || std::env::home_dir().unwrap_or_default().join(".harbormint/shop");
+        let folder = self.data.unwrap_or_else(home);
+        if self.task.is_some() && !folder.exists() {
+            let folder = folder.display();
+            eprintln!("This makes a new shop in {folder}. If yours is elsewhere, give --data.");
+        }
+        match self.task {
+            None => serve(&folder, self.config)?,
+            Some(Task::WebhookSecret) => println!("{}", webhook_secret(&folder)?),
+            Some(Task::Key(KeyTask::Remove { name })) => ApiKeys::open(&folder)?.remove(&name)?,
+            Some(Task::Key(KeyTask::Add { name, till })) => {
+                let role = if till { Role::Till } else { Role::Owner };
+                println!("{}", ApiKeys::open(&folder)?.add(&name, role)?);
+            }
+            Some(Task::Key(KeyTask::List)) => {
+                for (name, role) in ApiKeys::open(&folder)?.list()? {
+                    println!("{}  {name}", if role == Role::Till { "till " } else { "owner" });
+                }
+            }
+        }
+        Ok(())
+    }
+}

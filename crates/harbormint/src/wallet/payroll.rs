@@ -1,0 +1,179 @@
+//! The commands whose payments have keys: `pay-many`, and `send`, `lock` and `redeem` with `--key`.
+
+use harbormint_protocol::Amount;
+use harbormint_wallet::{
+    AnyToken, Error, Label, Operation, Payment, Progress, Quote, Recipient, Status, Wallet, now_s,
+};
+use serde_json::{Value, json};
+
+use super::{
+    action::Payroll,
+    consent::Proposal,
+    report::{self, Ending, Report},
+    sheet::{self, text_cell},
+    visit::Visit,
+    wage_file::WageFile,
+    wage_keys,
+    wording::ago,
+};
+
+const DEFAULT_KEY: &str = "default";
+
+/// After this, a run with no key may as well be the next payroll as a repeat of the last.
+const DEFAULT_KEY_LIFE_S: u64 = 12 * 3600;
+
+impl Payroll {
+    fn read(&self, wallet: &Wallet) -> Result<WageFile, Error> {
+        let unit = wallet.federation().charter().unit.as_ref();
+        let key = self.key.as_deref().map_or(DEFAULT_KEY, str::trim);
+        if key.is_empty() {
+            return Err(Error::BadLabel);
+        }
+        let mut file = WageFile::read(&self.contents, unit)?;
+        wage_keys::assign(wallet, key, &mut file.rows)?;
+        let is_old = |first: &Operation| first.began_at_s + DEFAULT_KEY_LIFE_S < now_s();
+        for (row, payment) in &file.rows {
+            let why = match wallet.cost_of(payment).and_then(|_| wallet.paid_before(payment)) {
+                Ok(Some(first)) if self.key.is_none() && is_old(&first) => format!(
+                    "a run with no key paid this payee {}. Give a new --key for a new payroll, or \
+                     `--key {DEFAULT_KEY}` to finish that one",
+                    ago(first.began_at_s)
+                ),
+                Ok(_) => continue,
+                Err(error @ Error::Storage(_)) => return Err(error),
+                Err(error) => error.to_string(),
+            };
+            return Err(Error::BadList(format!("line {}: {why}", row.line)));
+        }
+        Ok(file)
+    }
+}
+
+impl Visit<'_> {
+    pub async fn pay_once(
+        &mut self,
+        key: &str,
+        to: Recipient,
+        proposal: Result<Option<Proposal>, Error>,
+    ) -> Result<Report, Error> {
+        let (wallet, label) = (&self.wallet, Label { key: key.trim().into(), memo: String::new() });
+        let payment = Payment { label, to, amount: self.amount };
+        let is_repeat = wallet.paid_before(&payment)?.is_some();
+        if !is_repeat {
+            self.audience.agree(proposal?).await?;
+        }
+        let progress = wallet.pay_once(&self.network, &payment).await?;
+        let mut report = report::progress(wallet, &progress);
+        if let Progress::Done(done) = progress
+            && let Ok(Some(AnyToken::Open(token))) = wallet.token_of(&done)
+        {
+            report = report::sent(wallet, &done, &token);
+        }
+        report.json["repeated"] = is_repeat.into();
+        Ok(report.adding(if is_repeat {
+            "That is the earlier payment with this key. Nothing more was paid."
+        } else {
+            ""
+        }))
+    }
+
+    pub async fn pay_many(&mut self, payroll: &Payroll) -> Result<Report, Error> {
+        let file = payroll.read(&self.wallet)?;
+        let payments: Vec<_> = file.rows.iter().map(|(_, payment)| payment.clone()).collect();
+        let Quote { count, total, fees } = self.wallet.quote_many(&payments)?;
+        let left = self.wallet.balance()?.spendable.try_sub(total)?.try_sub(fees)?;
+        let before = payments.len() - count;
+        let mut plan = match count {
+            0 => "This pays nothing.".into(),
+            _ => format!(
+                "This makes {count} payments, of {total} in all. The mint's fees are {fees}, and you will have {left} left."
+            ),
+        };
+        if before > 0 {
+            plan += &format!(
+                " Earlier runs have paid {before} of the rows. To pay those again, give a new --key."
+            );
+        }
+        let mut report = if payroll.dry_run {
+            Report { text: plan, ..Report::default() }
+        } else {
+            self.audience.agree((count > 0).then(|| Proposal::always_told(plan.clone()))).await?;
+            let paid = self.wallet.pay_many(&self.network, &payments).await;
+            self.standing(&file, paid).adding(if count == 0 { &plan } else { "" })
+        };
+        report.json["plan"] =
+            json!({ "count": count, "total": total, "fees": fees, "paid_before": before });
+        Ok(report)
+    }
+
+    /// For a `pay-many` that was interrupted.
+    pub fn stopped_paying(&self, payroll: &Payroll) -> Result<Report, Error> {
+        Ok(self.standing(&payroll.read(&self.wallet)?, Err(Error::Stopped)))
+    }
+
+    /// Money may have moved, so this fails outright only if no row is paid or pending.
+    fn standing(&self, file: &WageFile, paid: Result<(), Error>) -> Report {
+        let again = "Run the same command again: it pays only what is missing.";
+        let (report, has_begun) = match listing(&self.wallet, file) {
+            Ok(listed) => listed,
+            Err(error) => {
+                return Report {
+                    ending: Ending::Unfinished,
+                    ..report::refusal(&error).adding(again)
+                };
+            }
+        };
+        let Err(error) = paid else { return report };
+        let (failure, mut report) = (report::refusal(&error), report);
+        report.json["error"] = failure.json["error"].clone();
+        report.ending = if has_begun { Ending::Unfinished } else { Ending::Failure };
+        report.adding(&failure.aside).adding(again)
+    }
+}
+
+/// The file with each row's status and token, and whether any row has begun.
+fn listing(wallet: &Wallet, file: &WageFile) -> Result<(Report, bool), Error> {
+    let added = ["status", "operation", "token"].map(String::from);
+    let mut lines = vec![Vec::from_iter(file.header.iter().map(|it| text_cell(it)).chain(added))];
+    let (mut rows, mut paid, mut sum, mut has_begun) =
+        (Vec::<Value>::new(), 0, Amount::ZERO, false);
+    for (row, payment) in &file.rows {
+        let operation = wallet.paid_before(payment)?;
+        let token = operation.as_ref().map(|it| wallet.token_of(it)).transpose()?.flatten();
+        let (status, token) = (status(operation.as_ref()), token.map(|it| it.to_string()));
+        let number = operation.map(|it| it.number);
+        has_begun |= number.is_some();
+        if status == "paid" {
+            (paid, sum) = (paid + 1, sum.try_add(payment.amount)?);
+        }
+        rows.push(json!({
+            "line": row.line, "payee": payment.to.address(), "amount": payment.amount,
+            "memo": payment.label.memo, "status": status, "operation": number, "token": token,
+        }));
+        let mut cells: Vec<_> = row.cells.iter().map(|it| text_cell(it)).collect();
+        // With its own amounts and delimiter, the file opens in the spreadsheet that has saved it.
+        cells[file.amount_column].clone_from(&row.cells[file.amount_column]);
+        cells.extend(
+            [Some(status.into()), number.map(|it| it.to_string()), token]
+                .map(Option::unwrap_or_default),
+        );
+        lines.push(cells);
+    }
+    let aside = format!(
+        "{paid} of {} rows are paid: {sum} in all. Give each payee the token in its row, if it has one.",
+        rows.len()
+    );
+    let deed = Some("Run the same command again for the tokens. It pays nobody twice.".into());
+    let json = json!({ "payments": rows });
+    let text = sheet::write(lines, file.delimiter);
+    Ok((Report { text, aside, json, deed, ..Report::default() }, has_begun))
+}
+
+fn status(operation: Option<&Operation>) -> &'static str {
+    match operation.map(|it| it.status) {
+        None => "unpaid",
+        Some(Status::Pending) => "pending",
+        Some(Status::Failed(_)) => "partly paid",
+        Some(_) => "paid",
+    }
+}

@@ -1,0 +1,195 @@
+//! The ledger's part in rotating keys. It keeps what guardians post, and counts their votes. They
+//! do all the curve arithmetic, and read the clocks.
+//!
+//! | stage | t votes for | and then |
+//! |---|---|---|
+//! | dealing | the keys that the first t dealings add up to | an amendment announces them |
+//! | announced | activating | an amendment does, and the dealings are kept for ever |
+//! | dealing or announced | barring a dealer | all deal again, without that one |
+//! | active | retiring | an amendment retires the older keysets, and the rotation is over |
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{
+    Act, Change, Dealing, Digest, Disclosure, GuardianId, KeysetId, Proposal, RotationStep,
+    RotationTerms, SealedShares, hash,
+};
+
+/// The rotation under way, and what earlier ones have left.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rotations {
+    /// A new order from the operators replaces it.
+    pub current: Option<Rotation>,
+    /// For each keyset that a rotation has activated. A guardian gets its shares from here at each start.
+    pub sharings: BTreeMap<KeysetId, Sharing>,
+}
+
+/// One rotation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rotation {
+    /// What the operators have approved.
+    pub terms: RotationTerms,
+    /// How far it has come.
+    pub stage: Stage,
+    /// When that stage began, by the median of the voters' clocks, which no f cheats can move far.
+    pub since_s: u64,
+    /// The present attempt.
+    pub sharing: Sharing,
+    /// The dealers that have cheated in earlier attempts.
+    pub barred: BTreeSet<GuardianId>,
+    /// Each guardian's newest in this stage, with its clock.
+    pub votes: BTreeMap<GuardianId, (Proposal, u64)>,
+}
+
+/// How far a [`Rotation`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the table above says it")]
+pub enum Stage {
+    Dealing,
+    Announced(KeysetId),
+    Active(KeysetId),
+}
+
+/// All that guardians have posted to share one keyset.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sharing {
+    /// See [`RotationStep::attempt`].
+    pub attempt: Digest,
+    /// At most t, each of another dealer.
+    pub dealings: Vec<Arc<Dealing>>,
+    /// The first against each dealer by each accuser, unchecked.
+    pub complaints: BTreeMap<(GuardianId, GuardianId), Disclosure>,
+    /// Each guardian's newest.
+    pub repairs: BTreeMap<GuardianId, Repair>,
+}
+
+/// The repair of one guardian's shares.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Repair {
+    /// Whom it has asked.
+    pub helpers: Vec<GuardianId>,
+    /// What they have answered.
+    pub pieces: BTreeMap<GuardianId, Arc<SealedShares>>,
+}
+
+impl Rotations {
+    /// Takes a step from the lane of `author`, in a mint whose quorum is `t`.
+    pub(crate) fn apply(&mut self, author: GuardianId, step: &RotationStep, t: usize) {
+        let is_meant = |sharing: &Sharing| sharing.attempt == step.attempt;
+        let kept = self.sharings.values_mut().find(|it| is_meant(it));
+        let current = self.current.as_mut().filter(|it| is_meant(&it.sharing));
+        match (&step.act, kept, current) {
+            (Act::Deal(dealing), None, Some(Rotation { sharing, barred, .. })) => {
+                let may_deal = dealing.body.dealer == author && !barred.contains(&author);
+                if may_deal && sharing.dealings.len() < t && sharing.dealing(author).is_none() {
+                    sharing.dealings.push(dealing.clone());
+                }
+            }
+            (Act::Vote(proposal, at_s), _, Some(rotation)) => {
+                rotation.votes.insert(author, (proposal.clone(), *at_s));
+            }
+            (Act::Complain(dealer, disclosure), Some(sharing), _)
+            | (Act::Complain(dealer, disclosure), None, Some(Rotation { sharing, .. })) => {
+                sharing.complaints.entry((*dealer, author)).or_insert(*disclosure);
+            }
+            (Act::AskForRepair(helpers), Some(sharing), _) if !helpers.contains(&author) => {
+                let repair = Repair { helpers: helpers.clone(), pieces: BTreeMap::new() };
+                sharing.repairs.insert(author, repair);
+            }
+            (Act::Help(asker, helpers, piece), Some(sharing), _) if helpers.contains(&author) => {
+                if let Some(repair) = sharing.repairs.get_mut(asker)
+                    && repair.helpers == *helpers
+                {
+                    repair.pieces.entry(author).or_insert_with(|| piece.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Begins the rotation that the amendment with this id orders.
+    pub(crate) fn begin(&mut self, terms: RotationTerms, amendment: Digest) {
+        self.current = Some(Rotation::new(terms, amendment, BTreeSet::new()));
+    }
+
+    /// Acts on a proposal that has `t` votes. Returns the change that is to be carried for it.
+    pub(crate) fn advance(&mut self, t: usize) -> Option<Change> {
+        let rotation = self.current.as_mut()?;
+        let (proposal, at_s) = rotation.agreed(t)?;
+        let (stage, change) = match (rotation.stage, proposal) {
+            (Stage::Dealing | Stage::Announced(_), Proposal::Bar(dealer)) => {
+                rotation.barred.insert(dealer);
+                rotation.begin_again();
+                return None;
+            }
+            (Stage::Dealing, Proposal::DealAgain) => {
+                rotation.begin_again();
+                return None;
+            }
+            (Stage::Dealing, Proposal::Announce(spec)) => {
+                (Stage::Announced(spec.id()), Change::AnnounceKeyset(spec, rotation.terms.note_fee))
+            }
+            (Stage::Announced(keyset), Proposal::Activate) => {
+                self.sharings.insert(keyset, rotation.sharing.clone());
+                (Stage::Active(keyset), Change::ActivateKeyset(keyset))
+            }
+            (Stage::Active(keyset), Proposal::Retire) => {
+                self.current = None;
+                return Some(Change::RetireBefore(keyset));
+            }
+            _ => return None,
+        };
+        (rotation.stage, rotation.since_s) = (stage, at_s);
+        rotation.votes.clear();
+        Some(change)
+    }
+}
+
+impl Rotation {
+    /// No dealing is used again, or cheats could know the difference between two keys.
+    fn begin_again(&mut self) {
+        let attempt = hash("harbormint/1/attempt", &self.sharing.attempt);
+        *self = Self::new(self.terms, attempt, std::mem::take(&mut self.barred));
+    }
+
+    fn new(terms: RotationTerms, attempt: Digest, barred: BTreeSet<GuardianId>) -> Self {
+        let (dealings, complaints, repairs, votes) = Default::default();
+        let sharing = Sharing { attempt, dealings, complaints, repairs };
+        Self { terms, stage: Stage::Dealing, since_s: 0, sharing, barred, votes }
+    }
+
+    fn agreed(&self, t: usize) -> Option<(Proposal, u64)> {
+        self.votes.values().find_map(|(proposal, _)| {
+            let in_favour = self.votes.values().filter(|(other, _)| other == proposal);
+            let mut clocks = Vec::from_iter(in_favour.map(|(_, at_s)| *at_s));
+            clocks.sort_unstable();
+            (clocks.len() >= t).then(|| (proposal.clone(), clocks[clocks.len() / 2]))
+        })
+    }
+}
+
+impl Sharing {
+    /// The dealing of `dealer`, if it is one of those that count.
+    pub fn dealing(&self, dealer: GuardianId) -> Option<&Arc<Dealing>> {
+        self.dealings.iter().find(|it| it.body.dealer == dealer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_false_clocks_of_five_do_not_set_the_time() {
+        let terms = RotationTerms { note_fee: Default::default(), notice_s: 3, overlap_s: 0 };
+        let mut rotation = Rotation::new(terms, Digest([0; 32]), BTreeSet::new());
+        for (guardian, clock_s) in (0..).zip([0, 502, 0, 500, 501]) {
+            rotation.votes.insert(GuardianId(guardian), (Proposal::Activate, clock_s));
+        }
+        assert_eq!(rotation.agreed(5), Some((Proposal::Activate, 500)));
+    }
+}

@@ -1,0 +1,141 @@
+//! What the ledger keeps of a rotation's steps. It checks no signature or point, so there are none.
+
+use harbormint_crypto::bls::EncodedKey;
+use harbormint_ledger::{Amendments, Rotation, Sharing, Stage};
+use harbormint_protocol::{
+    Act, Amendment, AmendmentStep, Chain, Change, Dealing, DealingBody, Digest, Link, NoteFee,
+    Proposal, RotationStep, RotationTerms, SealedShares, decode, limits::DENOMINATIONS,
+};
+
+use super::{amendments::first, *};
+
+fn announcement() -> Proposal {
+    Proposal::Announce(Arc::new(DEALT.federation.keyset_specs()[0].clone()))
+}
+
+fn dealing(dealer: u8) -> Act {
+    let point: EncodedKey = DEALT.federation.keyset_specs()[0].denominations[0].mint;
+    let body = DealingBody {
+        attempt: Digest([0; 32]),
+        dealer: GuardianId(dealer),
+        commitments: vec![],
+        proof: (point, [0; 32]),
+        ephemeral: DEALT.reserve.public(),
+        shares: vec![],
+    };
+    Act::Deal(Arc::new(Dealing { body, signatures: [Signature([0; 64]); 2] }))
+}
+
+impl Ledger {
+    fn rotating() -> Self {
+        let terms = RotationTerms { note_fee: NoteFee::default(), notice_s: 3, overlap_s: 0 };
+        let order = Amendment { changes: vec![Change::RotateKeys(terms)], ..first("a") };
+        let mut ledger = Self::owing(0);
+        ledger.vote(&[0, 1, 2], 0, Some(&order));
+        ledger.endorse(&[0, 1, 2], &order);
+        ledger
+    }
+
+    fn rotation(&self) -> &Rotation {
+        self.books.amendments().rotations.current.as_ref().unwrap()
+    }
+
+    fn kept(&self) -> &Sharing {
+        self.books.amendments().rotations.sharings.values().next().unwrap()
+    }
+
+    fn dealers(&self) -> Vec<u8> {
+        self.rotation().sharing.dealings.iter().map(|it| it.body.dealer.0).collect()
+    }
+
+    fn act_in(&mut self, attempt: Digest, lane: u8, act: Act) {
+        let step = AmendmentStep::Rotation(RotationStep { attempt, act });
+        self.decide(lane, &[VerifiedEntry::Amendment(step.into())]).unwrap();
+    }
+
+    fn act(&mut self, lane: u8, act: Act) {
+        self.act_in(self.rotation().sharing.attempt, lane, act);
+    }
+
+    fn agree(&mut self, proposal: &Proposal) {
+        for (lane, clock_s) in [(0, u64::MAX), (1, 0), (2, 500)] {
+            self.act(lane, Act::Vote(proposal.clone(), clock_s));
+        }
+        self.carried().inspect(|amendment| self.endorse(&[0, 1, 2], amendment));
+    }
+}
+
+#[test]
+fn the_first_t_dealings_count_and_each_only_in_its_dealers_lane() {
+    let mut ledger = Ledger::rotating();
+    for (lane, dealer) in [(0, 1), (3, 3), (3, 3), (0, 0), (2, 2), (1, 1)] {
+        ledger.act(lane, dealing(dealer));
+    }
+    assert_eq!(ledger.dealers(), [3, 0, 2]);
+}
+
+#[test]
+fn a_new_attempt_takes_no_old_dealing_and_none_of_a_barred_dealer() {
+    let mut ledger = Ledger::rotating();
+    ledger.act(3, dealing(3));
+    for proposal in [Proposal::Bar(GuardianId(3)), Proposal::DealAgain] {
+        let old = ledger.rotation().sharing.attempt;
+        ledger.agree(&proposal);
+        ledger.act_in(old, 1, dealing(1));
+        ledger.act(3, dealing(3));
+        assert!(ledger.dealers().is_empty());
+        ledger.act(0, dealing(0));
+        assert_eq!(ledger.dealers(), [0]);
+    }
+}
+
+#[test]
+fn no_stage_is_skipped_and_each_begins_at_the_median_of_the_clocks() {
+    let mut ledger = Ledger::rotating();
+    for proposal in [Proposal::Activate, announcement(), Proposal::Retire] {
+        ledger.agree(&proposal);
+    }
+    assert!(matches!(ledger.rotation(), Rotation { stage: Stage::Announced(_), since_s: 500, .. }));
+}
+
+#[test]
+fn an_accusers_first_complaint_stays_also_once_the_keyset_is_active() {
+    let mut ledger = Ledger::rotating();
+    let [one, other] = [1, 2].map(|byte| decode(&[byte; 96]).unwrap());
+    ledger.act(0, Act::Complain(GuardianId(3), one));
+    ledger.agree(&announcement());
+    ledger.agree(&Proposal::Activate);
+    ledger.act(0, Act::Complain(GuardianId(3), other));
+    ledger.act(1, Act::Complain(GuardianId(3), other));
+    assert!(ledger.kept().complaints.values().eq([&one, &other]));
+}
+
+#[test]
+fn a_repair_takes_pieces_only_from_the_helpers_that_were_asked() {
+    let mut ledger = Ledger::rotating();
+    ledger.agree(&announcement());
+    ledger.agree(&Proposal::Activate);
+    let [asked, others] = [[0, 1, 2], [0, 1, 3]].map(|ids| ids.map(GuardianId).to_vec());
+    ledger.act(0, Act::AskForRepair(asked.clone()));
+    ledger.act(3, Act::AskForRepair(asked.clone()));
+    let piece = Arc::new(SealedShares([[0; 32]; DENOMINATIONS]));
+    for (lane, helpers) in [(3, &asked), (0, &others), (1, &asked)] {
+        ledger.act(lane, Act::Help(GuardianId(3), helpers.clone(), piece.clone()));
+    }
+    let repairs = &ledger.kept().repairs;
+    assert!(repairs.keys().eq([&GuardianId(3)]));
+    assert!(repairs[&GuardianId(3)].pieces.keys().eq([&GuardianId(1)]));
+}
+
+#[test]
+fn rotations_end_when_the_checkpoints_have_no_room_for_another() {
+    let spec = Arc::new(DEALT.federation.keyset_specs()[0].clone());
+    let changes = vec![Change::AnnounceKeyset(spec, NoteFee::default())];
+    let link = Link { amendment: Amendment { changes, ..first("a") }, endorsements: vec![] };
+    let may_rotate_after = |count| {
+        let chain = Chain(vec![link.clone(); count]);
+        Amendments { chain, ..Amendments::default() }.may_rotate(&DEALT.federation)
+    };
+    let most = DEALT.federation.rotations_max();
+    assert_eq!([most - 1, most].map(may_rotate_after), [true, false]);
+}

@@ -1,0 +1,40 @@
+//! A federation's keysets: those of its file, and then those that amendments announce.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use crate::{Denomination, FederationError, Keyset, KeysetId, KeysetSpec, NoteFee};
+
+/// Oldest first. It only grows, so readers take no lock and may keep their references.
+#[derive(Clone, Default)]
+pub(crate) struct Keysets(boxcar::Vec<Arc<Keyset>>);
+
+impl Keysets {
+    pub fn iter(&self) -> impl Iterator<Item = &Keyset> {
+        self.0.iter().map(|(_, keyset)| &**keyset)
+    }
+
+    pub fn get(&self, id: KeysetId) -> Option<&Keyset> {
+        self.iter().find(|keyset| keyset.id() == id)
+    }
+
+    /// The keyset of `spec` for `n` guardians, if it could be added.
+    pub fn check(
+        &self,
+        spec: &KeysetSpec,
+        fee: NoteFee,
+        n: usize,
+    ) -> Result<Keyset, FederationError> {
+        let keyset = Keyset::decode(spec, fee, n).ok_or(FederationError::Keyset)?;
+        let mut seen = BTreeSet::new();
+        let is_new =
+            |it: &Keyset| Denomination::all().all(|d| seen.insert(it.mint_key(d).encode()));
+        let are_distinct = self.iter().chain([&keyset]).all(is_new);
+        let is_distinct = are_distinct && self.get(keyset.id()).is_none();
+        is_distinct.then_some(keyset).ok_or(FederationError::RepeatedKey)
+    }
+
+    /// Only one thread may add at a time.
+    pub fn add(&self, spec: &KeysetSpec, fee: NoteFee, n: usize) -> Result<(), FederationError> {
+        self.check(spec, fee, n).map(|keyset| _ = self.0.push(Arc::new(keyset)))
+    }
+}

@@ -1,0 +1,49 @@
+//! What the reserve shows at `/metrics`.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::Counter,
+        family::Family,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    calls: Family<[(&'static str, u16); 1], Counter>,
+    commit_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("harbormint_reserve");
+        let (calls, commit_seconds) =
+            (Family::default(), Histogram::new(exponential_buckets(0.001, 4.0, 8)));
+        registry.register("calls", "Calls that were answered, by HTTP status", calls.clone());
+        registry.register(
+            "commit_seconds",
+            "From a batch's start until it is on disk",
+            commit_seconds.clone(),
+        );
+        Self { registry, calls, commit_seconds }
+    }
+
+    pub fn count_call(&self, status: StatusCode) {
+        self.calls.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
+    pub fn count_commit(&self, time: Duration) {
+        self.commit_seconds.observe(time.as_secs_f64());
+    }
+
+    pub fn encode(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("a string takes all");
+        text
+    }
+}

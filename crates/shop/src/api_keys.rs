@@ -1,0 +1,71 @@
+//! Who may call the API. The books keep only a digest of each key.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use harbormint_protocol::{hash, is_plain_line};
+use rusqlite::Connection;
+
+use crate::{
+    books::{self, read, write},
+    error::Error,
+    limits::KEY_NAME_BYTES_MAX,
+};
+
+/// What a key allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Everything, and so taking all the money.
+    Owner,
+    /// Making, reading and cancelling single orders.
+    Till,
+}
+
+/// A shop's keys. Changes count at once, also while the shop is running.
+pub struct ApiKeys(Connection);
+
+impl ApiKeys {
+    /// Those of the shop in `folder`, which is made if it is missing.
+    pub fn open(folder: &Path) -> Result<Self> {
+        books::open(folder).map(Self)
+    }
+
+    /// Returns the new key, which cannot be shown again.
+    pub fn add(&self, name: &str, role: Role) -> Result<String> {
+        ensure!(
+            !name.is_empty() && is_plain_line(name, KEY_NAME_BYTES_MAX),
+            "a key's name is one line of up to {KEY_NAME_BYTES_MAX} bytes"
+        );
+        let key = format!("hmkey_{:032x}", rand::random::<u128>());
+        let values = (name, digest(&key), role == Role::Till);
+        let added = write(&self.0, "INSERT OR IGNORE INTO api_keys VALUES (?, ?, ?)", values)?;
+        ensure!(added == 1, "there is a key named {name:?} already");
+        Ok(key)
+    }
+
+    /// Fails if there is none of this name.
+    pub fn remove(&self, name: &str) -> Result<()> {
+        let removed = write(&self.0, "DELETE FROM api_keys WHERE name = ?", [name])?;
+        ensure!(removed == 1, "there is no key named {name:?}");
+        Ok(())
+    }
+
+    /// Their names and roles.
+    pub fn list(&self) -> Result<Vec<(String, Role)>> {
+        let query = "SELECT name, is_till FROM api_keys ORDER BY name";
+        Ok(read(&self.0, query, (), |row| Ok((row.get(0)?, role(row.get(1)?))))?)
+    }
+}
+
+pub(crate) fn role_of(books: &Connection, key: &str) -> Result<Role, Error> {
+    let query = "SELECT is_till FROM api_keys WHERE digest = ?";
+    read(books, query, [digest(key)], |row| row.get(0))?.pop().map(role).ok_or(Error::NoKey)
+}
+
+fn role(is_till: bool) -> Role {
+    if is_till { Role::Till } else { Role::Owner }
+}
+
+fn digest(key: &str) -> [u8; 32] {
+    hash("harbormint/1/shop/api-key", key).0
+}

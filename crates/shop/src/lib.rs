@@ -1,0 +1,35 @@
+//! A shop: it takes payments on behalf of a program in any language. `docs/shop.md` is its manual.
+//!
+//! It is a member of the mint like any other, and knows nothing of the mint's servers. Its *books* say
+//! what is owed, and its wallet holds the money. The two are separate databases, so money moves in three steps:
+//!
+//! 1. The books mark an order, refund or payout as pending.
+//! 2. The wallet does the work, under a key that follows from that row.
+//! 3. The books record the outcome, together with the event that announces it.
+//!
+//! Each start repeats step 2 for whatever is pending, and the key makes the wallet give the same
+//! answer. So the process may be killed at any moment.
+
+mod api_keys;
+mod books;
+mod cashier;
+mod config;
+mod delivery;
+mod error;
+mod events;
+mod idempotency;
+mod limits;
+mod metrics;
+mod orders;
+mod page;
+mod routes;
+mod server;
+mod shop;
+mod till;
+mod transfers;
+mod webhooks;
+
+pub use api_keys::{ApiKeys, Role};
+pub use config::{Config, wallet_url};
+pub use server::serve;
+pub use webhooks::webhook_secret;

@@ -1,0 +1,67 @@
+//! Every limit of the shop.
+
+use std::time::Duration;
+
+/// The body of a call. The largest token takes 18 KiB.
+pub const BODY_BYTES_MAX: usize = 32 << 10;
+
+/// The notes of one token, as `docs/payments.md` says.
+pub const TOKEN_NOTES_MAX: usize = 128;
+
+/// Open connections.
+pub const CONNECTIONS_MAX: usize = 16_384;
+
+/// Descriptors that are kept for the databases, the mint and the webhooks.
+pub const SPARE_DESCRIPTORS: usize = 256;
+
+/// Calls that are not yet answered, and answers that are not yet read.
+pub const HELD_BYTES_MAX: usize = 256 << 20;
+
+/// How long an order can be paid, unless its maker says otherwise.
+pub const ORDER_LIFE_S: u64 = 900;
+
+/// The longest that a caller may ask to wait for an order.
+pub const WAIT_S_MAX: u64 = 60;
+
+/// How long a delivery, refund or payout waits for the mint before it is answered with `pending`.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long the wallet waits for each of the mint's answers before it asks again.
+pub const MINT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The pause before work that has failed is tried again.
+pub const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// How often the wallet reads the mint's amendments and notices, and merges spare notes.
+pub const UPKEEP_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Tokens that are handed to the wallet together, and so share its 13 syncs. A slower disk makes
+/// batches larger, and lowers the rate only once they are full.
+pub const BATCH_TOKENS_MAX: usize = 256;
+
+/// Such batches that are under way. More would only wait for each other's syncs.
+pub const BATCHES_AT_ONCE_MAX: usize = 6;
+
+/// Rows of a list, unless the caller says otherwise,
+pub const PAGE_ROWS: u32 = 100;
+
+/// and at most.
+pub const PAGE_ROWS_MAX: u32 = 1_000;
+
+/// An idempotency key.
+pub const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
+
+/// The name of an API key.
+pub const KEY_NAME_BYTES_MAX: usize = 64;
+
+/// Webhooks that are under way.
+pub const WEBHOOKS_AT_ONCE_MAX: usize = 64;
+
+/// How long the receiver of one has to answer.
+pub const WEBHOOK_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The pause after a webhook has failed doubles from a second up to this.
+pub const WEBHOOK_PAUSE_S_MAX: u64 = 3_600;
+
+/// Tries of one webhook, which take three days.
+pub const WEBHOOK_ATTEMPTS_MAX: u32 = 84;

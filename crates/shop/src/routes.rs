@@ -1,0 +1,261 @@
+//! The HTTP interface, as `openapi.json` describes it.
+
+use std::{fmt::Display, sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes, to_bytes},
+    extract::{Path, Query, Request, State},
+    http::{
+        HeaderMap, HeaderValue, Method, Uri,
+        header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE},
+    },
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use harbormint_wallet::{add_exact_numbers, now_s};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Deserializer, Value, json};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, timeout_at},
+};
+use tower_http::cors::{Any, CorsLayer};
+
+use crate::{
+    Role, api_keys, delivery,
+    error::Error,
+    events,
+    idempotency::IdempotencyKey,
+    limits::{BODY_BYTES_MAX, PATIENCE, WAIT_S_MAX},
+    orders::{self, NewOrder, Order, Status},
+    page::Page,
+    shop::Shop,
+    till,
+    transfers::{self, Transfer},
+};
+
+type Shared = State<Arc<Shop>>;
+type Answer<T = Value> = Result<Json<T>, Error>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wait {
+    #[serde(default)]
+    wait: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderFilter {
+    status: Option<Status>,
+    #[serde(default)]
+    after: i64,
+    limit: Option<u32>,
+}
+
+/// A refund has an order in its path, and a payout has none.
+#[derive(Deserialize)]
+struct TransferPath {
+    order: Option<String>,
+    #[serde(default)]
+    id: String,
+}
+
+pub fn router(shop: Arc<Shop>) -> Router {
+    let needing = |role| from_fn_with_state((shop.clone(), role), authorize);
+    let for_tills = Router::new()
+        .route("/v1/mint", get(mint))
+        .route("/v1/orders", post(create_order))
+        .route("/v1/orders/{order}", get(read_order))
+        .route("/v1/orders/{order}/cancel", post(cancel_order))
+        .route("/v1/orders/{order}/qr.svg", get(qr_code))
+        .route_layer(needing(Role::Till));
+    let for_owners = Router::new()
+        .route("/v1/balance", get(balance))
+        .route("/v1/orders", get(list_orders))
+        .route("/v1/orders/{order}/refunds", post(create_transfer).get(list_transfers))
+        .route("/v1/orders/{order}/refunds/{id}", get(read_transfer))
+        .route("/v1/payouts", post(create_transfer).get(list_transfers))
+        .route("/v1/payouts/{id}", get(read_transfer))
+        .route("/v1/events", get(list_events))
+        .route_layer(needing(Role::Owner));
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods([Method::POST])
+        .allow_headers([CONTENT_TYPE]);
+    let openapi = ([(CONTENT_TYPE, "application/json")], include_str!("../openapi.json"));
+    (till::router().merge(for_tills).merge(for_owners))
+        .route("/pay", post(pay).layer(cors))
+        .route("/ready", get("ready"))
+        .route("/openapi.json", get(openapi))
+        .fallback(async || Error::NotFound("page"))
+        .with_state(shop)
+}
+
+async fn authorize(
+    State((shop, needed)): State<(Arc<Shop>, Role)>,
+    call: Request,
+    next: Next,
+) -> Result<Response, Error> {
+    // A refusal that left the body unread would close a connection that its caller means to use again.
+    let (head, body) = call.into_parts();
+    let call = Request::from_parts(head, read_body(body).await?.into());
+    let header = call.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+    let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let key = bearer.ok_or(Error::NoKey)?.1.trim().to_owned();
+    let role = shop.books.run(move |books| api_keys::role_of(books, &key)).await?;
+    if role != needed && role != Role::Owner {
+        return Err(Error::TillKey);
+    }
+    let mut response = next.run(call).await;
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    Ok(response)
+}
+
+async fn pay(State(shop): Shared, body: Body) -> Answer {
+    let body = to_bytes(body, BODY_BYTES_MAX).await.unwrap_or_default();
+    let answer = delivery::answer(shop.clone(), &body).await?;
+    let status = answer["status"].as_str().unwrap_or_default().to_owned();
+    shop.metrics.deliveries.get_or_create(&[("status", status)]).inc();
+    Ok(Json(answer))
+}
+
+async fn mint(State(shop): Shared) -> Json<Value> {
+    let (federation, fee) = (shop.wallet.federation(), shop.wallet.fee());
+    let charter = federation.charter();
+    Json(
+        json!({ "id": federation.id(), "name": charter.name, "unit": charter.unit, "note_fee": fee }),
+    )
+}
+
+async fn balance(State(shop): Shared) -> Answer {
+    let held = spawn_blocking(move || shop.wallet.balance()).await.or(Err(Error::Stopping))??;
+    let mut json = json!({ "spendable": held.spendable, "pending": held.pending, "unconfirmed": held.unconfirmed });
+    add_exact_numbers(&mut json);
+    Ok(Json(json))
+}
+
+async fn create_order(State(shop): Shared, headers: HeaderMap, body: Body) -> Answer<Order> {
+    let (key, asked): (_, NewOrder) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
+    let draft = asked.draft(&shop)?;
+    shop.with_books(|shop, books| orders::create(shop, books, key, draft)).await.map(Json)
+}
+
+async fn read_order(State(shop): Shared, Path(id): Path<String>, uri: Uri) -> Answer<Order> {
+    let deadline = deadline(&uri)?;
+    loop {
+        let (change, id) = (shop.changes.next(&id), id.clone());
+        let order = shop.with_books(move |shop, books| orders::get(shop, books, &id)).await?;
+        let life_s = match order.status {
+            _ if Instant::now() >= deadline => return Ok(Json(order)),
+            Status::Open => order.expires.saturating_sub(now_s()).min(WAIT_S_MAX),
+            Status::Pending => WAIT_S_MAX,
+            Status::Paid | Status::Expired | Status::Cancelled => return Ok(Json(order)),
+        };
+        let _ =
+            timeout_at(deadline.min(Instant::now() + Duration::from_secs(life_s)), change).await;
+    }
+}
+
+async fn cancel_order(State(shop): Shared, Path(id): Path<String>) -> Answer<Order> {
+    shop.with_books(move |shop, books| orders::cancel(shop, books, &id)).await.map(Json)
+}
+
+async fn qr_code(State(shop): Shared, Path(id): Path<String>) -> Result<Response, Error> {
+    let order = shop.with_books(move |shop, books| orders::get(shop, books, &id)).await?;
+    let svg = spawn_blocking(move || till::qr_svg(&order.link.unwrap_or(order.request)));
+    Ok(([(CONTENT_TYPE, "image/svg+xml")], svg.await.or(Err(Error::Stopping))?).into_response())
+}
+
+async fn list_orders(State(shop): Shared, uri: Uri) -> Answer {
+    let OrderFilter { status, after, limit } = read_query(&uri)?;
+    let listed = shop.with_books(move |shop, books| {
+        Page { after, limit }.fill(|after, limit| orders::list(shop, books, status, (after, limit)))
+    });
+    listed.await.map(Json)
+}
+
+async fn create_transfer(
+    State(shop): Shared,
+    Path(TransferPath { order, .. }): Path<TransferPath>,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<Transfer> {
+    let (key, asked) = (IdempotencyKey::of(&headers)?.required()?, read_json(body).await?);
+    let made = shop.with_books(move |shop, books| {
+        Ok(TransferPath {
+            id: transfers::create(shop, books, key, order.as_deref(), asked)?,
+            order,
+        })
+    });
+    wait_for_transfer(&shop, made.await?, Instant::now() + PATIENCE).await
+}
+
+async fn read_transfer(
+    State(shop): Shared,
+    Path(path): Path<TransferPath>,
+    uri: Uri,
+) -> Answer<Transfer> {
+    wait_for_transfer(&shop, path, deadline(&uri)?).await
+}
+
+async fn wait_for_transfer(
+    shop: &Arc<Shop>,
+    path: TransferPath,
+    deadline: Instant,
+) -> Answer<Transfer> {
+    loop {
+        let (change, id) = (shop.changes.next(&path.id), path.id.clone());
+        let found = shop.with_books(move |shop, books| transfers::get(shop, books, &id)).await?;
+        let transfer =
+            found.filter(|it| it.order == path.order).ok_or(Error::NotFound("refund or payout"))?;
+        if !transfer.is_pending() || timeout_at(deadline, change).await.is_err() {
+            return Ok(Json(transfer));
+        }
+    }
+}
+
+async fn list_transfers(State(shop): Shared, Path(path): Path<TransferPath>, uri: Uri) -> Answer {
+    let page: Page = read_query(&uri)?;
+    let listed = shop.with_books(move |shop, books| {
+        page.fill(|after, limit| {
+            transfers::list(shop, books, path.order.as_deref(), (after, limit))
+        })
+    });
+    listed.await.map(Json)
+}
+
+async fn list_events(State(shop): Shared, uri: Uri) -> Answer {
+    let page: Page = read_query(&uri)?;
+    shop.books
+        .run(move |books| page.fill(|after, limit| events::list(books, after, limit)))
+        .await
+        .map(Json)
+}
+
+/// Whatever its `Content-Type` says: no browser sends the key unasked. No body is an empty object.
+async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
+    let bytes = read_body(body).await?;
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    let refusal = |error: &dyn Display| {
+        Error::BadCall(format!("the body is not the JSON that this call takes: {error}"))
+    };
+    let json = &mut Deserializer::from_slice(if text.is_empty() { b"{}" } else { text });
+    let asked = serde_path_to_error::deserialize(&mut *json).map_err(|error| refusal(&error))?;
+    json.end().map(|()| asked).map_err(|error| refusal(&error))
+}
+
+async fn read_body(body: Body) -> Result<Bytes, Error> {
+    let too_long = |_| Error::BadCall(format!("a body has at most {BODY_BYTES_MAX} bytes"));
+    to_bytes(body, BODY_BYTES_MAX).await.map_err(too_long)
+}
+
+fn read_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
+    Query::try_from_uri(uri).map(|Query(it)| it).map_err(|error| Error::BadCall(error.body_text()))
+}
+
+fn deadline(uri: &Uri) -> Result<Instant, Error> {
+    Ok(Instant::now() + Duration::from_secs(read_query::<Wait>(uri)?.wait.min(WAIT_S_MAX)))
+}

@@ -1,0 +1,59 @@
+-- A shop's books. Amounts are in base units, and times in Unix seconds.
+
+CREATE TABLE shop (
+    webhook_secret BLOB NOT NULL,
+    -- The account of the wallet that these books belong to, from the first start on.
+    wallet TEXT
+) STRICT;
+
+CREATE TABLE api_keys (name TEXT PRIMARY KEY, digest BLOB NOT NULL UNIQUE, is_till INTEGER NOT NULL) STRICT;
+
+CREATE TABLE idempotency_keys (key TEXT PRIMARY KEY, call BLOB NOT NULL, made TEXT NOT NULL) STRICT;
+
+CREATE TABLE orders (
+    number INTEGER PRIMARY KEY,
+    id TEXT NOT NULL UNIQUE,
+    amount INTEGER NOT NULL,
+    memo TEXT NOT NULL,
+    created INTEGER NOT NULL,
+    expires INTEGER NOT NULL,
+    request TEXT NOT NULL,
+    -- An open order is shown as expired once its time is up.
+    state TEXT NOT NULL DEFAULT 'open' CHECK (state IN ('open', 'pending', 'paid', 'cancelled')),
+    -- Of the token that is being reissued, or has paid it. The token itself is kept until then.
+    token_id BLOB,
+    token TEXT,
+    paid INTEGER,
+    -- In the wallet's history.
+    operation INTEGER
+) STRICT;
+CREATE INDEX orders_by_state ON orders (state);
+
+-- Refunds, and payouts, which have no order.
+CREATE TABLE transfers (
+    number INTEGER PRIMARY KEY,
+    id TEXT NOT NULL UNIQUE,
+    order_id TEXT REFERENCES orders (id),
+    amount INTEGER NOT NULL,
+    recipient TEXT,
+    created INTEGER NOT NULL,
+    status TEXT NOT NULL DEFAULT 'pending' CHECK (status IN ('pending', 'done', 'failed')),
+    paid INTEGER NOT NULL DEFAULT 0,
+    operation INTEGER,
+    token TEXT,
+    error TEXT
+) STRICT;
+CREATE INDEX transfers_by_order ON transfers (order_id);
+CREATE INDEX pending_transfers ON transfers (number) WHERE status = 'pending';
+
+CREATE TABLE events (
+    number INTEGER PRIMARY KEY,
+    id TEXT NOT NULL,
+    type TEXT NOT NULL,
+    created INTEGER NOT NULL,
+    data TEXT NOT NULL,
+    attempts INTEGER NOT NULL DEFAULT 0,
+    -- When its webhook is next tried, if ever.
+    due INTEGER
+) STRICT;
+CREATE INDEX due_events ON events (due) WHERE due IS NOT NULL;

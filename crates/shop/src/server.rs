@@ -1,0 +1,193 @@
+//! Starting a shop.
+
+use std::{net::SocketAddr, path::Path, sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use harbormint_protocol::{Federation, Invite, Unit};
+use harbormint_transport::{address::check_gateway_via, descriptors_max, http, proxy::Proxy, tls};
+use harbormint_wallet::{Network, Seed, Wallet, fetch_federation_via};
+use rusqlite::Connection;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::{Notify, Semaphore},
+    task::JoinSet,
+};
+
+use crate::{
+    Config,
+    books::{self, Books},
+    cashier::{self, Cashier},
+    config::public_url,
+    delivery::Delivery,
+    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, MINT_TIMEOUT, SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT},
+    metrics::Metrics,
+    orders, routes,
+    shop::{Changes, Shop},
+    webhooks::{self, Webhook},
+};
+
+/// Runs the shop in `folder` for ever, unless it cannot start or its disk fails. It is safe to kill
+/// at any moment.
+pub fn serve(folder: &Path, config: Config) -> Result<()> {
+    let (books, proxy) = (books::open(folder)?, Proxy::from_env()?);
+    // The wallet would pass over a gateway that it cannot use, and call the guardians.
+    config.gateway.iter().try_for_each(|url| check_gateway_via(url, &proxy))?;
+    let wallet = open_wallet(&folder.join("wallet"), &books, &config, &proxy)?;
+    let unit = wallet.federation().charter().unit.clone();
+    let runtime = |threads| {
+        let unit = unit.clone();
+        let show_unit = move || Unit::show_on_this_thread(unit.clone());
+        Builder::new_multi_thread()
+            .worker_threads(threads)
+            .on_thread_start(show_unit)
+            .enable_all()
+            .build()
+    };
+    // The wallet's calls wait for the disk and the curves, so they get threads of their own.
+    let (for_calls, for_wallet) = (runtime(4)?, runtime(2)?);
+    let stopped = for_calls.block_on(run(config, books, (wallet, &proxy), for_wallet.handle()));
+    for_calls.shutdown_background();
+    for_wallet.shutdown_background();
+    stopped
+}
+
+async fn run(
+    config: Config,
+    books: Connection,
+    (wallet, proxy): (Wallet, &Proxy),
+    for_wallet: &Handle,
+) -> Result<()> {
+    let gateways =
+        if config.gateway.is_empty() { wallet.gateways() } else { config.gateway.clone() };
+    let network = Network::over(wallet.federation(), &gateways, proxy, MINT_TIMEOUT);
+    network.check_routes()?;
+    let entrance = config.http.open(config.listen)?;
+    let (address, cores) =
+        (entrance.listener.local_addr()?, thread::available_parallelism()?.get());
+    let url = own_url(&config, address, entrance.tls.is_some())?;
+    let (pending, secret) = (orders::pending(&books)?, webhooks::secret(&books)?);
+    let ((books, keeper), (cashier, queue)) = (Books::new(books), Cashier::new());
+    let shop = Arc::new(Shop {
+        books,
+        wallet,
+        network,
+        cashier,
+        deliver_to: format!("{url}/pay"),
+        wallet_url: config.wallet_url.map(String::from),
+        has_webhook: config.webhook.is_some(),
+        verifiers: Arc::new(Semaphore::new(cores)),
+        learning: Arc::default(),
+        changes: Changes::new(),
+        new_transfer: Notify::new(),
+        new_event: Notify::new(),
+        metrics: Metrics::new(),
+    });
+    for (request, token) in pending {
+        let read = || Delivery::read(&shop, &request, &token);
+        let mut delivery = read();
+        if delivery.is_err() {
+            // The shop may have stopped between learning the token's keyset and saving that.
+            shop.network.follow_amendments(MINT_TIMEOUT).await;
+            delivery = read();
+        }
+        drop(shop.take(delivery.context("cannot take up a pending order")?.into()));
+    }
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(cashier::take_tokens(shop.clone(), queue), for_wallet);
+    tasks.spawn_on(cashier::make_transfers(shop.clone()), for_wallet);
+    tasks.spawn_on(cashier::keep_up(shop.clone()), for_wallet);
+    if let Some(url) = config.webhook {
+        let http = tls::client_for([url.as_str()]).timeout(WEBHOOK_TIMEOUT).build()?;
+        tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url, secret })));
+    }
+    let capacity = http::Capacity {
+        connections: descriptors_max().saturating_sub(SPARE_DESCRIPTORS).clamp(64, CONNECTIONS_MAX),
+        bytes: HELD_BYTES_MAX,
+        time_per_second: Duration::from_millis(500) * cores.min(4) as u32,
+    };
+    let mut site = http::Site::from(routes::router(shop.clone()));
+    if entrance.metrics.is_some() {
+        site = site.with_metrics(move || shop.metrics.encode());
+    }
+    tracing::info!(%address, till = format!("{url}/"), "shop listening");
+    // The tasks end only when the books do.
+    tokio::select! {
+        never = http::serve(entrance, site, capacity, |_, _| ()) => match never {},
+        kept = tokio::task::spawn_blocking(|| keeper.run()) => kept?.context("the books cannot be kept"),
+    }
+}
+
+/// Makes the wallet at the first start. Later it must be the one that the books belong to.
+fn open_wallet(
+    folder: &Path,
+    books: &Connection,
+    config: &Config,
+    proxy: &Proxy,
+) -> Result<Wallet> {
+    let known: Option<String> = books.query_row("SELECT wallet FROM shop", (), |row| row.get(0))?;
+    let command = format!("harbormint wallet --folder {}", folder.display());
+    let invite = config.invite.as_deref().map(|it| read_invite(it, &config.gateway)).transpose()?;
+    let wallet = match (Wallet::open(folder), &invite) {
+        (Err(harbormint_wallet::Error::NoWallet(_)), _) if known.is_some() => {
+            bail!("the shop's wallet is gone: bring it back with `{command} restore < BACKUP`")
+        }
+        (Err(harbormint_wallet::Error::NoWallet(_)), None) => {
+            bail!("the first start needs --invite")
+        }
+        (Err(harbormint_wallet::Error::NoWallet(_)), Some(invite)) => {
+            let seed = Seed::random(&mut rand::rng());
+            Wallet::join(folder, &fetch(invite, proxy)?, &invite.gateways, &seed)?
+        }
+        (Ok(wallet), Some(invite)) if is_of_other_mint(invite, wallet.federation(), proxy) => {
+            bail!(
+                "--invite names another mint than that of {}: give a new folder with --data",
+                folder.display()
+            )
+        }
+        (opened, _) => opened?,
+    };
+    ensure!(
+        !wallet.is_copy()?,
+        "this folder is a copy or a backup. If the original is gone for good, run `{command} restore`"
+    );
+    let account = wallet.address().to_string();
+    ensure!(
+        known.is_none_or(|it| it == account),
+        "the shop's books belong to a wallet with other words"
+    );
+    books.execute("UPDATE shop SET wallet = ?", [account])?;
+    if !wallet.is_backed_up()? {
+        tracing::warn!(
+            "the shop's money has no backup: stop the shop, write down what `{command} words` \
+             prints, and confirm it with `words --confirm`"
+        );
+    }
+    Ok(wallet)
+}
+
+/// Any `gateways` take the place of the invite's own.
+fn read_invite(text: &str, gateways: &[String]) -> Result<Invite> {
+    let invite: Invite = text.parse().context("cannot read --invite")?;
+    Ok(if gateways.is_empty() { invite } else { Invite { gateways: gateways.into(), ..invite } })
+}
+
+fn fetch(invite: &Invite, proxy: &Proxy) -> Result<Federation> {
+    let fetching = fetch_federation_via(invite, &invite.gateways, proxy, MINT_TIMEOUT);
+    Ok(Builder::new_current_thread().enable_all().build()?.block_on(fetching)?)
+}
+
+/// A mint's fingerprint changes when a guardian moves, so only the invite's file can tell. If that
+/// cannot be fetched the answer is no, since a shop must start while its mint is down.
+fn is_of_other_mint(invite: &Invite, own: &Federation, proxy: &Proxy) -> bool {
+    invite.fingerprint != own.fingerprint()
+        && fetch(invite, proxy).is_ok_and(|named| named.id() != own.id())
+}
+
+/// Without a slash at its end.
+fn own_url(config: &Config, address: SocketAddr, has_tls: bool) -> Result<String> {
+    let guess = public_url(&format!("http{}://{address}", if has_tls { "s" } else { "" })).ok();
+    let url = config.public_url.clone().or(guess.filter(|_| !address.ip().is_unspecified()));
+    let url = url.context("give --public-url, so that payers' wallets can find this shop")?;
+    Ok(url.as_str().trim_end_matches('/').into())
+}

@@ -1,0 +1,70 @@
+//! What the calls and the background tasks of a running shop share.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+};
+
+use harbormint_reserve::HttpReserve;
+use harbormint_wallet::{Network, Route, Wallet};
+use rusqlite::Connection;
+use tokio::sync::{Mutex, Notify, Semaphore, futures::Notified};
+
+use crate::{books::Books, cashier::Cashier, error::Error, metrics::Metrics};
+
+pub struct Shop {
+    pub books: Books,
+    pub wallet: Wallet,
+    pub network: Network<Route, HttpReserve>,
+    pub cashier: Cashier,
+    /// Where payers post their tokens.
+    pub deliver_to: String,
+    pub wallet_url: Option<String>,
+    pub has_webhook: bool,
+    /// One permit for each token that may be verified at a time.
+    pub verifiers: Arc<Semaphore>,
+    /// Held for a while after a token has made the shop ask for amendments.
+    pub learning: Arc<Mutex<()>>,
+    pub changes: Changes,
+    pub new_transfer: Notify,
+    pub new_event: Notify,
+    pub metrics: Metrics,
+}
+
+/// Wakes the calls that wait for an order or a transfer. Now and then it wakes one in vain.
+pub struct Changes(RandomState, Vec<Notify>);
+
+impl Shop {
+    /// [`Books::run`]. Whoever `work` wakes reads the books after it, and so after its commit.
+    pub async fn with_books<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self, &Connection) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let shop = self.clone();
+        self.books.run(move |books| work(&shop, books)).await
+    }
+
+    /// Opens a request or a token in the web wallet.
+    pub fn link(&self, code: &str) -> Option<String> {
+        self.wallet_url.as_ref().map(|url| format!("{url}#{code}"))
+    }
+}
+
+impl Changes {
+    pub fn new() -> Self {
+        Self(RandomState::new(), (0..4096).map(|_| Notify::new()).collect())
+    }
+
+    /// Ends at the first change after this call, even if it is awaited later.
+    pub fn next(&self, id: &str) -> Notified<'_> {
+        self.slot(id).notified()
+    }
+
+    pub fn announce(&self, id: &str) {
+        self.slot(id).notify_waiters();
+    }
+
+    fn slot(&self, id: &str) -> &Notify {
+        &self.1[self.0.hash_one(id) as usize % self.1.len()]
+    }
+}

@@ -1,0 +1,178 @@
+// @ts-check
+// The till's page. It uses only the shop's public API, and shows every answer as text.
+
+/**
+ * @typedef {keyof typeof STATUSES} Status
+ * @typedef {{ id: string, status: Status, price: string, memo: string, request: string, link: string | null }} Order
+ */
+
+const STATUSES = {
+  open: "Waiting for the payment…",
+  pending: "Not paid yet. The mint is confirming it…",
+  paid: "✓ Paid",
+  expired: "Not paid. The code has expired.",
+  cancelled: "Not paid. The sale is cancelled.",
+};
+
+/** @type {Record<string, string>} */
+const REFUSALS = {
+  invalid: "That is not a whole token, or it is locked or forged.",
+  other_mint: "That token is from another mint.",
+  late: "This sale is over.",
+  too_little: "That token is worth too little.",
+  too_much: "That token is worth too much.",
+  spent: "That token is spent already.",
+};
+
+const SILENCE = "The shop is not answering.";
+
+/** The shop has said no, so asking again will not help. */
+class Refused extends Error {}
+
+const element = (/** @type {string} */ id) =>
+  /** @type {HTMLElement} */ (document.getElementById(id));
+const input = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (element(id));
+const pathOf = (/** @type {string} */ id) => `v1/orders/${encodeURIComponent(id)}`;
+
+/** The id of the order on the screen, which a reload keeps. */
+const current = () => sessionStorage.getItem("order");
+
+/** @param {string} text */
+function complain(text) {
+  element("problem").textContent = text;
+}
+
+/** @param {"sign-in" | "new-sale" | "sale"} screen */
+function show(screen) {
+  for (const id of ["sign-in", "new-sale", "sale"]) element(id).hidden = id !== screen;
+}
+
+/**
+ * @param {string} path
+ * @param {object} [body] Makes it a POST.
+ */
+async function call(path, body) {
+  const headers = { authorization: `Bearer ${localStorage.getItem("key")}` };
+  const post = body && { method: "POST", body: JSON.stringify(body) };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(30_000), ...post });
+  if (response.ok) return response;
+  if (response.status >= 500) throw new Error(SILENCE);
+  if (response.status !== 401) throw new Refused((await response.json()).error.message);
+  show("sign-in");
+  throw new Refused("The shop does not know this key.");
+}
+
+/** @param {Order} order */
+function render({ status, price, memo, request, link }) {
+  element("amount").textContent = price;
+  element("for").textContent = memo;
+  element("status").textContent = STATUSES[status];
+  element("status").dataset["status"] = status;
+  element("link").setAttribute("href", link ?? "");
+  input("request").value = request;
+  element("link").hidden = link === null;
+  element("unpaid").hidden = element("cancel").hidden = status !== "open";
+  element("next").hidden = status === "open";
+  show("sale");
+  if (status === "paid") element("next").focus();
+}
+
+/**
+ * Shows an order until it has ended, through any outage.
+ * @param {string} id
+ */
+async function follow(id) {
+  sessionStorage.setItem("order", id);
+  element("code").removeAttribute("src");
+  while (current() === id) {
+    try {
+      const hasCode = element("code").hasAttribute("src");
+      const svg = hasCode ? "" : await (await call(`${pathOf(id)}/qr.svg`)).text();
+      /** @type {Order} */
+      const order = await (await call(`${pathOf(id)}?wait=${hasCode ? 5 : 0}`)).json();
+      if (current() !== id) return;
+      if (svg) element("code").setAttribute("src", `data:image/svg+xml,${encodeURIComponent(svg)}`);
+      if (order.status === "paid" || element("problem").textContent === SILENCE) complain("");
+      render(order);
+      if (order.status !== "open" && order.status !== "pending") return;
+    } catch (error) {
+      if (error instanceof Refused) {
+        if (element("sign-in").hidden) newSale();
+        throw error;
+      }
+      complain(SILENCE);
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+    }
+  }
+}
+
+function newSale() {
+  sessionStorage.removeItem("order");
+  for (const id of ["price", "memo", "token"]) input(id).value = "";
+  show("new-sale");
+  element("price").focus();
+}
+
+/** @param {string} text The key, perhaps with what was pasted around it. */
+async function signIn(text) {
+  if (text) localStorage.setItem("key", text.match(/hmkey_[0-9a-f]+/)?.[0] ?? "none");
+  show("sign-in");
+  if (localStorage.getItem("key") === null) return;
+  const { unit } = await (await call("v1/mint")).json();
+  element("price-label").textContent = unit ? `Price in ${unit.code}` : "Price";
+  element("sign-in").hidden = true;
+  const id = current();
+  return id === null ? newSale() : follow(id);
+}
+
+/** @param {() => unknown} work */
+async function attempt(work) {
+  complain("");
+  try {
+    await work();
+  } catch (error) {
+    complain(error instanceof Refused ? error.message : SILENCE);
+  }
+}
+
+/**
+ * @param {string} id
+ * @param {"submit" | "click"} type
+ * @param {() => unknown} work
+ */
+function on(id, type, work) {
+  element(id).addEventListener(type, (event) => {
+    event.preventDefault();
+    void attempt(work);
+  });
+}
+
+function start() {
+  const key = location.hash;
+  history.replaceState(null, "", location.pathname);
+  void attempt(() => signIn(key));
+}
+
+on("sign-in", "submit", () => signIn(input("key").value));
+on("next", "click", newSale);
+on("cancel", "click", () => call(`${pathOf(current() ?? "")}/cancel`, {}));
+on("new-sale", "submit", async () => {
+  input("charge").disabled = true;
+  const asked = call("v1/orders", {
+    price: input("price").value,
+    memo: input("memo").value.trim(),
+  });
+  const made = await asked.finally(() => (input("charge").disabled = false));
+  element("new-sale").hidden = true;
+  await follow((await made.json()).id);
+});
+on("by-token", "submit", async () => {
+  const answer = await call("pay", {
+    request: input("request").value,
+    token: input("token").value,
+  });
+  const refusal = REFUSALS[(await answer.json()).status];
+  if (refusal) throw new Refused(`${refusal} Nothing was taken.`);
+});
+addEventListener("hashchange", start);
+start();

@@ -1,0 +1,72 @@
+//! Every server's `/metrics`, in Prometheus's text format and with its conventions for names.
+
+use std::{borrow::Cow, sync::Arc};
+
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+
+use crate::tls::Tls;
+
+/// Gives a registry's metrics as OpenMetrics text, which is what our registries write.
+pub(super) type Encode = Arc<dyn Fn() -> String + Send + Sync>;
+
+const EXPIRY: &str = "harbormint_tls_expiry_timestamp_seconds";
+
+pub(super) fn page(encode: Option<Encode>, tls: Option<Tls>) -> Router {
+    let metrics = async move || {
+        let mut text = encode.map(|encode| conform(&encode())).unwrap_or_default();
+        if let Some(expiry) = tls.map(|tls| tls.expiry().timestamp()) {
+            text += &format!(
+                "# HELP {EXPIRY} When the certificate in use expires.\n\
+                 # TYPE {EXPIRY} gauge\n{EXPIRY} {expiry}\n"
+            );
+        }
+        ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+    };
+    Router::new().route("/metrics", get(metrics))
+}
+
+/// OpenMetrics describes a counter without its `_total`. And the runtime's gauges are whole numbers,
+/// so they count milliseconds where Prometheus expects seconds.
+fn conform(open_metrics: &str) -> String {
+    let mut text = String::with_capacity(open_metrics.len() * 9 / 8);
+    let mut lines = open_metrics.lines().filter(|line| *line != "# EOF").peekable();
+    while let Some(line) = lines.next() {
+        let lead = ["# HELP ", "# TYPE "].into_iter().find(|it| line.starts_with(it));
+        let described = &line[lead.map_or(0, str::len)..];
+        let (name, rest) = described.split_at(described.find([' ', '{']).unwrap_or(0));
+        let kind = if lead == Some("# HELP ") { lines.peek().unwrap_or(&line) } else { line };
+        let (name, total) = match name.strip_suffix("_total") {
+            Some(stem) => (stem, "_total"),
+            None if lead.is_some() && kind.ends_with(" counter") => (name, "_total"),
+            None => (name, ""),
+        };
+        let (name, unit, rest) = match name.strip_suffix("_ms") {
+            Some(stem) if lead.is_none() => (stem, "_seconds", thousandth(rest)),
+            Some(stem) => (stem, "_seconds", rest.into()),
+            None => (name, "", rest.into()),
+        };
+        text.extend([lead.unwrap_or_default(), name, unit, total, &rest, "\n"]);
+    }
+    text
+}
+
+/// Divides the value at the end of a sample.
+fn thousandth(sample: &str) -> Cow<'_, str> {
+    let parts = sample.rsplit_once(' ').and_then(|(labels, it)| Some((labels, it.parse().ok()?)));
+    parts.map_or(sample.into(), |(labels, value): (_, f64)| {
+        format!("{labels} {}", value / 1e3).into()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn counters_are_described_by_their_names_and_times_are_in_seconds() {
+        let given = "# HELP calls Of a counter.\n# TYPE calls counter\ncalls_total{to=\"a_ms\"} 7\n\
+            # HELP lag_ms Up to 5\n# TYPE lag_ms gauge\nlag_ms{peer=\"a b\"} 1500\n# EOF\n";
+        let expected = "# HELP calls_total Of a counter.\n# TYPE calls_total counter\n\
+            calls_total{to=\"a_ms\"} 7\n\
+            # HELP lag_seconds Up to 5\n# TYPE lag_seconds gauge\nlag_seconds{peer=\"a b\"} 1.5\n";
+        assert_eq!(super::conform(given), expected);
+    }
+}

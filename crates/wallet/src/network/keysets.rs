@@ -1,0 +1,50 @@
+//! Asking for amendments just when an answer or a token shows that the wallet lacks some.
+
+use std::collections::BTreeSet;
+
+use harbormint_client::Mint;
+use harbormint_protocol::{Conflict, KeysetId, Note};
+use harbormint_reserve::{Accounts, Reserve};
+
+use super::Network;
+use crate::{Miss, keysets::successor};
+
+impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
+    /// Follows the amendments if `notes` are of an unknown keyset. That may be so afterwards too.
+    pub(crate) async fn learn_keysets(&self, notes: &[Note]) {
+        if notes.iter().any(|note| self.federation.keyset(note.keyset).is_none()) {
+            let routes = self.mint.first(self.question_routes);
+            let followed = routes.ask(self.timeout, |mint| async move {
+                mint.follow_amendments(&self.federation).await.then_some(()).ok_or_else(withheld)
+            });
+            let _ = followed.await;
+        }
+    }
+
+    /// A route that shows records in these keysets must show the keysets too.
+    pub(super) async fn learn_at(&self, mint: &M, keysets: BTreeSet<KeysetId>) -> Result<(), Miss> {
+        let are_known = || keysets.iter().all(|id| self.federation.keyset(*id).is_some());
+        if !are_known() {
+            mint.follow_amendments(&self.federation).await;
+        }
+        are_known().then_some(()).ok_or_else(withheld)
+    }
+
+    /// A retired keyset has a successor, and a closed one may.
+    pub(super) async fn learn_successor(
+        &self,
+        mint: &M,
+        keyset: KeysetId,
+        conflict: Conflict,
+    ) -> Result<(), Miss> {
+        let is_known = || successor(&self.federation, keyset).is_some();
+        if matches!(conflict, Conflict::KeysetRetired | Conflict::KeysetClosed) && !is_known() {
+            mint.follow_amendments(&self.federation).await;
+        }
+        (conflict != Conflict::KeysetRetired || is_known()).then_some(()).ok_or_else(withheld)
+    }
+}
+
+fn withheld() -> Miss {
+    Miss::new("it does not show the mint's new keys")
+}

@@ -1,0 +1,115 @@
+//! Taking many tokens in one request, each whole or not at all, as a shop does.
+//!
+//! A token is *taken* if it is on file under an operation that has ended. One that cannot be taken
+//! leaves the file in the same write that learns so, and the others go on in a new request.
+
+use std::collections::BTreeSet;
+
+use harbormint_client::Mint;
+use harbormint_protocol::{Amount, Digest, Inputs, Note, Rejection, limits::INPUTS_MAX};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    Error, GenuineToken, Kind, Network, Operation, Wallet, limits::AMOUNT_MAX, store::State,
+    wallet::check_amount,
+};
+
+/// A token, and what it is to pay.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    /// Stands for this token and that purpose together. The same token under another key is refused.
+    pub key: Digest,
+    /// Of at most [`INPUTS_MAX`] notes.
+    pub token: GenuineToken,
+}
+
+impl Wallet {
+    /// Reissues tokens in as few requests as hold them. Calls may run at the same time.
+    ///
+    /// For each offer it returns the operation that has taken all of the token. `None` means that
+    /// none of it was taken: a note is spent, the wallet has had one before, or the mint is overdrawn.
+    ///
+    /// Unlike other calls, this one **may have begun when it fails**. Repeat it until it succeeds, also
+    /// after a crash. An offer that was taken gives the same answer for ever, in any company.
+    pub async fn receive_many(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        offers: &[Offer],
+    ) -> Result<Vec<Option<u64>>, Error> {
+        offers.iter().try_for_each(|offer| self.check_offer(&offer.token))?;
+        let takers = || -> Result<Vec<_>, Error> {
+            offers.iter().map(|offer| Ok(self.store.taker(offer.key)?)).collect()
+        };
+        self.begin_several(|| self.file(offers))?;
+        let network = &network.for_bulk();
+        let numbers = BTreeSet::from_iter(takers()?.into_iter().flatten());
+        self.finish_in_turn(network, numbers).await?;
+        takers()
+    }
+
+    /// Lets go of the tokens of `operation` that have a note which is `doomed`, if they go whole.
+    pub(crate) fn refuse_whole_tokens(
+        &self,
+        operation: &mut Operation,
+        doomed: &[Note],
+    ) -> Result<(), Error> {
+        for (key, serials) in self.store.whole_tokens(operation.number)? {
+            if doomed.iter().any(|note| serials.contains(&note.serial)) {
+                self.store.remove_whole_token(key)?;
+                // Its other notes are the payer's again, and may come in another token.
+                for serial in serials {
+                    if let Some(note) = self.store.remove_note(serial, State::Received)? {
+                        operation.lost = operation.lost.try_add(note.denomination.amount())?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_offer(&self, token: &GenuineToken) -> Result<(), Error> {
+        if token.token().federation != self.federation.id() {
+            return Err(Error::OtherMint);
+        }
+        if token.token().notes.len() > INPUTS_MAX {
+            return Err(Rejection::Malformed.into());
+        }
+        check_amount(token.amount())
+    }
+
+    /// Writes down the tokens that are new, in operations of one request each.
+    fn file(&self, offers: &[Offer]) -> Result<(), Error> {
+        let mut filled: Vec<(Operation, Vec<Note>)> = Vec::new();
+        for Offer { key, token } in offers {
+            let (notes, amount) = (token.token().plain_notes(), token.amount());
+            let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
+            let mut is_known = self.store.taker(*key)?.is_some();
+            for &serial in &serials {
+                is_known = is_known || self.store.is_known(serial)?;
+            }
+            if is_known {
+                continue;
+            }
+            let has_room = |(operation, inputs): &(Operation, Vec<Note>)| {
+                inputs.len() + notes.len() <= INPUTS_MAX && operation.amount <= AMOUNT_MAX
+            };
+            if !filled.last().is_some_and(has_room) {
+                filled.push((self.store.add_operation(Kind::Receive, Amount::ZERO)?, Vec::new()));
+            }
+            let (operation, inputs) = filled.last_mut().expect("there is one with room");
+            operation.amount = operation.amount.try_add(amount)?;
+            inputs.extend(notes);
+            self.store.add_whole_token(*key, operation.number, &serials)?;
+            for owned in &token.token().notes {
+                self.store.add_note(owned, State::Received, operation.number)?;
+            }
+        }
+        filled.into_iter().try_for_each(|(mut operation, inputs)| {
+            self.commit(&mut operation, |op| match self.store.count(|it| it.are_scarce())? {
+                // Its first step asks whether the notes are spent.
+                true => Ok(()),
+                false => self.exchange(op, Inputs::Notes(inputs)),
+            })
+        })
+    }
+}

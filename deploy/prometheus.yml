@@ -1,0 +1,23 @@
+# For Prometheus 2.42 or later, on a machine with the servers as the package configures them.
+# Remove the jobs of those that you do not run. A guardian's metrics are public, so you can add the others'.
+
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: guardian
+    # The alerts about outages count on this.
+    scrape_interval: 1s
+    static_configs: [{ targets: ["localhost:7402"] }]
+  - job_name: gateway
+    scrape_interval: 5s
+    static_configs: [{ targets: ["localhost:7431"] }]
+  - job_name: reserve
+    static_configs: [{ targets: ["localhost:7432"] }]
+  - job_name: web-wallet
+    static_configs: [{ targets: ["localhost:7433"] }]
+  - job_name: shop
+    static_configs: [{ targets: ["localhost:7434"] }]

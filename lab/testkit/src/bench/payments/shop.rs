@@ -1,0 +1,131 @@
+//! Sales at a steady rate, whether or not the shop keeps up.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use axum::{Json, Router, routing::post};
+use clap::Args;
+use harbormint_devnet::{LocalShop, ShopApi};
+use harbormint_protocol::{PaymentRequest, Token};
+use rayon::prelude::*;
+use reqwest::Client;
+use serde_json::{Value, json};
+use tokio::{
+    net::TcpListener,
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::mint::Mint;
+
+/// What `docs/shop.md` tells the operator of a busy shop's gateway.
+pub const GATEWAY_RATE_LIMIT: u32 = 500;
+
+/// Make orders of 1.00 to 200.00, pay each with a token, and wait for its webhook.
+#[derive(Args)]
+pub struct Load {
+    /// Sales a second, at random moments.
+    #[arg(long, default_value_t = 500)]
+    rate: u32,
+
+    #[arg(long, default_value_t = 60)]
+    seconds: u32,
+
+    /// So many more are tried with a token that is spent.
+    #[arg(long, default_value_t = 1)]
+    spent_percent: u32,
+}
+
+impl Load {
+    pub async fn run(&self, mint: Mint) -> Result<()> {
+        let count = self.rate as usize * self.seconds as usize;
+        let token = |_| mint.token((100.0 * 200f64.powf(rand::random())) as u64);
+        let good: Vec<_> = (0..count).into_par_iter().map(token).collect();
+        let spent: Vec<_> = (0..count * self.spent_percent as usize / 100).map(token).collect();
+        let total: u64 = good.iter().flat_map(Token::amount).map(|it| it.0).sum();
+        let (cheat, till) = (mint.member("cheat")?, mint.member("shop/wallet")?);
+        // This backs the notes that were made above.
+        cheat.deposit(total + 20_000 * spent.len() as u64)?;
+        let (wallet, network) = cheat.open()?;
+        for tokens in spent.chunks(500) {
+            let offers: Result<Vec<_>> = tokens.iter().map(|it| mint.offer(it.clone())).collect();
+            wallet.receive_many(&network, &offers?).await?;
+        }
+
+        let ((heard, mut hooks), listener) =
+            (mpsc::unbounded_channel(), TcpListener::bind("127.0.0.1:0").await?);
+        let mut shop = LocalShop::new(&mint.local)?;
+        shop.launch.arguments.push(format!("--webhook=http://{}/", listener.local_addr()?).into());
+        let hook = async move |Json(event): Json<Value>| drop(heard.send(event));
+        tokio::spawn(axum::serve(listener, Router::new().route("/", post(hook))).into_future());
+        shop.restart()?;
+
+        let http =
+            Client::builder().no_proxy().pool_idle_timeout(Duration::from_secs(20)).build()?;
+        let (began, mut sales) = (Instant::now() + Duration::from_secs(1), JoinSet::new());
+        for (tokens, status) in [(good, "paid"), (spent, "spent")] {
+            for token in tokens {
+                let due = began + Duration::from_secs(self.seconds.into()).mul_f64(rand::random());
+                sales.spawn(sell(http.clone(), shop.api.clone(), (token, status), due));
+            }
+        }
+        let mut waits = sales.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+        let (took_s, mut announced) = (began.elapsed().as_secs_f64(), BTreeSet::new());
+        while announced.len() < count {
+            let event = timeout(Duration::from_secs(60), hooks.recv()).await.ok().flatten();
+            announced
+                .insert(event.context("a webhook is missing")?["data"]["order"]["id"].to_string());
+        }
+        let announced_s = began.elapsed().as_secs_f64();
+        waits.sort_unstable();
+        let [p50, p99, max] =
+            [50, 99, 100].map(|it| waits[(waits.len() - 1) * it / 100].as_millis());
+        println!(
+            "{count} payments in {took_s:.1} s, and all webhooks in {announced_s:.1} s: p50 {p50} ms, p99 {p99} ms, slowest {max} ms"
+        );
+
+        let (began, all) =
+            (Instant::now(), json!({ "amount": shop.api.get("/v1/balance")?["spendable"] }));
+        while shop.api.post("/v1/payouts", Some("all"), &all)?["status"] == "pending" {}
+        println!("paid out in {:.1} s", began.elapsed().as_secs_f64());
+        shop.kill();
+        let fees = till.run("history --totals")?["totals"]["fees"].as_u64().unwrap_or(0);
+        let left = till.open()?.0.balance()?.spendable.0;
+        let out = till.run("account")?["amount"].take();
+        ensure!(
+            out == all["amount"] && out == total - fees - left,
+            "the shop's money does not add up"
+        );
+        Ok(())
+    }
+}
+
+/// How long after it was `due` an order was made, and its payer had the answer.
+async fn sell(
+    http: Client,
+    api: ShopApi,
+    (token, status): (Token, &str),
+    due: Instant,
+) -> Result<Duration> {
+    sleep_until(due).await;
+    let call = |path, body: &Value| {
+        http.post(format!("{}{path}", api.url)).bearer_auth(&api.key).json(body)
+    };
+    let order = call("/v1/orders", &json!({ "amount": token.amount()?, "memo": "Groceries" }));
+    let order: Value =
+        order.header("idempotency-key", token.id().to_string()).send().await?.json().await?;
+    let delivery = json!({ "request": order["request"], "token": token.to_string() });
+    let mut answer = json!({ "status": "pending" });
+    while answer["status"] == "pending" {
+        answer = call("/pay", &delivery).send().await?.json().await?;
+    }
+    let wait = due.elapsed();
+    ensure!(answer["status"] == status, "the answer should be {status}, and is {answer}");
+    if status == "paid" {
+        let request: PaymentRequest = order["request"].as_str().unwrap_or_default().parse()?;
+        let signature = serde_json::from_value(answer["signature"].take())?;
+        ensure!(request.is_acknowledged(token.id(), &signature), "a payer's proof is false");
+    }
+    Ok(wait)
+}

@@ -1,0 +1,95 @@
+//! Links, which anyone can show a wallet, and the steps that a cheat can put in its lane.
+
+use std::sync::Arc;
+
+use harbormint_ceremony::rotation::{Commitments, FalseDealing, deal};
+use harbormint_protocol::{
+    Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Digest, Disclosure,
+    Endorsement, GuardianId, Link, NoteFee, Payout, Proposal, RotationStep, RotationTerms,
+    WindDown,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::samples::*;
+
+const TERMS: RotationTerms =
+    RotationTerms { note_fee: NoteFee(Amount(1)), notice_s: 3, overlap_s: 4 };
+
+fn by_operators() -> Amendment {
+    let line = || "https://example.org".parse().unwrap();
+    let changes = vec![
+        Change::MoveReserve(line()),
+        Change::WindDown(WindDown { notice: line(), successor: Some(line()) }),
+        Change::RotateKeys(TERMS),
+        Change::PayFees(Payout { account: Account([1; 32]), amount: Amount(2) }),
+    ];
+    Amendment { previous: Digest(federation().id().0), changes }
+}
+
+#[test]
+fn links() {
+    let endorsed = |amendment: Amendment| {
+        let keys = federation().guardian_ids().zip(&DEALT.guardians);
+        let sign = |(id, keys): (_, &harbormint_protocol::GuardianKeys)| {
+            Endorsement::sign(&keys.identity, federation().id(), id, amendment.id())
+        };
+        Link { endorsements: keys.map(sign).collect(), amendment }
+    };
+    let spec = Arc::new(federation().keyset_specs()[0].clone());
+    let of_keys = [Change::ActivateKeyset(spec.id()), Change::AnnounceKeyset(spec, TERMS.note_fee)];
+    let of_keys = of_keys.map(|change| Amendment { changes: vec![change], ..by_operators() });
+    let seeds = Vec::from_iter(of_keys.into_iter().chain([by_operators()]).map(endorsed));
+    target("amendment's link", seeds.clone()).fewer(10).check_every(50).run(
+        canonical::<Link>,
+        |link| {
+            let follower = federation().clone();
+            follower.follow(std::slice::from_ref(&link));
+            let is_genuine = seeds.iter().any(|it| it.amendment == link.amendment);
+            assert!(follower.amendments().0.is_empty() || is_genuine);
+            assert_eq!(follower.keysets().count(), 1, "no key is announced twice");
+        },
+    );
+}
+
+#[test]
+fn steps() {
+    let (attempt, me, key) = (Digest([1; 32]), GuardianId(0), &DEALT.guardians[0].identity);
+    let dealing = deal(federation(), attempt, (me, key), &mut ChaCha20Rng::seed_from_u64(0));
+    let dealing = Arc::new(dealing.unwrap());
+    let disclosure = Disclosure::new(key, &dealing.body.ephemeral).unwrap();
+    let helpers = Vec::from_iter(federation().guardian_ids().skip(federation().f()));
+    let acts = [
+        Act::Complain(me, disclosure),
+        Act::Vote(Proposal::Bar(me), 1),
+        Act::Help(me, helpers.clone(), dealing.body.shares[0].clone().into()),
+        Act::AskForRepair(helpers),
+        Act::Deal(dealing.clone()),
+    ];
+    let ballot = Ballot::sign(key, federation().id(), me, 1, Some(by_operators()));
+    let steps = acts.map(|act| AmendmentStep::Rotation(RotationStep { attempt, act }));
+    let seeds = steps.into_iter().chain([AmendmentStep::Ballot(ballot)]);
+    target("amendment's step", seeds).fewer(10).check_every(50).run(
+        canonical::<AmendmentStep>,
+        |step| {
+            let is_valid = step.verify(federation());
+            match step {
+                AmendmentStep::Rotation(RotationStep { act: Act::Deal(other), .. }) => {
+                    assert!(!is_valid || other.body == dealing.body);
+                    Commitments::of(&other, federation());
+                }
+                AmendmentStep::Rotation(RotationStep {
+                    act: Act::Complain(accuser, shown),
+                    ..
+                }) => {
+                    let proof = FalseDealing {
+                        dealing: dealing.clone(),
+                        complaint: Some((accuser, shown)),
+                    };
+                    assert_eq!(proof.culprit(federation()), None);
+                }
+                _ => {}
+            }
+        },
+    );
+}

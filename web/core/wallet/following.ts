@@ -1,0 +1,61 @@
+// Learning the mint's amendments, from its gateways or from a payer. See `docs/amendments.md`.
+
+import { Code, isSilence, Problem } from "../errors.ts";
+import { Gateways } from "../net/gateways.ts";
+import { extend, hasFollowed, verifyLink, type Link } from "../protocol/amendments.ts";
+import { UpdateText } from "../protocol/text.ts";
+import { reroute, type Context } from "./context.ts";
+
+/** Fetches and keeps the links that are new. Gateways that give no answer hold up nothing else. */
+export async function follow(context: Context, source?: Gateways): Promise<void> {
+  // Another tab may have followed them.
+  reroute(context, await context.store.read());
+  for (;;) {
+    const next = await (source ?? context.gateways).nextLink().catch((error: unknown) => {
+      if (!isSilence(error)) throw error;
+    });
+    if (!next) return;
+    await keep(context, next);
+  }
+}
+
+/** For a link that may exist. One gateway could withhold it, so each is asked until the wallet `hasLearned`. */
+export async function followAny(context: Context, hasLearned: () => boolean): Promise<void> {
+  if (hasLearned()) return;
+  await follow(context);
+  const { connection, mint, urls } = context.gateways;
+  if (hasLearned() || urls.length === 1) return;
+  await Promise.all(urls.map((url) => follow(context, new Gateways(connection, mint, [url]))));
+}
+
+/** For links that guardians have shown to exist. It throws error 721 if no gateway gives them. */
+export async function followUntil(context: Context, hasLearned: () => boolean): Promise<void> {
+  if (hasLearned()) return;
+  await follow(context);
+  while (!hasLearned()) await keep(context, (await context.gateways.nextLink("exists"))!);
+}
+
+/** Follows a mint update. The links before a false one are true, and are kept with the next write. */
+export async function takeUpdate(context: Context, text: string): Promise<void> {
+  const { mint } = context;
+  for (const link of UpdateText.parse(text)) {
+    if (hasFollowed(mint, link)) continue;
+    try {
+      verifyLink(mint, mint.chain.length, link);
+    } catch {
+      const message = "That mint update is not this mint's, or a part of it is missing or false.";
+      throw new Problem(Code.senselessText, message);
+    }
+    extend(mint, link);
+  }
+  await write(context);
+}
+
+async function keep(context: Context, link: Link): Promise<void> {
+  if (extend(context.mint, link)) await write(context);
+}
+
+/** Every write stores the links that the purse lacks. */
+async function write(context: Context): Promise<void> {
+  reroute(context, await context.store.update((purse) => purse));
+}

@@ -1,0 +1,40 @@
+// What becomes of a request for notes in a keyset that another has replaced.
+
+import { Code } from "../errors.ts";
+import type { Context } from "./context.ts";
+import { nextDraft, type Draft } from "./drafts.ts";
+import { fail } from "./endings.ts";
+import { release } from "./purse.ts";
+import type { Consequence } from "./steps.ts";
+
+export const FEE_CHANGED =
+  "The mint has changed its fee meanwhile. The money is still in your balance, so you can try again.";
+
+/**
+ * Acts on a refusal with error 203 or 205, once a later keyset has been activated.
+ *
+ * A request for the wallet's own notes changes nothing but its keyset, and skips none. So every copy of the
+ * purse comes to the same requests, however many rotations it has heard of.
+ */
+export function moveOn(context: Context, draft: Draft): Consequence {
+  const { keysets } = context.mint;
+  return (purse, operation) => {
+    if (operation.step === "spending") {
+      const keyset = keysets.after(draft.keyset)!;
+      if (keysets.feeOf(keyset) !== keysets.feeOf(draft.keyset))
+        return feeChanged(purse, operation);
+      operation.draft = { ...draft, keyset };
+    } else if (draft.inputs.kind === "deposit") {
+      operation.draft = nextDraft(context, purse, operation, draft.inputs.value);
+    } else {
+      release(purse, operation, operation.padding ?? []);
+      delete operation.padding;
+      delete operation.draft;
+    }
+  };
+}
+
+export const feeChanged: Consequence = (purse, operation) => {
+  release(purse, operation, operation.notes.splice(0));
+  fail(purse, operation, Code.keysetRetired, FEE_CHANGED);
+};
