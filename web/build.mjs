@@ -17,7 +17,9 @@ if (process.argv.includes("--tests")) {
     "browser-test/*.test.ts",
     "browser-test/long-run.ts",
     "browser-test/restoring.ts",
+    "browser-test/till.ts",
     "browser-test/timing.ts",
+    { in: "core/node-thread.ts", out: "browser-test/node-thread" },
   ];
   const forNode = { platform: "node", format: "esm", packages: "external", sourcemap: "inline" };
   await build({ entryPoints, outdir: ".build", outbase: ".", bundle: true, ...forNode });

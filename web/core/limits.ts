@@ -17,6 +17,7 @@ export const DECIMALS_MAX = 9;
 /** What a restart that accepts a loss adds to the position. */
 export const LEAP_POSITIONS = 10n ** 12n;
 export const CHANGES_MAX = 16;
+export const NOTICE_S_MIN = 3;
 export const LINE_BYTES_MAX = 4096;
 
 // Shared by all wallets, so that any of them can restore what another wrote.
@@ -68,8 +69,15 @@ export const OPERATIONS_AT_ONCE_MAX = 8;
 /** This long before its request expires, a delivery stops waiting for a turn. A rush has held timers up for 20 s. */
 export const EXPIRY_MARGIN_MS = 30_000;
 export const CREW_WORKERS_MAX = 16;
+<<<<<<< HEAD
 /** How long a job waits for its worker's script, whose download may stall. */
 export const CREW_START_MS = 3000;
+||||||| c2d3a44c
+=======
+/** More would only wait for the thread that keeps the purse. */
+export const NODE_WORKERS_MAX = 8;
+export const SOUND_KEYS_MAX = 4096;
+>>>>>>> refused
 /** Fewer are not worth a job of their own. */
 export const PART_NOTES_MIN = 8;
 export const PART_KEYS_MIN = 200;

@@ -6,18 +6,88 @@ use std::{
     sync::Arc,
 };
 
+<<<<<<< HEAD
 use harbormint_client::amendments::{follow, follow_mint};
+||||||| c2d3a44c
+use harbormint_client::amendments::follow;
+=======
+use harbormint_client::{
+    Error,
+    amendments::{follow, follow_guardians},
+};
+>>>>>>> refused
 use harbormint_protocol::{Chain, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{
+<<<<<<< HEAD
     task::{JoinError, spawn_blocking},
     time::{interval, sleep, timeout},
+||||||| c2d3a44c
+    task::spawn_blocking,
+    time::{interval, timeout},
+=======
+    sync::{Notify, watch},
+    task::spawn_blocking,
+    time::{Instant, interval, sleep_until, timeout},
+>>>>>>> refused
 };
 
 use crate::{
+<<<<<<< HEAD
     limits::{AMENDMENTS_INTERVAL, RECEIPT_SAVE_GAP},
     receipt_file,
 };
+||||||| c2d3a44c
+use crate::{limits::AMENDMENTS_INTERVAL, receipt_file};
+=======
+    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_PATIENCE},
+    receipt_file,
+};
+
+/// Asks all guardians for amendments when a member names a keyset that the gateway does not know.
+/// The member may be ahead, and a sound request must never be rejected.
+pub struct CatchUp {
+    wanted: Arc<Notify>,
+    last: watch::Receiver<Option<Round>>,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    began: Instant,
+    had_quorum: bool,
+}
+
+impl CatchUp {
+    pub fn start(federation: Arc<Federation>) -> Self {
+        let (wanted, (rounds, last)) = (Arc::new(Notify::new()), watch::channel(None));
+        let catch_up = Self { wanted: wanted.clone(), last };
+        tokio::spawn(async move {
+            loop {
+                wanted.notified().await;
+                let (began, proxy) = (Instant::now(), Proxy::default());
+                let had_quorum = follow_guardians(&federation, &proxy, CATCH_UP_PATIENCE).await;
+                rounds.send_replace(Some(Round { began, had_quorum }));
+                sleep_until(began + CATCH_UP_GAP).await;
+            }
+        });
+        catch_up
+    }
+
+    /// Returns once a call's keysets `are_known`, or t guardians have since shown all that there are.
+    pub async fn unless(&self, are_known: impl Fn() -> bool) -> Result<(), Error> {
+        if are_known() {
+            return Ok(());
+        }
+        let (asked, mut last) = (Instant::now(), self.last.clone());
+        self.wanted.notify_one();
+        let round = last.wait_for(|it| it.is_some_and(|it| it.began >= asked) || are_known());
+        let had_quorum = round.await.is_ok_and(|it| it.is_some_and(|it| it.had_quorum));
+        let why =
+            "this gateway does not know the keyset, and cannot ask enough guardians for new ones";
+        (had_quorum || are_known()).then_some(()).ok_or_else(|| Error::Unknown(why.into()))
+    }
+}
+>>>>>>> refused
 
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.
 pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>) {
@@ -29,12 +99,39 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
     for guardian in (0..federation.n()).cycle() {
         turns.tick().await;
         let (url, proxy) = (federation.roster().swap_remove(guardian).url, Proxy::default());
+<<<<<<< HEAD
         let answer = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
         // All guardians may have moved, or be in reach only at the addresses that it was given.
         let hears = matches!(answer, Ok(Ok(())))
             || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
         if mem::replace(&mut heard, hears) && !hears {
             tracing::warn!("cannot ask for amendments, at the guardians' pages or at the reserve");
+||||||| c2d3a44c
+        // Another guardian is asked next, so no failure matters.
+        let _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
+        let chain = federation.amendments();
+        if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
+            saved = chain.0.len();
+            spawn_blocking(move || {
+                if let Err(error) = receipt_file::replace(&file, &encode(&*chain)) {
+                    tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
+                }
+            });
+=======
+        // Another guardian is asked next, also if this one hangs, so no failure matters.
+        let follower = federation.clone();
+        tokio::spawn(async move {
+            _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&follower, &url, &proxy)).await;
+        });
+        let chain = federation.amendments();
+        if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
+            saved = chain.0.len();
+            spawn_blocking(move || {
+                if let Err(error) = receipt_file::replace(&file, &encode(&*chain)) {
+                    tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
+                }
+            });
+>>>>>>> refused
         }
     }
 }

@@ -16,6 +16,7 @@ mod folder;
 mod hearing;
 mod local;
 mod merit;
+mod metrics;
 mod price;
 mod refusals;
 mod rot;

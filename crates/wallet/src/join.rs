@@ -2,8 +2,16 @@
 
 use std::time::Duration;
 
+<<<<<<< HEAD
 use harbormint_protocol::{Federation, Invite, UncheckedFederation};
 use harbormint_transport::{proxy::Proxy, read_body};
+||||||| c2d3a44c
+use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
+use harbormint_transport::{proxy::Proxy, read_body};
+=======
+use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
+use harbormint_transport::{address::check_gateway_via, proxy::Proxy, read_body};
+>>>>>>> refused
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
@@ -16,6 +24,7 @@ pub async fn fetch_federation(
     fetch_federation_at(invite.urls().collect(), invite, proxy, timeout).await
 }
 
+<<<<<<< HEAD
 /// [`fetch_federation`], which asks only at `urls`.
 pub async fn fetch_federation_at(
     urls: Vec<&str>,
@@ -27,6 +36,24 @@ pub async fn fetch_federation_at(
 }
 
 async fn fetch(url: &str, proxy: &Proxy, invite: &Invite) -> Result<Federation, Miss> {
+||||||| c2d3a44c
+async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {
+=======
+/// [`fetch_federation`] from `gateways` alone. Only with none does it show the guardians the member's address.
+pub async fn fetch_federation_via(
+    invite: &Invite,
+    gateways: &[String],
+    proxy: &Proxy,
+    timeout: Duration,
+) -> Result<Federation, Error> {
+    gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
+    let mut invite = Invite { gateways: gateways.into(), ..invite.clone() };
+    invite.guardians.retain(|_| gateways.is_empty());
+    fetch_federation(&invite, proxy, timeout).await
+}
+
+async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {
+>>>>>>> refused
     let http = proxy.client_for(url).build()?;
     let url = format!("{}/federation", url.trim_end_matches('/'));
     let mut response = http.get(url).send().await?.error_for_status()?;

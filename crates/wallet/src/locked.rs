@@ -11,9 +11,15 @@ use harbormint_protocol::{
     Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms, encode,
 };
 use harbormint_reserve::{Accounts, Reserve};
+<<<<<<< HEAD
 use harbormint_transport::proxy::Proxy;
+||||||| c2d3a44c
+=======
+use rayon::prelude::*;
+>>>>>>> refused
 
 use crate::{
+<<<<<<< HEAD
     AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
     change::price,
     draft::Wanted,
@@ -22,6 +28,19 @@ use crate::{
     limits::BACKUP_PAYEES_MAX,
     store::State,
     wallet::{check_amount, worth},
+||||||| c2d3a44c
+    Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
+    change::price,
+    draft::Wanted,
+    finish::foreign,
+    gather::Fit,
+    store::State,
+    wallet::{check_amount, worth},
+=======
+    Error, Kind, Network, Operation, Progress, Status, Wallet, Written, change::price,
+    check::telltale, draft::Wanted, finish::foreign, gather::Fit, genuine::verify_notes,
+    keyed::Purpose, store::State, wallet::check_amount,
+>>>>>>> refused
 };
 
 impl Wallet {
@@ -55,15 +74,15 @@ impl Wallet {
         amount: Amount,
         payee: Payee,
     ) -> Result<Progress, Error> {
-        self.lock_for(network, amount, payee, None).await
+        self.lock_for(network, amount, payee, Purpose::None).await
     }
 
     pub(crate) async fn lock_for(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
         payee: Payee,
-        request: Option<&PaymentRequest>,
+        purpose: Purpose<'_>,
     ) -> Result<Progress, Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
@@ -78,7 +97,7 @@ impl Wallet {
         }
         let wanted = Wanted::notes(amount.denominations().collect());
         let written = self.begin(Kind::Lock(payee), amount, |operation| {
-            self.store.answer(operation.number, request)?;
+            self.record(operation.number, purpose)?;
             self.set_aside(operation, &exact, wanted)
         })?;
         Ok(self.run(network, written).await)
@@ -90,7 +109,8 @@ impl Wallet {
         check_amount(amount)?;
         let cost = price(amount, self.fee())?;
         let fees = cost.try_sub(amount)?;
-        if worth(&self.spendable(amount)?)? < cost {
+        if self.store.tally(State::Held)?.worth()? < cost {
+            self.spendable(amount)?;
             return Err(Error::NoneLeftForFee(fees));
         }
         Ok(fees.try_add(self.rehearse(cost, self.fit_for_lock()?)?)?)
@@ -108,7 +128,7 @@ impl Wallet {
 
     /// What a locked token is worth, if its notes are genuine. It may be locked to anyone.
     pub fn verify_locked(&self, token: &LockedToken) -> Result<Amount, Error> {
-        self.verify_notes(token.payee.federation, &token.plain_notes())
+        verify_notes(&self.federation, token.payee.federation, &token.plain_notes())
     }
 
     /// Takes a token that is locked to this device and new to it. No other words can spend it.
@@ -145,7 +165,14 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
     ) -> Result<Progress, Error> {
+<<<<<<< HEAD
         let written = self.begin_accept(token, true, None)?;
+||||||| c2d3a44c
+        let written = self.accept_offline(token)?;
+=======
+        network.learn_keysets(&token.plain_notes()).await;
+        let written = self.accept_offline(token)?;
+>>>>>>> refused
         Ok(self.run(network, written).await)
     }
 
@@ -159,15 +186,23 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
+        network.learn_keysets(&token.plain_notes()).await;
         let written = self.take_locked(token, Kind::Receive, None)?;
         Ok(self.run(network, written).await)
     }
 
     /// The payees of the locked payments that are not seen claimed.
     ///
+<<<<<<< HEAD
     /// A restore needs them for the locks of releases that wrote no memo, which are the oldest.
+||||||| c2d3a44c
+    /// A restore needs them for the locks of releases that wrote no memo.
+=======
+    /// A restore needs them for the locks of releases that wrote no memo. Those had no keys either,
+    /// so a finished payment with a key is left out.
+>>>>>>> refused
     pub fn open_payees(&self) -> Result<Vec<Payee>, Error> {
-        let open = self.pending()?.into_iter().chain(self.store.operations(Status::Unclaimed)?);
+        let open = self.pending()?.into_iter().chain(self.store.unclaimed_locks_without_keys()?);
         let payee =
             |op: Operation| if let Kind::Lock(payee) = op.kind { Some(payee) } else { None };
         let mut seen = BTreeSet::new();
@@ -184,16 +219,8 @@ impl Wallet {
         Ok(locks)
     }
 
-    /// The locked payments that the wallet has not seen claimed.
-    pub(crate) fn unclaimed_locks(&self) -> Result<Vec<(Operation, LockedToken)>, Error> {
-        let mut locks = Vec::new();
-        for operation in self.store.operations(Status::Unclaimed)? {
-            locks.extend(self.store.locked_token(operation.number)?.map(|t| (operation, t)));
-        }
-        Ok(locks)
-    }
-
-    pub(crate) fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
+    /// Fails unless `payee` is an address of these words at this mint.
+    pub fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
@@ -222,11 +249,14 @@ impl Wallet {
                 self.store.add_locked_note(&note, &lock, state, operation.number)?;
             }
             // A member may pay itself, and the money must not count twice.
-            for (mut payment, _) in self.unclaimed_locks()?.into_iter().filter(|(_, t)| t == token)
-            {
-                self.end(&mut payment, Status::Done)?;
+            if let Some(serial) = telltale(token) {
+                for mut payment in self.store.unclaimed_with(serial)? {
+                    if self.store.locked_token(payment.number)?.as_ref() == Some(token) {
+                        self.end(&mut payment, Status::Done)?;
+                    }
+                }
             }
-            Ok(self.store.answer(operation.number, request)?)
+            self.record(operation.number, request.map_or(Purpose::None, Purpose::Request))
         })
     }
 }
@@ -238,9 +268,10 @@ pub(crate) fn unblind(
     terms: &Terms,
     signatures: &[EncodedPoint],
 ) -> Result<LockedToken, Error> {
-    if !secrets.iter().map(LockedSecret::output).eq(terms.outputs.iter().copied()) {
+    if secrets.first().map(LockedSecret::output).as_ref() != terms.outputs.first() {
         return Err(foreign());
     }
-    let notes = secrets.iter().zip(signatures).map(|(secret, signature)| secret.unblind(signature));
+    let notes =
+        secrets.par_iter().zip(signatures).map(|(secret, signature)| secret.unblind(signature));
     Ok(LockedToken { payee, notes: notes.collect::<Option<_>>().ok_or_else(foreign)? })
 }

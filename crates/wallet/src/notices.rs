@@ -12,6 +12,7 @@ use harbormint_reserve::{Accounts, Reserve};
 use crate::{
     Error, Network, Operation, Status, Wallet,
     store::{State, Suspicion},
+    tally::Tally,
 };
 
 impl Wallet {
@@ -20,7 +21,7 @@ impl Wallet {
     /// Call it after [`Self::resume`], and before a balance is shown or spent. It returns the
     /// operations that it has added or changed. If the mint has lost receipts, it reissues the balance.
     pub async fn read_notices(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let leaps = self.store.leaps()?;
@@ -39,10 +40,25 @@ impl Wallet {
         let network = &network.for_questions();
         self.read_notices_again(network).await?;
         let (read, suspicion) = self.store.notices_read()?;
+<<<<<<< HEAD
         let in_flight = self.notices_in_flight()?;
         // A restore that is over cannot take notes that a new wallet is yet to get. Later it skips
         // none, since even an empty wallet must learn that another device pays its requests.
         let may_skip = read == 0 && in_flight.is_empty() && self.notes_at_risk()?.is_empty();
+||||||| c2d3a44c
+        let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
+            .map(|sent| sent.request.terms.tag.notice_id())
+            .collect();
+        // A restore that is over cannot take notes that this wallet is yet to get.
+        let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
+=======
+        let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
+            .map(|sent| sent.request.terms.tag.notice_id())
+            .collect();
+        // A restore that is over cannot take notes that this wallet is yet to get.
+        let at_risk = [self.store.tally(State::Held)?, self.store.tally(State::Sent)?];
+        let may_skip = in_flight.is_empty() && at_risk == [Tally::EMPTY; 2];
+>>>>>>> refused
         let is_ours = |id, mac| self.keys.notice(id) == mac;
         let (mut ours, mut end, reached) = network.notices(read, may_skip, is_ours).await?;
         let is_past_loss = reached.leaps() > self.store.leaps()?;

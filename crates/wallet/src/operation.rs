@@ -3,7 +3,9 @@
 use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Account, Amount, Conflict, Payee, Payout, Receipt, Request, TrySum};
+use harbormint_protocol::{
+    Account, Amount, Conflict, KeysetId, Payee, Payout, Receipt, Request, TrySum,
+};
 use harbormint_reserve::{Refusal, SignedTransfer};
 
 use crate::Failure;
@@ -136,10 +138,16 @@ pub enum Cause {
     Spent,
     /// The reserve did.
     Reserve(Refusal),
-    /// The mint did, since a keyset is closed. The notes are not spent.
+    /// The mint did, since its first keyset is closed or retired. The notes are not spent.
     Closed(Conflict),
+<<<<<<< HEAD
     /// The mint has given up a redemption in a loss, and a restore has taken its amount back.
     GivenUp,
+||||||| c2d3a44c
+=======
+    /// The same for a later keyset.
+    ClosedLater(Conflict, KeysetId),
+>>>>>>> refused
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -155,8 +163,16 @@ impl Operation {
         let Status::Failed(cause) = self.status else { return None };
         let failure = match cause {
             Cause::Reserve(refusal) => Failure::Reserve(refusal),
+<<<<<<< HEAD
             Cause::Closed(why) => Failure::Closed(why),
             Cause::GivenUp => Failure::GivenUp,
+||||||| c2d3a44c
+            Cause::Closed(why) => Failure::Closed(why),
+=======
+            Cause::Closed(Conflict::KeysetRetired)
+            | Cause::ClosedLater(Conflict::KeysetRetired, _) => Failure::FeeChanged,
+            Cause::Closed(why) | Cause::ClosedLater(why, _) => Failure::Closed(why),
+>>>>>>> refused
             Cause::Spent => {
                 let kept = self.amount.try_sub(self.lost).ok().filter(|_| self.kind.is_incoming());
                 Failure::Spent { lost: self.lost, kept: kept.unwrap_or_default() }
@@ -189,7 +205,9 @@ impl Operation {
         match self.status {
             Status::Pending => None,
             _ if !comes_in => None,
-            Status::Failed(Cause::Reserve(_) | Cause::Closed(_)) => Some(self.cashed_out()),
+            Status::Failed(Cause::Reserve(_) | Cause::Closed(_) | Cause::ClosedLater(..)) => {
+                Some(self.cashed_out())
+            }
             _ => self.amount.try_sub(self.lost).and_then(|rest| rest.try_sub(self.fee)).ok(),
         }
     }

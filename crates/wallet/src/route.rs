@@ -24,7 +24,13 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Network,
+<<<<<<< HEAD
     limits::{FAREWELL_MS, ROUTE_PATIENCE_MS},
+||||||| c2d3a44c
+    limits::{FAREWELL_MS, GATEWAYS_MAX},
+=======
+    limits::{AMENDMENTS_PATIENCE_MS, FAREWELL_MS, GATEWAYS_MAX},
+>>>>>>> refused
 };
 
 /// One way to the mint.
@@ -78,8 +84,17 @@ impl Network<Route, HttpReserve> {
     /// they have seen the member's address already. Without an answer the wallet goes on as it was.
     pub async fn follow_amendments(&self, patience: Duration) {
         let (federation, routes) = (self.federation(), self.routes());
+<<<<<<< HEAD
         if self.calls_guardians() {
             return follow_guardians(federation, &Proxy::default(), patience).await;
+||||||| c2d3a44c
+        if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
+            return follow_guardians(federation, &Proxy::default(), patience).await;
+=======
+        if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
+            follow_guardians(federation, &Proxy::default(), patience).await;
+            return;
+>>>>>>> refused
         }
         let each = patience / routes.len().saturating_sub(1).max(1) as u32;
         for route in routes {
@@ -193,6 +208,18 @@ macro_rules! by_way {
 }
 
 impl Mint for Route {
+    async fn follow_amendments(&self, federation: &Federation) -> bool {
+        match &self.0 {
+            Way::Gateway(_, url, proxy) => follow(federation, url, proxy).await.is_ok(),
+            Way::Direct(..) => {
+                let patience = Duration::from_millis(AMENDMENTS_PATIENCE_MS);
+                follow_guardians(federation, &Proxy::default(), patience).await;
+                true
+            }
+            Way::Barred(_) => false,
+        }
+    }
+
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
         by_way!(self, submit(request))
     }

@@ -1,18 +1,45 @@
 //! The wallet, and all that it can do without a network.
 
+<<<<<<< HEAD
 use std::{collections::BTreeSet, path::Path, sync::Arc};
+||||||| c2d3a44c
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+=======
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+>>>>>>> refused
 
-use harbormint_crypto::bls;
 use harbormint_protocol::{
+<<<<<<< HEAD
     Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
     Rejection, Token, TrySum,
+||||||| c2d3a44c
+    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
+    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
+=======
+    Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TrySum, limits::TOKEN_NOTES_MAX,
+>>>>>>> refused
 };
+use tokio::sync::Mutex;
 
 use crate::{
-    Error, Keys, Kind, Operation, Seed, Status, WordsError, Written,
-    change::{Selection, nearest, reach, select},
+    Error, GenuineToken, Keys, Kind, Operation, Seed, Status, WordsError, Written,
+    change::{Selection, nearest, select},
     counters::Counters,
+<<<<<<< HEAD
     gather::Fit,
+||||||| c2d3a44c
+=======
+    keyed::Purpose,
+>>>>>>> refused
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
 };
@@ -24,6 +51,10 @@ pub struct Wallet {
     pub(crate) keys: Keys,
     seed: Seed,
     pub(crate) invite_gateways: Vec<String>,
+    /// Held by a call that spends while others may use the wallet.
+    pub(crate) spending: Mutex<()>,
+    /// The same for each operation that several calls may be finishing.
+    pub(crate) finishing: parking_lot::Mutex<BTreeMap<u64, Arc<Mutex<()>>>>,
 }
 
 /// What a wallet holds. No money is counted twice.
@@ -71,7 +102,7 @@ impl Wallet {
             match store.membership()? {
                 None => {
                     store.found(seed)?;
-                    store.count(|counters| *counters = start)?;
+                    store.count_anew(start)?;
                 }
                 Some(old) if is_same(&old.federation) => {}
                 Some(_) => return Err(Error::OtherWallet(folder.into())),
@@ -101,7 +132,7 @@ impl Wallet {
 
     /// What each new note costs at its mint.
     pub fn fee(&self) -> NoteFee {
-        self.federation.charter().note_fee
+        self.federation.active_keyset().note_fee()
     }
 
     /// Whoever has this has the money.
@@ -124,11 +155,10 @@ impl Wallet {
 
     /// What it holds, as far as it knows.
     pub fn balance(&self) -> Result<Balance, Error> {
-        let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
+        let total = |state| Ok::<_, Error>(self.store.tally(state)?.worth()?);
         let is_awaited =
             |op: &Operation| matches!(op.kind, Kind::Deposit(..)) && op.receipts.is_empty();
         let deposits = self.pending()?.into_iter().filter(is_awaited);
-        let locks = self.unclaimed_locks()?.into_iter().map(|(op, _)| op.amount);
         let held = total(State::Held)?;
         let stale = if self.is_copy()? { held } else { Amount::ZERO };
         Ok(Balance {
@@ -136,13 +166,13 @@ impl Wallet {
             pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Pending)?)?,
             unconfirmed: total(State::Received)?.try_add(stale)?,
             locked: total(State::Locked)?,
-            unclaimed: locks.try_sum()?.try_add(worth(&self.store.unclaimed_notes()?)?)?,
+            unclaimed: total(State::Sent)?.try_add(total(State::SentLocked)?)?,
         })
     }
 
     /// The wallet can pay any one price up to this without a network.
     pub fn reach(&self) -> Result<Amount, Error> {
-        Ok(if self.is_copy()? { Amount::ZERO } else { reach(self.store.notes(State::Held)?)? })
+        Ok(if self.is_copy()? { Amount::ZERO } else { self.store.tally(State::Held)?.reach()? })
     }
 
     /// The last `count` operations, newest first.
@@ -150,6 +180,7 @@ impl Wallet {
         Ok(self.store.history(count)?)
     }
 
+<<<<<<< HEAD
     /// The number of the newest operation, or 0.
     pub fn last_number(&self) -> Result<u64, Error> {
         Ok(self.history(1)?.first().map_or(0, |operation| operation.number))
@@ -158,6 +189,19 @@ impl Wallet {
     /// The operations after the one with this number, newest first.
     pub fn since(&self, number: u64) -> Result<Vec<Operation>, Error> {
         self.history(u32::try_from(self.last_number()?.saturating_sub(number)).unwrap_or(u32::MAX))
+||||||| c2d3a44c
+=======
+    /// The same, of those that began in this range of Unix time.
+    pub fn history_during(&self, time_s: Range<i64>, count: u32) -> Result<Vec<Operation>, Error> {
+        Ok(self.store.history_during(time_s, count)?)
+    }
+
+    /// Lets the many look-ups of `read` share one lock on the files, which costs more than a look-up.
+    ///
+    /// `read` must not pay or receive: nothing that it writes is on disk before this returns.
+    pub fn reading<T>(&self, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.store.transact(read)
+>>>>>>> refused
     }
 
     /// The operation with this number.
@@ -177,26 +221,62 @@ impl Wallet {
 
     /// Puts exactly `amount` in a token, from the notes at hand. See also [`Self::send_fresh`].
     pub fn send(&mut self, amount: Amount) -> Result<Written<(Operation, Token)>, Error> {
+<<<<<<< HEAD
         self.check_outlasts_fees(amount, 1)?;
         self.put_in_token(&self.notes_for_token(amount, Fit::Token)?, None)
+||||||| c2d3a44c
+        self.send_for(amount, None)
+=======
+        self.send_for(amount, Purpose::None)
+>>>>>>> refused
     }
 
+<<<<<<< HEAD
     pub(crate) fn put_in_token(
         &mut self,
         taken: &[Note],
         request: Option<&PaymentRequest>,
+||||||| c2d3a44c
+    pub(crate) fn send_for(
+        &mut self,
+        amount: Amount,
+        request: Option<&PaymentRequest>,
+=======
+    pub(crate) fn send_for(
+        &self,
+        amount: Amount,
+        purpose: Purpose,
+>>>>>>> refused
     ) -> Result<Written<(Operation, Token)>, Error> {
         let amount = worth(taken)?;
         let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
+<<<<<<< HEAD
             for note in taken {
                 self.store.move_note(note.serial, State::Sent, operation.number)?;
                 self.store.set_payment(note.serial, Some(operation.number))?;
             }
+||||||| c2d3a44c
+            for note in &taken {
+                self.store.move_note(note.serial, State::Sent, operation.number)?;
+                self.store.set_payment(note.serial, Some(operation.number))?;
+            }
+=======
+            self.hand_out(operation.number, &taken)?;
+>>>>>>> refused
             token = self.token(operation.number)?;
-            Ok(self.store.answer(operation.number, request)?)
+            self.record(operation.number, purpose)
         })?;
         Ok(written.map(|operation| (operation, token)))
+    }
+
+    /// Makes `notes` the token of the payment with this number.
+    pub(crate) fn hand_out(&self, number: u64, notes: &[Note]) -> Result<(), Error> {
+        for note in notes {
+            self.store.move_note(note.serial, State::Sent, number)?;
+            self.store.set_payment(note.serial, Some(number))?;
+        }
+        Ok(())
     }
 
     /// The token of an unclaimed payment, again. Receiving it takes the payment back.
@@ -221,32 +301,7 @@ impl Wallet {
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.
     pub fn verify(&self, token: &Token) -> Result<Amount, Error> {
-        if token.notes.iter().any(|OwnedNote { note, key }| note.serial.0 != key.public().0) {
-            return Err(Rejection::BadWitness.into());
-        }
-        self.verify_notes(token.federation, &token.plain_notes())
-    }
-
-    /// What `notes` are worth, if they are all different and this mint has signed them.
-    pub(crate) fn verify_notes(&self, from: FederationId, notes: &[Note]) -> Result<Amount, Error> {
-        if from != self.federation.id() {
-            return Err(Error::OtherMint);
-        }
-        let (mut serials, mut signed) = (BTreeSet::new(), Vec::new());
-        for note in notes {
-            let keyset = self.federation.keyset(note.keyset).ok_or(Rejection::UnknownKeyset)?;
-            if !serials.insert(note.serial.ledger_key()) {
-                return Err(Rejection::RepeatedInput.into());
-            }
-            signed.push((keyset.mint_key(note.denomination), &note.serial.0, &note.signature));
-        }
-        if signed.is_empty() {
-            return Err(Rejection::NoInputs.into());
-        }
-        if !bls::all_valid(&signed, &mut rand::rng()) {
-            return Err(Rejection::ForgedNote.into());
-        }
-        Ok(worth(notes)?)
+        Ok(GenuineToken::verify(&self.federation, token.clone())?.amount())
     }
 
     /// Refuses an amount of which nothing would be left after so many fees.
@@ -255,6 +310,7 @@ impl Wallet {
         (fees == Amount::ZERO || amount > fees).then_some(()).ok_or(Error::BelowFee(fees))
     }
 
+<<<<<<< HEAD
     /// All the notes that are free to spend, if they are worth at least `amount`.
     pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
@@ -266,6 +322,22 @@ impl Wallet {
         }
     }
 
+||||||| c2d3a44c
+    /// All the notes that are free to spend, if they are worth at least `amount`.
+    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
+        check_amount(amount)?;
+        if self.is_copy()? {
+            return Err(Error::StaleCopy);
+        }
+        let notes = self.store.notes(State::Held)?;
+        match worth(&notes)? {
+            total if total < amount => Err(Error::InsufficientFunds(total)),
+            _ => Ok(notes),
+        }
+    }
+
+=======
+>>>>>>> refused
     /// Writes down a new operation, with all that `prepare` does for it.
     pub(crate) fn begin(
         &self,
@@ -274,12 +346,26 @@ impl Wallet {
         prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
     ) -> Result<Written, Error> {
         let mut prepared = None;
+<<<<<<< HEAD
         let begun = self.store.transact(|| {
             self.outdate_backups()?;
             let mut operation = self.store.add_operation(kind, amount)?;
             self.commit(&mut operation, prepare)?;
             prepared = Some(operation.number);
             Ok(operation)
+||||||| c2d3a44c
+        let begun = self.store.transact(|| {
+            self.part_from_original()?;
+            // A backup from before this operation must not pass for these files.
+            self.store.anchor_anew()?;
+            let mut operation = self.store.add_operation(kind, amount)?;
+            self.commit(&mut operation, prepare)?;
+            prepared = Some(operation.number);
+            Ok(operation)
+=======
+        let begun = self.begin_several(|| {
+            self.add(kind, amount, prepare).inspect(|operation| prepared = Some(operation.number))
+>>>>>>> refused
         });
         match (begun, prepared) {
             (Ok(operation), _) => Ok(Written::Saved(operation)),
@@ -291,7 +377,59 @@ impl Wallet {
         }
     }
 
+<<<<<<< HEAD
     pub(crate) fn notes_for_token(&self, amount: Amount, fit: Fit) -> Result<Vec<Note>, Error> {
+||||||| c2d3a44c
+    /// If the files prove to be a copy, remembers that, and leaves the address to the original.
+    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
+        if self.store.is_anchored()? {
+            return Ok(());
+        }
+        self.store.transact(|| {
+            self.store.mark_copy(true)?;
+            self.draw_address()
+        })
+    }
+
+    fn notes_for_token(&self, amount: Amount) -> Result<Vec<Note>, Error> {
+=======
+    /// The write in which new operations are [added](Self::add).
+    pub(crate) fn begin_several<T>(
+        &self,
+        add: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let write = || {
+            self.part_from_original()?;
+            // A backup from before these operations must not pass for these files.
+            self.store.anchor_anew()?;
+            add()
+        };
+        self.store.alone(|| self.store.transact(write).inspect(|_| self.store.remove_old_anchors()))
+    }
+
+    pub(crate) fn add(
+        &self,
+        kind: Kind,
+        amount: Amount,
+        prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
+    ) -> Result<Operation, Error> {
+        let mut operation = self.store.add_operation(kind, amount)?;
+        self.commit(&mut operation, prepare).map(|()| operation)
+    }
+
+    /// If the files prove to be a copy, remembers that, and leaves the address to the original.
+    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
+        if self.store.is_anchored()? {
+            return Ok(());
+        }
+        self.store.transact(|| {
+            self.store.mark_copy(true)?;
+            self.draw_address()
+        })
+    }
+
+    fn notes_for_token(&self, amount: Amount) -> Result<Vec<Note>, Error> {
+>>>>>>> refused
         let held = self.spendable(amount)?;
         let Selection { taken, missing, .. } = select(held.clone(), amount);
         if missing > Amount::ZERO || taken.len() > fit.notes_max() {
@@ -306,7 +444,15 @@ impl Wallet {
             store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
         let keys = seed.keys(federation.id());
         federation.follow(&store.amendments()?.0);
-        Ok(Self { store, federation: Arc::new(federation), keys, seed, invite_gateways: gateways })
+        Ok(Self {
+            store,
+            federation: Arc::new(federation),
+            keys,
+            seed,
+            invite_gateways: gateways,
+            spending: Mutex::default(),
+            finishing: Default::default(),
+        })
     }
 }
 

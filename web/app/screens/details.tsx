@@ -99,6 +99,7 @@ function Details({ wallet, operation, history }: Props & Found) {
       {status === "done" && !operation.payout?.account && <Payouts receipts={receipts} />}
       {status === "offered" && <Offer wallet={wallet} restore={operation} />}
       {token && <Copy label="Token" text={token} />}
+      {token && wallet.mint.hasRotated && <MintUpdate wallet={wallet} />}
       {token && !isUndelivered && (
         <Form task={checking} action="See if it is collected" isMinor onSubmit={check}>
           {isStillThere && <small class="centred">{unspentWording(operation)}</small>}
@@ -150,6 +151,7 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
   );
 }
 
+<<<<<<< HEAD
 /** Where the member's own money went. Each request pays an account of its own. */
 function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
   const payouts = receipts.flatMap(({ fact }) => fact.payout ?? []);
@@ -163,6 +165,25 @@ function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
         </div>
       ))}
     </section>
+||||||| c2d3a44c
+=======
+/** It is long, so it is made only when it is asked for. */
+function MintUpdate({ wallet }: { wallet: Wallet }) {
+  const [text, setText] = useState<string>();
+  return (
+    <details
+      class="card"
+      onToggle={(event) => setText(event.currentTarget.open ? wallet.mintUpdate() : undefined)}
+    >
+      <summary>Mint update</summary>
+      <p class="quiet">
+        The mint has new keys. A payee who has been offline since then needs this before the
+        payment. It holds no money, and is quicker to paste than to scan.
+      </p>
+      {text && <Qr text={text} />}
+      {text && <Copy label="Mint update" text={text} />}
+    </details>
+>>>>>>> refused
   );
 }
 

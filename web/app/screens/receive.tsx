@@ -1,5 +1,13 @@
+<<<<<<< HEAD
 import { useEffect, useState } from "preact/hooks";
 import { Code, Problem, Repeated } from "../../core/index.ts";
+||||||| c2d3a44c
+import { useState } from "preact/hooks";
+import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
+=======
+import { useState } from "preact/hooks";
+import { Code, findAll, Problem, Repeated, type Operation } from "../../core/index.ts";
+>>>>>>> refused
 import type { Props } from "../app.tsx";
 import { useFollowing } from "../lines.ts";
 import { CodeField } from "../parts/fields.tsx";
@@ -31,6 +39,7 @@ export function Receive(props: Props) {
 /** With a `request`, the token is held against that. */
 export function TakeToken({ wallet, operations, request }: Props & { request?: string }) {
   const [token, setToken] = useState("");
+  const [isUpdated, setIsUpdated] = useState(false);
   const [review, recovery] = [useReview(), useReview()];
   const { task } = review;
   useEffect(recovery.cancel, [token]);
@@ -40,7 +49,19 @@ export function TakeToken({ wallet, operations, request }: Props & { request?: s
     const quote = await wallet.checkToken(text);
     return { title: `Receive ${figure(quote.amount)}?`, facts: gains(quote), yes: "Receive it" };
   };
-  const receive = async (text: string): Promise<Proposal> => ({
+  const receive = async (text: string): Promise<Proposal> => {
+    setIsUpdated(false);
+    const hasToken = findAll(text, "hmtoken", "hmlocked").length > 0;
+    if (hasToken || findAll(text, "hmupdate").length === 0) return take(text);
+    return {
+      async carryOut() {
+        await wallet.takeUpdate(text);
+        setToken("");
+        setIsUpdated(true);
+      },
+    };
+  };
+  const take = async (text: string): Promise<Proposal> => ({
     question: await question(text),
     carryOut: () =>
       follow(task, async () => {
@@ -62,6 +83,11 @@ export function TakeToken({ wallet, operations, request }: Props & { request?: s
   return (
     <>
       <ReviewedForm review={review} action="Receive" propose={() => receive(token)}>
+        {isUpdated && (
+          <p class="notice good" role="status">
+            The wallet has the mint update. Now scan or paste the payment.
+          </p>
+        )}
         <CodeField
           label="The payer's token"
           placeholder="Paste it here, or scan it"

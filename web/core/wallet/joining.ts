@@ -45,7 +45,7 @@ export async function join(
   for (let next; (next = await gateways.amendmentAfter(chain).catch(ignoreSilence));)
     chain.push(next);
   const count = fresh.words.split(" ").length;
-  if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, options)))) {
+  if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, mint, options)))) {
     throw new Problem(
       Code.badWords,
       `These ${count} words have never been used at this mint. Its backups have ${WORDS_COUNT} words.`,

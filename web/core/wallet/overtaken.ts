@@ -4,7 +4,12 @@ import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.
 import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
+<<<<<<< HEAD
 import { noticeLoss, showsNewLoss } from "./losses.ts";
+||||||| c2d3a44c
+=======
+import { follow } from "./following.ts";
+>>>>>>> refused
 import { nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
@@ -31,9 +36,11 @@ export async function catchUpBriefly(
   const hasty = { ...context, gateways };
   const reading = Promise.all([readNotices(hasty), alsoAsk?.(hasty)]);
   const settling = succeeds(reading.then(() => settleDoubt(context)));
+  const following = succeeds(follow(context));
   let timer;
   const late = new Promise<false>((end) => (timer = setTimeout(end, NOTICES_WAIT_MS, false)));
   const isAnswered = await Promise.race([succeeds(reading), late]);
+  if (isAnswered) await Promise.race([following, late]);
   clearTimeout(timer);
   return isAnswered && settling;
 }

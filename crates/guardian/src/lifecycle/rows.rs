@@ -46,7 +46,7 @@ async fn read<E: Runtime>(
                     securing.anchor_for_next_era(OwnRow::among(&rows, guardian.me)).await?;
                 }
                 let federation = guardian.federation.clone();
-                let valid = guardian.pool.run(Stage::Chore, move |_| {
+                let valid = guardian.pool.run(Stage::Background, move |_| {
                     rows.rows.retain(|it| it.block.era == rows.era && it.block.verify(&federation));
                     rows
                 });

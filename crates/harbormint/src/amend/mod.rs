@@ -6,14 +6,20 @@ mod wording;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+<<<<<<< HEAD
 use harbormint_protocol::{Amendment, Chain, Digest, Federation};
 use harbormint_reserve::{Board, HttpReserve};
+||||||| c2d3a44c
+use harbormint_protocol::{Amendment, Digest};
+=======
+use harbormint_protocol::{Amendment, Digest, Unit};
+>>>>>>> refused
 
 use crate::operator::{Files, Operator, say};
 use ballots::{Guardians, Seen};
 use proposal::Proposal;
 
-/// Read, propose and approve changes to the mint, such as a new address.
+/// Read, propose and approve changes to the mint, such as new keys or a new address.
 ///
 /// A change is in force once enough operators approve it: five of seven. Wallets, gateways and
 /// auditors then follow it by themselves. You approve one amendment at a time.
@@ -46,7 +52,14 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let operator = Operator::new(&self.files, None).await?;
             let (federation, guardians) = (&operator.federation, Guardians::of(&operator)?);
+<<<<<<< HEAD
             let Seen { ledger: seen, carried } = guardians.read().await?;
+||||||| c2d3a44c
+            let seen = guardians.read().await?;
+=======
+            Unit::show_on_this_thread(federation.charter().unit.clone());
+            let seen = guardians.read().await?;
+>>>>>>> refused
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
                     return wording::list(federation, &seen, carried)
@@ -60,6 +73,11 @@ impl Command {
                     ensure!(
                         amendment.is_well_formed(federation.n()),
                         "that is too many changes for one amendment"
+                    );
+                    ensure!(
+                        amendment.rotation().is_none() || seen.may_rotate(federation),
+                        "the mint has made {} keysets, and has no room for more",
+                        federation.rotations_max()
                     );
                     Some(amendment)
                 }

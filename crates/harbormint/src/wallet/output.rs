@@ -7,8 +7,14 @@ use std::{
 };
 
 use harbormint_protocol::{NoteFee, WindDown};
+<<<<<<< HEAD
 use harbormint_wallet::{Error, Operation};
 use serde_json::{Value, json};
+||||||| c2d3a44c
+use harbormint_wallet::{Error, Operation};
+=======
+use harbormint_wallet::{Error, Operation, add_exact_numbers};
+>>>>>>> refused
 
 use super::{
     report::{self, Ending, Report},
@@ -69,7 +75,7 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         report = report.adding("The environment names a proxy. See that it is running.");
     } else if report.is_mint_silent && news.has_gateways && !news.went_direct {
         report = report.adding(
-            "If only the gateway is down, `--direct` asks the guardians. They then see your network address.",
+            "If only the gateway is at fault, `--direct` asks the guardians. They then see your network address.",
         );
     }
     for (is_so, key, words) in [
@@ -110,8 +116,15 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     let Report { text, aside, mut json, ending, deed, .. } = report;
     let tell_news = || news.finished.iter().for_each(|operation| tell(&news.words(operation)));
     let printed = if as_json {
+<<<<<<< HEAD
         json["finished"] = news.finished.iter().map(|operation| news.json(operation)).collect();
         quote_large_numbers(&mut json);
+||||||| c2d3a44c
+        json["finished"] = news.finished.iter().map(wording::operation_json).collect();
+=======
+        json["finished"] = news.finished.iter().map(wording::operation_json).collect();
+        add_exact_numbers(&mut json);
+>>>>>>> refused
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {
         tell_news();

@@ -3,21 +3,37 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+<<<<<<< HEAD
 use harbormint_protocol::{Address, Amount, PaymentRequest};
+||||||| c2d3a44c
+use harbormint_protocol::{Address, Amount};
+=======
+use harbormint_protocol::Amount;
+>>>>>>> refused
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
+<<<<<<< HEAD
     AnyToken, Backup, Destination, Doubt, Error, Failure, Kind, Network, Operation, Progress,
     Route, Status, Waiting, Wallet,
+||||||| c2d3a44c
+    AnyToken, Backup, Destination, Doubt, Error, Kind, Network, Operation, Progress, Route, Status,
+    Waiting, Wallet, Written,
+=======
+    AnyToken, Backup, Doubt, Error, Kind, Network, Operation, Progress, Route, Status, Waiting,
+    Wallet, Written,
+>>>>>>> refused
 };
 use tokio::signal::ctrl_c;
 
 use super::{
     Action,
+    action::destination,
     consent::{Audience, Proposal},
+    history,
     output::News,
     report::{self, Report},
-    requests,
+    requests, updates,
 };
 
 /// How long each question may hold up a command that is about something else.
@@ -51,11 +67,19 @@ impl Visit<'_> {
             Ok(()) = ctrl_c() => None,
             outcome = self.catch_up_and_act(action, &mut begun_after) => Some(outcome),
         };
+<<<<<<< HEAD
         let outcome = outcome.unwrap_or_else(|| {
             self.stopped(action, begun_after).map(|report| match offer {
                 Some((request, got)) => requests::with_standing(report, &request, got),
                 None => report,
             })
+||||||| c2d3a44c
+        let outcome = outcome.unwrap_or_else(|| self.stopped(begun_after));
+=======
+        let outcome = outcome.unwrap_or_else(|| match action {
+            Action::PayMany(payroll) => self.stopped_paying(payroll),
+            _ => self.stopped(begun_after),
+>>>>>>> refused
         });
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending, &was_overtaken);
@@ -121,9 +145,22 @@ impl Visit<'_> {
             Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
             read => _ = read?,
         }
+<<<<<<< HEAD
         (self.network.timeout, self.is_mint_silent) = (timeout, silence.is_some());
         if silence.is_none() && action.is_online() && action.needs_own_notes() {
             self.update_copy().await?;
+||||||| c2d3a44c
+        self.network.timeout = timeout;
+        if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
+            self.update_copy(is_check).await?;
+=======
+        self.network.timeout = timeout;
+        if action.relies_on_keys() && self.wallet.is_copy()? {
+            return Err(Error::StaleCopy);
+        }
+        if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
+            self.update_copy(is_check).await?;
+>>>>>>> refused
         }
         *begun_after = Some(self.wallet.last_number()?);
         match silence {
@@ -184,6 +221,7 @@ impl Visit<'_> {
     }
 
     /// Any step may come upon notes that another device has spent, and a restore finishes earlier work.
+<<<<<<< HEAD
     fn add_news(
         &mut self,
         last_before: u64,
@@ -202,6 +240,30 @@ impl Visit<'_> {
         let mut tokens = self.wallet.overtaken_tokens()?;
         tokens.retain(|op| !is_in(was_overtaken, op) && !is_in(&self.news.finished, op));
         self.news.finished.splice(..0, news.into_iter().rev().chain(tokens));
+||||||| c2d3a44c
+    fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
+        let first = was_pending.first().map_or(last_before + 1, |operation| operation.number);
+        let mut news = self.wallet.history((self.last_number()? + 1 - first) as u32)?;
+        let is_in =
+            |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
+        news.retain(|op| !is_in(&self.news.finished, op));
+        news.retain(|op| match op.kind {
+            Kind::Overtaken | Kind::Gone => op.number > last_before,
+            _ => op.status != Status::Pending && is_in(was_pending, op),
+        });
+        self.news.finished.splice(..0, news.into_iter().rev());
+=======
+    fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
+        let mut news = self.wallet.history((self.last_number()? - last_before) as u32)?;
+        news.retain(|op| matches!(op.kind, Kind::Overtaken | Kind::Gone));
+        for before in was_pending.iter().rev() {
+            news.extend(
+                self.wallet.operation(before.number)?.filter(|op| op.status != Status::Pending),
+            );
+        }
+        news.retain(|op| self.news.finished.iter().all(|it| it.number != op.number));
+        self.news.finished.splice(..0, news.into_iter().rev());
+>>>>>>> refused
         Ok(())
     }
 
@@ -209,6 +271,18 @@ impl Visit<'_> {
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let mut proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline)?;
         let (wallet, network) = (&mut self.wallet, &self.network);
+<<<<<<< HEAD
+||||||| c2d3a44c
+        let amount = self.amount;
+        let mut proposal = Proposal::of(action, amount, wallet, &self.proxy)?;
+=======
+        let amount = self.amount;
+        let proposal = Proposal::of(action, amount, wallet, &self.proxy);
+        if let Some((key, to)) = action.keyed()? {
+            return self.pay_once(key, to, proposal).await;
+        }
+        let mut proposal = proposal?;
+>>>>>>> refused
         if let Action::Deposit { .. } = action {
             proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
         }
@@ -216,13 +290,16 @@ impl Visit<'_> {
         let progress = match *action {
             Action::Join { .. } => return report::joined(wallet, self.audience),
             Action::Words { .. } => return self.words(),
-            Action::History { last, .. } => return report::history(wallet, &wallet.history(last)?),
+            Action::History(ref listing) => {
+                return wallet.reading(|| history::report(wallet, listing, self.audience));
+            }
+            Action::PayMany(ref payroll) => return self.pay_many(payroll).await,
             Action::Request(ref asking) => {
                 return match self.awaited.take() {
                     Some((waiting, token)) => {
                         self.take_awaited(waiting, &token, asking.offline).await
                     }
-                    None => Ok(requests::made(&wallet.request(asking.order(amount))?, false)),
+                    None => Ok(requests::made(&wallet.request(asking.order(amount))?, asking)),
                 };
             }
             Action::Pay { ref request, offline } => {
@@ -230,6 +307,7 @@ impl Visit<'_> {
             }
             Action::Proof { ref payment } => return self.proof(payment),
             Action::Address => return Ok(report::payee(wallet.payee()?)),
+            Action::MintUpdate { after } => return Ok(updates::shown(&wallet.update_after(after))),
             Action::Token { number, .. } => return self.token(number),
             Action::Send { offline, .. } => return self.send(amount, offline).await,
             Action::Receive { ref token, offline } => {
@@ -248,9 +326,7 @@ impl Visit<'_> {
             },
             Action::Lock { ref to, .. } => wallet.lock(network, amount, to.parse()?).await?,
             Action::Redeem { ref to, .. } => {
-                let to = to.as_deref().map(str::parse).transpose()?;
-                let to = to.map_or(Destination::Own, |Address(to)| Destination::Account(to));
-                wallet.redeem(network, amount, to).await?
+                wallet.redeem(network, amount, destination(to)?).await?
             }
             Action::Restore { ref paid, .. } => {
                 let mut paid = paid.iter().map(|it| it.parse()).collect::<Result<Vec<_>, _>>()?;
@@ -302,9 +378,32 @@ impl Visit<'_> {
         shown: Option<PaymentRequest>,
     ) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
+<<<<<<< HEAD
         let token: AnyToken = token.parse()?;
         let progress =
             wallet.take_token((!offline).then_some(network), &token, shown.as_ref()).await?;
+||||||| c2d3a44c
+        // With no network, to write it down is all that was asked.
+        let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
+        let progress = match (token.parse()?, offline) {
+            (AnyToken::Open(token), true) => kept(wallet.receive_offline(&token)?),
+            (AnyToken::Open(token), false) => wallet.receive(network, &token).await?,
+            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
+            (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
+        };
+=======
+        if let Some(report) = updates::take(wallet, token)? {
+            return Ok(report);
+        }
+        // With no network, to write it down is all that was asked.
+        let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
+        let progress = match (token.parse()?, offline) {
+            (AnyToken::Open(token), true) => kept(wallet.receive_offline(&token)?),
+            (AnyToken::Open(token), false) => wallet.receive(network, &token).await?,
+            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
+            (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
+        };
+>>>>>>> refused
         let report = report::progress(wallet, &progress);
         let (got, number) = match progress {
             Progress::Done(taken) => (taken.amount, taken.number),

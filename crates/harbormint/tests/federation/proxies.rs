@@ -1,12 +1,21 @@
-//! Guardians and a reserve behind proxies with TLS, as `docs/operating.md` advises.
+//! Guardians and a reserve behind proxies with TLS, as `docs/servers.md` advises.
 
 use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
+<<<<<<< HEAD
 use axum::{
     Router,
     http::{HeaderMap, Uri},
 };
 use harbormint_protocol::Invite;
+||||||| c2d3a44c
+use axum::{Router, http::Uri};
+use harbormint_protocol::Invite;
+=======
+use axum::{Router, http::Uri};
+use harbormint_protocol::{GuardianId, Invite};
+use harbormint_testkit::local::Node;
+>>>>>>> refused
 use harbormint_transport::{
     http::{self, Capacity, Entrance},
     tls::{self, Tls},
@@ -50,9 +59,10 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         let plain = serve_file(local, charter, listener, Router::new());
         let invite = Invite { gateways: vec![proxy(&plain.gateways[0], &tls)], ..plain.clone() };
 
+        let federation = local.layout().federation();
         let command = |authorities: &Path, line: String| {
             let mut command = Command::new(PROGRAM);
-            command.args(line.split(' ')).env("HARBORMINT_FEDERATION", local.layout().federation());
+            command.args(line.split(' ')).env("HARBORMINT_FEDERATION", &federation);
             command.env("SSL_CERT_FILE", authorities).env_remove("SSL_CERT_DIR");
             command
         };
@@ -60,8 +70,30 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         run(command(&other, format!("audit {plain} --timeout 180")), 3, "certificate").await;
         run(command(&ours, format!("proof fetch {guardian}")), 0, "holds no proof").await;
         run(command(&other, format!("status {guardian}")), 1, "certificate").await;
+<<<<<<< HEAD
         let mut status = command(&ours, format!("status {guardian}"));
         status.arg("--password-file").arg(password);
+||||||| c2d3a44c
+        let mut status = command(&ours, format!("status {guardian}"));
+=======
+        run(command(&ours, format!("status {guardian}")), 1, "cannot ask").await;
+
+        let password = local.layout().root().join("password");
+        fs::write(&password, "long enough to be one").unwrap();
+        let node = Node::Guardian(GuardianId(0));
+        let files = [
+            ("tls-certificate", &ours),
+            ("tls-key", &ours),
+            ("dashboard-password-file", &password),
+        ];
+        let flags = files.map(|(flag, file)| format!("--{flag}={}", file.display()).into());
+        local.command_line(node).extend(flags);
+        local.kill(node).unwrap();
+        local.start_all().unwrap();
+        let url = local.url(node).replace("http:", "https:");
+        let line = format!("status {url} --password-file {}", password.display());
+        let mut status = command(&ours, line);
+>>>>>>> refused
         let shown = tokio::task::spawn_blocking(move || status.output()).await.unwrap().unwrap();
         assert!(String::from_utf8_lossy(&shown.stdout).contains("as seen by"), "{shown:?}");
     });
@@ -118,7 +150,7 @@ fn proxy(url: &str, tls: &Tls) -> String {
 fn serve(router: Router, tls: &Tls) -> SocketAddr {
     let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
-    let entrance = Entrance { listener, tls: Some(tls.clone()) };
+    let entrance = Entrance { tls: Some(tls.clone()), ..listener.into() };
     let capacity =
         Capacity { connections: 16, bytes: 1 << 24, time_per_second: Duration::from_secs(1) };
     tokio::spawn(http::serve(entrance, router, capacity, |_, _| ()));

@@ -6,14 +6,20 @@ mod amendments;
 mod backups;
 mod days;
 mod mishaps;
+mod payrolls;
 mod people;
 mod preload;
 mod reports;
 mod requests;
+mod rotations;
 mod routes;
 mod shops;
+<<<<<<< HEAD
 mod terminals;
 mod tills;
+||||||| c2d3a44c
+=======
+>>>>>>> refused
 
 use std::{
     fs,

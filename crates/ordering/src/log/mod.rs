@@ -6,6 +6,7 @@
 mod record;
 mod salvage;
 mod sections;
+pub mod version_0;
 mod watermark;
 
 use bytes::Bytes;

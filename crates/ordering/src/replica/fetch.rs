@@ -217,7 +217,8 @@ impl Fetcher {
             // On free links it is quicker to ask twice than to wait out a cheat.
             let rest =
                 if grace.is_zero() { Some(need) } else { self.congestion.beyond_asked(need, now) };
-            let Some(need) = rest else { continue };
+            let is_coming = |need: &Need| !need.vouched && self.congestion.is_coming(item, now);
+            let Some(need) = rest.filter(|need| !is_coming(need)) else { continue };
             // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after
             // block, while the timeouts double, would take minutes.
             let is_worth_asking = |peer| {

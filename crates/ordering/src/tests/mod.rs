@@ -1,5 +1,6 @@
 //! Whole federations on the deterministic runtime. All times here are simulated.
 
+mod answers;
 mod chaos;
 mod cheats;
 mod crashes;
@@ -26,5 +27,6 @@ mod stragglers;
 mod thaws;
 mod vouching;
 mod waiting;
+mod wide_lanes;
 mod window;
 mod world;

@@ -1,43 +1,77 @@
 //! How a wallet is kept in SQLite. No rule lives here.
 
+<<<<<<< HEAD
+||||||| c2d3a44c
+mod anchor;
+=======
+mod anchor;
+mod counters;
+mod keys;
+>>>>>>> refused
 mod migrate;
 mod notes;
+mod operations;
 mod requests;
 
 use std::{
-    cell::Cell,
     ffi::OsString,
     fs::{self, DirBuilder, File, Permissions, TryLockError},
     os::unix::ffi::OsStringExt,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_anchor::Anchor;
 use harbormint_protocol::{
+<<<<<<< HEAD
     Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, RequestId, Salt, Serial,
     decode, encode,
+||||||| c2d3a44c
+    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
+=======
+    Chain, Digest, Federation, NoticeId, Payee, Salt, Serial, decode, encode,
+>>>>>>> refused
 };
+<<<<<<< HEAD
 use harbormint_reserve::Refusal;
 pub(crate) use notes::{Exposure, State};
+||||||| c2d3a44c
+pub(crate) use notes::{Exposure, State};
+=======
+pub(crate) use notes::{Exposure, Secret, State};
+use parking_lot::ReentrantMutex;
+>>>>>>> refused
 use rusqlite::{
     Connection, Params, Result, Row,
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
+<<<<<<< HEAD
 use crate::{
     Cause, Error, Kind, Operation, Seed, Status, counters::Counters, operation::InFlight,
     takeover::Takeover,
 };
+||||||| c2d3a44c
+use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
+=======
+use crate::{Error, Seed};
+>>>>>>> refused
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
-    connection: Connection,
+    connection: ReentrantMutex<Connection>,
     folder: PathBuf,
+<<<<<<< HEAD
     is_in_transaction: Cell<bool>,
     /// The transaction that is under way has made one.
     has_new_anchor: Cell<bool>,
+||||||| c2d3a44c
+    is_in_transaction: Cell<bool>,
+=======
+    is_in_transaction: AtomicBool,
+>>>>>>> refused
     _lock: File,
 }
 
@@ -88,11 +122,18 @@ impl Store {
         File::open(folder)?.sync_all()?;
         let connection = Connection::open(folder.join(FILE))?;
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
+        connection.set_prepared_statement_cache_capacity(64);
         let store = Self {
-            connection,
+            connection: ReentrantMutex::new(connection),
             folder: folder.into(),
+<<<<<<< HEAD
             is_in_transaction: Cell::new(false),
             has_new_anchor: Cell::new(false),
+||||||| c2d3a44c
+            is_in_transaction: Cell::new(false),
+=======
+            is_in_transaction: AtomicBool::new(false),
+>>>>>>> refused
             _lock: lock,
         };
         match store.version()? {
@@ -109,6 +150,7 @@ impl Store {
 
     /// Makes all of `changes` durable, or none. Inside another transaction they are part of that.
     pub fn transact<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+<<<<<<< HEAD
         if self.is_in_transaction.replace(true) {
             return changes();
         }
@@ -118,10 +160,34 @@ impl Store {
             self.remove_old_anchors();
         }
         result
+||||||| c2d3a44c
+        if self.is_in_transaction.replace(true) {
+            return changes();
+        }
+        let result = self.transact_anew(changes);
+        self.is_in_transaction.set(false);
+        result
+=======
+        self.alone(|| {
+            if self.is_in_transaction.swap(true, Relaxed) {
+                return changes();
+            }
+            let result = self.transact_anew(changes);
+            self.is_in_transaction.store(false, Relaxed);
+            result
+        })
+    }
+
+    /// Keeps other threads out while `work` runs.
+    pub fn alone<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _connection = self.connection.lock();
+        work()
+>>>>>>> refused
     }
 
     fn transact_anew<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        let transaction = self.connection.unchecked_transaction()?;
+        let connection = self.connection.lock();
+        let transaction = connection.unchecked_transaction()?;
         let result = changes()?;
         transaction.commit()?;
         Ok(result)
@@ -139,11 +205,17 @@ impl Store {
             0 => Ok(None),
             VERSION => {
                 let query = "SELECT words, federation, gateways FROM wallet";
+<<<<<<< HEAD
                 let (stored, computed) = self.checksums()?;
                 if stored != computed {
                     return Err(Error::Storage(DAMAGED.into()));
                 }
                 Ok(Some(self.connection.query_row(query, (), parse)?))
+||||||| c2d3a44c
+                Ok(Some(self.connection.query_row(query, (), parse)?))
+=======
+                Ok(Some(self.connection.lock().query_row(query, (), parse)?))
+>>>>>>> refused
             }
             _ => Err(Error::Storage("they are from a newer version of this program".into())),
         }
@@ -151,16 +223,16 @@ impl Store {
 
     /// Makes the tables of a new wallet.
     pub fn found(&self, seed: &Seed) -> Result<(), Error> {
-        self.connection.execute_batch(SCHEMA)?;
+        self.connection.lock().execute_batch(SCHEMA)?;
         let query = "INSERT INTO wallet (words, federation, gateways, salt) VALUES (?, '', x'', ?)";
         self.write(query, (seed.words().as_str(), rand::random::<[u8; 16]>()))?;
         self.write_checksum()?;
         self.anchor_anew()?;
-        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
     }
 
     pub fn is_backed_up(&self) -> Result<bool> {
-        self.connection.query_row("SELECT is_backed_up FROM wallet", (), |row| row.get(0))
+        self.connection.lock().query_row("SELECT is_backed_up FROM wallet", (), |row| row.get(0))
     }
 
     pub fn set_backed_up(&self) -> Result<()> {
@@ -169,7 +241,7 @@ impl Store {
 
     /// Whether the files were found to be a copy, before they got an anchor of their own.
     pub fn is_marked_copy(&self) -> Result<bool> {
-        self.connection.query_row("SELECT is_copy FROM wallet", (), |row| row.get(0))
+        self.connection.lock().query_row("SELECT is_copy FROM wallet", (), |row| row.get(0))
     }
 
     pub fn mark_copy(&self, is_copy: bool) -> Result<()> {
@@ -179,7 +251,7 @@ impl Store {
     /// How many restore notices the wallet has dealt with, and what it suspects beyond them.
     pub fn notices_read(&self) -> Result<(u64, Suspicion)> {
         let query = "SELECT notices_read, suspicion FROM wallet";
-        self.connection.query_row(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))
+        self.connection.lock().query_row(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))
     }
 
     pub fn set_notices_read(&self, count: u64, suspicion: Suspicion) -> Result<()> {
@@ -221,7 +293,10 @@ impl Store {
     }
 
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
-        self.connection.prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?.exists([id.0])
+        self.connection
+            .lock()
+            .prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?
+            .exists([id.0])
     }
 
     pub fn add_own_notice(&self, id: NoticeId) -> Result<()> {
@@ -247,7 +322,7 @@ impl Store {
 
     /// The salt of this device's address.
     pub fn salt(&self) -> Result<Salt> {
-        self.connection.query_row("SELECT salt FROM wallet", (), |row| decoded(row, 0))
+        self.connection.lock().query_row("SELECT salt FROM wallet", (), |row| decoded(row, 0))
     }
 
     pub fn set_salt(&self, salt: Salt) -> Result<()> {
@@ -256,7 +331,7 @@ impl Store {
 
     /// Whether the last operation began in these very files: see [`Anchor`].
     pub fn is_anchored(&self) -> Result<bool, Error> {
-        Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?)
+        self.alone(|| Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?))
     }
 
     /// Once this transaction is over, no earlier copy of the files passes for these.
@@ -273,7 +348,7 @@ impl Store {
     /// The other folder that these files were last used in, if that is known.
     pub fn original(&self) -> Result<Option<PathBuf>, Error> {
         let home: Option<Vec<u8>> =
-            self.connection.query_row("SELECT home FROM wallet", (), |row| row.get(0))?;
+            self.connection.lock().query_row("SELECT home FROM wallet", (), |row| row.get(0))?;
         let here = fs::canonicalize(&self.folder)?;
         let home = home.map(|bytes| PathBuf::from(OsString::from_vec(bytes)));
         Ok(home.filter(|home| *home != here))
@@ -287,7 +362,7 @@ impl Store {
     }
 
     pub fn amendments(&self) -> Result<Chain> {
-        self.connection.query_row("SELECT amendments FROM wallet", (), |row| decoded(row, 0))
+        self.connection.lock().query_row("SELECT amendments FROM wallet", (), |row| decoded(row, 0))
     }
 
     pub fn set_amendments(&self, chain: &Chain) -> Result<()> {
@@ -299,6 +374,7 @@ impl Store {
         self.write("UPDATE wallet SET federation = ?, gateways = ?", (file, encode(gateways)))
     }
 
+<<<<<<< HEAD
     /// Reads the counters, and writes what `change` leaves of them.
     pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
         let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
@@ -411,8 +487,69 @@ impl Store {
         self.write("UPDATE wallet SET checksum = ?", [self.checksums()?.1])
     }
 
+||||||| c2d3a44c
+    /// Reads the counters, and writes what `change` leaves of them.
+    pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
+        let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
+        let query = "SELECT next_counter, recorded_counter FROM wallet";
+        let mut counters = self.connection.query_row(query, (), parse)?;
+        let result = change(&mut counters);
+        let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
+        self.write(query, (counters.next, counters.recorded))?;
+        Ok(result)
+    }
+
+    pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
+        let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
+        let number = self.connection.query_row(query, (), |row| row.get(0))?;
+        let operation = Operation::new(number, kind, amount);
+        self.save(&operation)?;
+        Ok(operation)
+    }
+
+    pub fn save(&self, operation: &Operation) -> Result<()> {
+        let values = (operation.number, encode(&operation.status), encode(operation));
+        self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
+    }
+
+    pub fn operation(&self, number: u64) -> Result<Option<Operation>> {
+        let query = "SELECT operation FROM operations WHERE number = ?";
+        Ok(self.read(query, [number.cast_signed()], |row| decoded(row, 0))?.pop())
+    }
+
+    /// Oldest first.
+    pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
+        self.read(query, [encode(&status)], |row| decoded(row, 0))
+    }
+
+    /// Newest first.
+    pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
+        self.read(query, [count], |row| decoded(row, 0))
+    }
+
+    /// The locked payments that have a token, claimed or not.
+    pub fn locks(&self) -> Result<Vec<Operation>> {
+        let query = "SELECT operations.operation FROM locked_tokens
+            JOIN operations ON number = locked_tokens.operation";
+        self.read(query, (), |row| decoded(row, 0))
+    }
+
+    /// The token that `operation` locked to a payee.
+    pub fn locked_token(&self, operation: u64) -> Result<Option<LockedToken>> {
+        let query = "SELECT token FROM locked_tokens WHERE operation = ?";
+        Ok(self.read(query, [operation.cast_signed()], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
+        self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
+    }
+
+=======
+>>>>>>> refused
     fn version(&self) -> Result<u32> {
-        self.connection.pragma_query_value(None, "user_version", |row| row.get(0))
+        self.connection.lock().pragma_query_value(None, "user_version", |row| row.get(0))
     }
 
     fn anchor(&self) -> Result<Option<Anchor>> {
@@ -425,11 +562,11 @@ impl Store {
         values: impl Params,
         parse: fn(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
-        self.connection.prepare_cached(query)?.query_map(values, parse)?.collect()
+        self.connection.lock().prepare_cached(query)?.query_map(values, parse)?.collect()
     }
 
     fn write(&self, query: &str, values: impl Params) -> Result<()> {
-        self.connection.prepare_cached(query)?.execute(values).map(drop)
+        self.connection.lock().prepare_cached(query)?.execute(values).map(drop)
     }
 }
 

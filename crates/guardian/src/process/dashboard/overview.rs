@@ -3,7 +3,13 @@
 use std::{net::SocketAddr, time::SystemTime};
 
 use harbormint_ordering::Heard;
+<<<<<<< HEAD
 use harbormint_protocol::{Amount, Digest, Federation, GuardianId, Unit};
+||||||| c2d3a44c
+use harbormint_protocol::{Digest, GuardianId};
+=======
+use harbormint_protocol::{Digest, GuardianId, Unit};
+>>>>>>> refused
 use harbormint_runtime::LinkReport;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +24,12 @@ use crate::{
 pub struct Overview {
     /// The mint's name.
     pub mint: String,
+<<<<<<< HEAD
     /// What its money is. Every amount here counts the smallest part of that.
+||||||| c2d3a44c
+=======
+    /// What its amounts are counted in.
+>>>>>>> refused
     pub unit: Option<Unit>,
     /// Of the federation file.
     pub fingerprint: Digest,
@@ -43,11 +54,19 @@ pub struct Overview {
     pub backing: Option<Backing>,
     /// What its machine has left.
     pub headroom: Headroom,
+    /// When the disk will be full, at the rate of the last day.
+    pub disk_days_left: Option<u64>,
+    /// What is running out.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// Its own threads, and then the machines that work for it.
     #[serde(default)]
     pub workers: Vec<Worker>,
     /// Says to add a worker, when it is time to.
     pub workers_advice: Option<String>,
+    /// The amendments that wait for approval, and the rotation under way.
+    #[serde(default)]
+    pub amendments: Vec<String>,
     /// The proofs at `/proofs`.
     pub charges: Vec<Charge>,
     /// One for each second, oldest first.
@@ -82,6 +101,8 @@ pub struct Peer {
     /// Where this guardian would dial it.
     #[serde(default)]
     pub address: String,
+    /// The program that it last said that it runs.
+    pub version: Option<String>,
     /// The connection that carries its votes,
     pub votes_link: Option<LinkReport>,
     /// and the one for batches and segments.
@@ -156,12 +177,14 @@ impl Peer {
             silent_ms,
             muted: false,
             address: String::new(),
+            version: None,
             votes_link: None,
             bulk_link: None,
         }
     }
 }
 
+<<<<<<< HEAD
 /// A sum as the mint's members write it.
 pub fn in_unit(unit: Option<&Unit>, sum: u128) -> String {
     Unit::show_on_this_thread(unit.cloned());
@@ -171,6 +194,22 @@ pub fn in_unit(unit: Option<&Unit>, sum: u128) -> String {
 }
 
 /// The health and the headline.
+||||||| c2d3a44c
+/// The gravest thing first.
+=======
+/// Guardians of different protocol versions refuse each other, and so seem to be down.
+pub(super) fn version_warning(guardians: &[Peer], ours: &str) -> Option<String> {
+    let differs = |peer: &&Peer| peer.version.as_ref().is_some_and(|it| it != ours);
+    let count = guardians.iter().filter(differs).filter(|it| it.state == PeerState::Down).count();
+    (count > 0).then(|| {
+        format!(
+            "{count} of those that are down last ran another version, which may refuse this one"
+        )
+    })
+}
+
+/// The gravest thing first.
+>>>>>>> refused
 pub(super) fn judge(
     federation: &Federation,
     status: &Status,

@@ -3,7 +3,7 @@
 pub(super) mod bridge;
 pub(super) mod clock;
 mod leap;
-pub(super) mod lookout;
+pub(super) mod observer;
 pub(super) mod questions;
 pub(super) mod reminder;
 pub(super) mod slowed;
@@ -36,7 +36,13 @@ use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
     leap::Leaping,
+<<<<<<< HEAD
     lookout::Lookout,
+||||||| c2d3a44c
+    lookout::{FALSE_FINALIZATION, Lookout},
+=======
+    observer::{CertificateObserver, FALSE_FINALIZATION},
+>>>>>>> refused
     slowed::Slowed,
 };
 use crate::{
@@ -80,7 +86,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         };
 
         self.bridge.floor_view = floor.as_ref().map_or(0, |it| it.view().get());
-        let lookout = Lookout {
+        let observer = CertificateObserver {
             receiver: self.certificates.1,
             scheme: self.scheme.clone(),
             suspects: self.absentees.suspects.clone(),
@@ -91,7 +97,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         let votes = Leaping::votes(self.votes.1, bridge.clone(), |bytes: IoBuf| {
             Some(Vote::decode(bytes).ok()?.view().get())
         });
-        let certificates = Leaping::certificates(lookout, bridge.clone(), move |bytes: IoBuf| {
+        let certificates = Leaping::certificates(observer, bridge.clone(), move |bytes: IoBuf| {
             let certificate = Certificate::<Scheme, blake3::Digest>::decode_cfg(bytes, &codec);
             Some(certificate.ok()?.view().get())
         });
