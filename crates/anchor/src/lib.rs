@@ -7,6 +7,10 @@
 //! A backup that is written over the folder in place leaves an anchor of the same name as it is. So
 //! replace the anchor before doing what a backup must not forget: [`Anchor::create`], store it durably,
 //! and [`Anchor::remove_others`].
+//!
+//! A [`Watermark`] tells when a database has gone back in time within its folder.
+
+mod watermark;
 
 use std::{
     fs::{self, File, Metadata},
@@ -17,6 +21,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use watermark::Watermark;
 
 /// How the name of every anchor begins.
 pub const PREFIX: &str = "anchor-";

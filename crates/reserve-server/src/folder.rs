@@ -6,12 +6,13 @@ use std::{
     path::Path,
 };
 
+use harbormint_anchor::Watermark;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_reserve::Terms;
 use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, copies::Anchorage, rot, schema, tables, watermark::Watermark};
+use crate::{book::Book, copies::Anchorage, rot, schema, tables};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {

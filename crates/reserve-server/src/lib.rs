@@ -25,7 +25,6 @@ mod schema;
 mod server;
 mod tables;
 mod verdicts;
-mod watermark;
 
 pub use folder::{confirm, identity, read_key, save_identity};
 pub use local::LocalReserve;

@@ -15,6 +15,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
+use harbormint_anchor::Watermark;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
@@ -53,7 +54,6 @@ use crate::{
     merit::Known,
     metrics::Metrics,
     price,
-    watermark::Watermark,
 };
 
 /// The server's settings.

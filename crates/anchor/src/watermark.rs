@@ -1,7 +1,8 @@
-//! How many commits the reserve has answered from, kept outside its database.
+//! How many commits a server has answered from, kept outside its database.
 //!
 //! SQLite takes a flipped bit in its log for a torn write, and a missing log for an empty one. It then
-//! drops commits without a word, and the reserve would give a transfer a second verdict.
+//! drops commits without a word, so a reserve would give a transfer a second verdict, and a shop would
+//! pay a refund again.
 
 use std::{
     fs::{self, File},
@@ -11,12 +12,13 @@ use std::{
 };
 
 /// The file, which holds the number as text.
-pub(crate) struct Watermark {
+pub struct Watermark {
     file: File,
     commits: u64,
 }
 
 impl Watermark {
+    /// The file's name, in the database's folder.
     pub const NAME: &str = "commits";
 
     /// What the file holds. It always has one length, so that a write is never torn.
@@ -24,6 +26,7 @@ impl Watermark {
         format!("{commits:020}\n")
     }
 
+    /// Fails if the file is missing or damaged.
     pub fn open(folder: &Path) -> io::Result<Self> {
         let path = folder.join(Self::NAME);
         let open = || {
@@ -40,6 +43,7 @@ impl Watermark {
         })
     }
 
+    /// A database that holds fewer has lost some.
     pub fn commits(&self) -> u64 {
         self.commits
     }
