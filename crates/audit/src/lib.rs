@@ -34,16 +34,10 @@ use crate::{
     precision::Moment,
 };
 pub use divergence::{Divergence, Objection};
-<<<<<<< HEAD
 pub use guardians::{inventories, inventory};
 pub use hearing::hear_enough;
-pub use precision::Precision;
-||||||| c2d3a44c
-pub use guardians::inventories;
-=======
-pub use guardians::inventories;
 pub use journal::deposits;
->>>>>>> refused
+pub use precision::Precision;
 pub use reckoning::Reckoning;
 
 /// What an audit found.

@@ -8,12 +8,12 @@
 //!
 //! Carrying takes a position, so the gate's witnesses keep it from being lost and carried anew.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{Amendment, AmendmentStep, Ballot, Chain, Federation, GuardianId, Link};
 
-use crate::Rotations;
+use crate::{Rotations, Section, Trailer};
 
 /// The amendments in force, and those on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,8 @@ pub struct Amendments {
     pub carried: Option<Link>,
     /// Each operator's newest.
     pub ballots: BTreeMap<GuardianId, Ballot>,
-    /// The making of keysets.
+    /// The making of keysets. It has its own section of the trailer.
+    #[borsh(skip)]
     pub rotations: Rotations,
 }
 
@@ -49,6 +50,16 @@ impl Amendments {
     /// Whether the checkpoints have room for another keyset.
     pub fn may_rotate(&self, federation: &Federation) -> bool {
         self.chain.announced().count() < federation.rotations_max()
+    }
+
+    pub(crate) fn write_trailer(&self, trailer: &mut Trailer) {
+        trailer.put(Section::Amendments, self);
+        trailer.put(Section::Rotations, &self.rotations);
+    }
+
+    pub(crate) fn read_trailer(trailer: &mut Trailer) -> io::Result<Self> {
+        let rotations = trailer.take(Section::Rotations)?;
+        Ok(Self { rotations, ..trailer.take(Section::Amendments)? })
     }
 
     /// Returns the amendment that `step` has carried, if any.

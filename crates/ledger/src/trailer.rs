@@ -22,8 +22,10 @@ pub enum Section {
     Pin = 1,
     /// The keysets that are only announced, and those that are retired.
     Keysets = 2,
-    /// The amendments, the operators' ballots, and the guardians' steps in rotations.
+    /// The amendments, and the operators' ballots.
     Amendments = 3,
+    /// The guardians' steps in rotations of keys.
+    Rotations = 5,
 }
 
 const VERSION: u8 = 1;

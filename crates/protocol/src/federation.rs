@@ -10,14 +10,9 @@ use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-<<<<<<< HEAD
-    Account, Chain, Digest, Invite, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
-||||||| c2d3a44c
-    Account, Chain, Digest, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
-=======
-    Account, Chain, Change, Digest, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
+    Account, Chain, Change, Digest, Invite, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit,
+    hash,
     keysets::Keysets,
->>>>>>> refused
     limits::{
         DENOMINATIONS, EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX,
         NOTE_FEE_MAX, ROTATIONS_BYTES_MAX, SEGMENT_ENTRIES_MAX,
@@ -227,19 +222,23 @@ impl Federation {
         }
     }
 
-<<<<<<< HEAD
-    /// Replaces its amendments with a ledger's, which lacks any that a signed restart has lost.
+    /// Replaces its amendments and their keysets with a ledger's, which lacks any that a signed restart has lost.
     ///
     /// Returns whether they were others.
     pub fn rely_on(&self, ledger: &Chain) -> bool {
         let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
         let is_other = chain.head(self.id) != ledger.head(self.id);
         if is_other {
+            let announced = Vec::from_iter(ledger.announced().map(KeysetSpec::id));
+            let lost = chain.announced().map(KeysetSpec::id).filter(|id| !announced.contains(id));
+            lost.for_each(|id| self.keysets.lose(id));
+            // A keyset that is here already is refused as a repeat, and stays.
+            ledger.0.iter().for_each(|link| _ = self.add_keyset(link));
             *chain = Arc::new(ledger.clone());
         }
         is_other
-||||||| c2d3a44c
-=======
+    }
+
     /// Adds the keyset that `link` announces. Returns false if it names one that cannot be used.
     fn add_keyset(&self, link: &Link) -> bool {
         match &link.amendment.changes[..] {
@@ -258,7 +257,6 @@ impl Federation {
     pub fn rotations_max(&self) -> usize {
         let (n, t) = (self.n(), self.t());
         ROTATIONS_BYTES_MAX / (DENOMINATIONS * (t * (96 * t + 32 * n) + 96 * (n + 1)))
->>>>>>> refused
     }
 
     /// The guardians, at the addresses that they have now.
@@ -336,6 +334,11 @@ impl Federation {
     /// The keyset with this name, if there is one.
     pub fn keyset(&self, id: KeysetId) -> Option<&Keyset> {
         self.keysets.get(id)
+    }
+
+    /// The same, even if [`rely_on`](Self::rely_on) has dropped it, so that work that has begun can end.
+    pub fn once_known_keyset(&self, id: KeysetId) -> Option<&Keyset> {
+        self.keysets.once_known(id)
     }
 
     /// Every keyset, oldest first.

@@ -1,16 +1,35 @@
 //! A federation's keysets: those of its file, and then those that amendments announce.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
 use crate::{Denomination, FederationError, Keyset, KeysetId, KeysetSpec, NoteFee};
 
 /// Oldest first. It only grows, so readers take no lock and may keep their references.
 #[derive(Clone, Default)]
-pub(crate) struct Keysets(boxcar::Vec<Arc<Keyset>>);
+pub(crate) struct Keysets(boxcar::Vec<Entry>);
+
+#[derive(Clone)]
+struct Entry {
+    keyset: Arc<Keyset>,
+    /// Set if a signed restart has lost the amendment that announced it.
+    lost: OnceLock<()>,
+}
 
 impl Keysets {
     pub fn iter(&self) -> impl Iterator<Item = &Keyset> {
-        self.0.iter().map(|(_, keyset)| &**keyset)
+        self.entries().filter(|it| it.lost.get().is_none()).map(|it| &*it.keyset)
+    }
+
+    pub fn once_known(&self, id: KeysetId) -> Option<&Keyset> {
+        self.entries().map(|it| &*it.keyset).find(|keyset| keyset.id() == id)
+    }
+
+    /// From now on only [`Self::once_known`] finds it, unless it is added again.
+    pub fn lose(&self, id: KeysetId) {
+        self.entries().filter(|it| it.keyset.id() == id).for_each(|it| _ = it.lost.set(()));
     }
 
     pub fn get(&self, id: KeysetId) -> Option<&Keyset> {
@@ -35,6 +54,12 @@ impl Keysets {
 
     /// Only one thread may add at a time.
     pub fn add(&self, spec: &KeysetSpec, fee: NoteFee, n: usize) -> Result<(), FederationError> {
-        self.check(spec, fee, n).map(|keyset| _ = self.0.push(Arc::new(keyset)))
+        let keyset = Arc::new(self.check(spec, fee, n)?);
+        self.0.push(Entry { keyset, lost: OnceLock::new() });
+        Ok(())
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.0.iter().map(|(_, entry)| entry)
     }
 }

@@ -76,7 +76,6 @@ pub enum Query {
     ExplainPauses,
     /// In this session, give shares as [`Statement::Divided`](crate::Statement::Divided). There is no answer.
     DivideShares = 14,
-<<<<<<< HEAD
     /// In this session, answer [`Query::Ready`] with [`Notice::OnlySigns`] where that is so. There is no answer.
     ExplainReadiness,
     /// State which era is open, with this nonce.
@@ -88,11 +87,6 @@ impl Query {
     pub fn needs_own_frame(&self) -> bool {
         matches!(self, Self::Accuse(_) | Self::ExplainReadiness | Self::Era(_))
     }
-||||||| c2d3a44c
-=======
-    /// Say how much you have to do. The answer is [`Notice::Load`].
-    Load,
->>>>>>> refused
 }
 
 /// What a guardian sends to a client.
@@ -137,17 +131,8 @@ pub enum Notice {
     AskAgain(Topic),
     /// The reserve has gone back, so this deposit or redemption waits. Reissues go on.
     Paused(Topic),
-<<<<<<< HEAD
     /// The guardian is ready for the requests that others admit, but turns new ones away.
     OnlySigns,
-||||||| c2d3a44c
-=======
-    /// How much the guardian has to do.
-    Load {
-        /// How long its oldest work has waited for a core.
-        wait_ms: u32,
-    },
->>>>>>> refused
 }
 
 /// What a query is about.

@@ -44,24 +44,18 @@ pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount
     let text = unit.into_iter().flat_map(Unit::names).find_map(without).unwrap_or(&text).trim();
     let text = text.strip_prefix('+').unwrap_or(text);
     let amount = match (read(text, '.', ','), read(text, ',', '.')) {
-<<<<<<< HEAD
-        // As before there were units, only a comma groups the digits of a whole number.
-        (english, _) if decimals == 0 => english,
+        // Where there are no decimals, `1,250` is a whole number.
+        (Some(whole @ (_, "")), Some(_)) if decimals == 0 => Some(whole),
         // This is how a unit with three decimals is shown.
         (Some(shown), Some(_)) if decimals == 3 && text.contains('.') => Some(shown),
         (Some(english), Some(other)) => Some(english).filter(|it| *it == other),
-||||||| c2d3a44c
-        // As before there were units, only a comma groups the digits of a whole number.
-        (english, _) if decimals == 0 => english,
-        (Some(english), Some(other)) => Some(english).filter(|it| *it == other),
-=======
-        // As before there were units, `1,250` is a whole number where there are no decimals.
-        (Some(english), Some(other)) if decimals > 0 => Some(english).filter(|it| *it == other),
->>>>>>> refused
         (english, other) => english.or(other),
     };
     let scale = |(whole, part): (String, &str)| {
-        (part.len() <= decimals).then(|| format!("{whole}{part:0<decimals$}").parse().ok())?
+        // Databases export more decimals than a currency has. But `1 250,000` may be thousands.
+        let may_be_thousands = part.len() == 3 && text.contains([' ', '\'']);
+        let part = if may_be_thousands { part } else { part.trim_end_matches('0') };
+        (part.len() <= decimals).then(|| format!("0{whole}{part:0<decimals$}").parse().ok())?
     };
     let example = || if decimals == 0 { "1250".into() } else { format!("12.{:0<decimals$}", 5) };
     amount.and_then(scale).map(Amount).ok_or_else(|| BadAmount(example()))
@@ -89,27 +83,6 @@ fn plain(text: &str) -> String {
 /// The digits before and after `point`, if `text` is a number whose thousands are all parted by
 /// `group`, by a space or by an apostrophe, or not at all.
 fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
-<<<<<<< HEAD
-    let (whole, part) = text.split_once(point).unwrap_or((text, ""));
-    let is_mark = |c: char| c == group || c.is_whitespace() || matches!(c, '\'' | '’');
-    let groups = Vec::from_iter(whole.split(is_mark));
-    let is_grouped = groups.len() == 1
-        || (1..=3).contains(&groups[0].len())
-            && !groups[0].starts_with('0')
-            // In `1.250 000` the space may part decimals.
-            && [1, groups.len()].contains(&whole.split(group).count())
-            && groups[1..].iter().all(|it| it.len() == 3);
-    let digits = groups.concat();
-||||||| c2d3a44c
-    let (whole, part) = text.split_once(point).unwrap_or((text, ""));
-    let is_mark = |c: char| c == group || c.is_whitespace() || matches!(c, '\'' | '’');
-    let groups = Vec::from_iter(whole.split(is_mark));
-    let is_grouped = groups.len() == 1
-        || (1..=3).contains(&groups[0].len())
-            && !groups[0].starts_with('0')
-            && groups[1..].iter().all(|it| it.len() == 3);
-    let digits = groups.concat();
-=======
     let (whole, part) = match text.split_once(point) {
         // As in `12,-`.
         Some((whole, "-" | "--")) => (whole, ""),
@@ -126,7 +99,6 @@ fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
         _ => false,
     };
     let digits = whole.replace(mark, "");
->>>>>>> refused
     let is_number = digits.chars().chain(part.chars()).all(|c| c.is_ascii_digit())
         && digits.len() + part.len() > 0;
     (is_grouped && is_number).then_some((digits, part))
@@ -243,6 +215,16 @@ mod tests {
         // Two different marks cannot both part thousands.
         assert_eq!([read("1 250,500", 0), read("1 250,500", 3)], [None, Some(1_250_500)]);
         assert_eq!(read("1.250.000", 0), Some(1_250_000));
+    }
+
+    #[test]
+    fn zeros_beyond_the_decimals_are_dropped_unless_they_may_be_thousands() {
+        let read = |text, decimals| parse_amount(text, Some(&unit(decimals))).ok().map(|it| it.0);
+        for text in ["1250.5000", "1250,500", "1,250.500", "1 250,5000"] {
+            assert_eq!(read(text, 2), Some(125_050), "{text}");
+        }
+        assert_eq!([read("1250.00", 0), read(".0", 0), read("7,0", 0)], [1250, 0, 7].map(Some));
+        assert_eq!([read("1.000", 0), read("1.000", 2), read("1250.5001", 2)], [None; 3]);
     }
 
     #[test]

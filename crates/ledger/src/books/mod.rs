@@ -98,7 +98,7 @@ impl Books {
         trailer.put(Section::RestoreNotices, &self.restore_notices);
         trailer.put(Section::Pin, &self.pinned);
         trailer.put(Section::Keysets, &self.supply.inactive);
-        trailer.put(Section::Amendments, &self.amendments);
+        self.amendments.write_trailer(trailer);
     }
 
     /// Completes books that have just been decoded.
@@ -106,7 +106,7 @@ impl Books {
         self.restore_notices = trailer.take(Section::RestoreNotices)?;
         self.pinned = trailer.take(Section::Pin)?;
         self.supply.inactive = trailer.take(Section::Keysets)?;
-        self.amendments = trailer.take(Section::Amendments)?;
+        self.amendments = Arc::new(Amendments::read_trailer(trailer)?);
         Ok(())
     }
 

@@ -147,7 +147,6 @@ fn a_key_file_names_its_owner_only_if_it_is_whole() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
     let federation = after_moves("AbAbBAacAAbbC");
     assert!(federation.rely_on(&Chain::default()) && !federation.rely_on(&Chain::default()));
@@ -231,13 +230,15 @@ fn after_moves_of(moves: impl Iterator<Item = (u8, char)>) -> Federation {
         assert!(federation.clone().pinned_by(first).is_some());
     }
     federation
-||||||| c2d3a44c
-=======
+}
+
+#[test]
 fn a_strangers_file_is_taken_only_with_the_right_fingerprint() {
     let file = serde_json::to_string(MINT.federation()).unwrap();
     let id_if_pinned = |fingerprint| {
         let unchecked: UncheckedFederation = serde_json::from_str(&file).unwrap();
-        unchecked.pinned_by(fingerprint).map(|it| it.unwrap().id())
+        let invite = Invite { fingerprint, ..Invite::new(MINT.federation(), Vec::new()) };
+        unchecked.pinned_by(&invite).map(|it| it.unwrap().id())
     };
     let fingerprints = [MINT.federation().fingerprint(), Digest([0; 32])];
     assert_eq!(fingerprints.map(id_if_pinned), [Some(MINT.id()), None]);
@@ -249,5 +250,4 @@ fn an_invite_pins_the_unit() {
     let charter = Charter { unit, ..plain.charter().clone() };
     let in_euros = Federation::new(charter, plain.keyset_specs().to_vec()).unwrap();
     assert_ne!(in_euros.fingerprint(), plain.fingerprint());
->>>>>>> refused
 }

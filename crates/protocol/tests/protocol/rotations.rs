@@ -73,6 +73,23 @@ fn a_keyset_is_new_when_it_is_announced_and_known_when_it_is_activated() {
 }
 
 #[test]
+fn a_ledgers_amendments_bring_their_keysets_and_drop_the_others() {
+    let [(ours, lost), (ledger, kept)] = [5, 6].map(|seed| {
+        let (federation, keys) = (SMALL.federation().clone(), founding_keys(&Mint::new(4, seed)));
+        assert!(amend(&federation, Change::AnnounceKeyset(keys.clone(), NoteFee::default())));
+        assert!(amend(&federation, Change::ActivateKeyset(keys.id())));
+        (federation, keys.id())
+    });
+    let before = ours.amendments();
+    assert!(ours.rely_on(&ledger.amendments()));
+    assert_eq!((ours.active_keyset().id(), ours.keysets().count()), (kept, 2));
+    assert!(ours.keyset(lost).is_none() && ours.once_known_keyset(lost).is_some());
+
+    assert!(ours.rely_on(&before));
+    assert_eq!((ours.active_keyset().id(), ours.keysets().count()), (lost, 2));
+}
+
+#[test]
 fn every_program_gives_a_ledger_the_same_room_for_keysets_and_payouts() {
     assert_eq!(MINT.federation().unpaid_per_lane_max(), 1632);
     assert_eq!([&SMALL, &MINT].map(|it| it.federation().rotations_max()), [364, 146]);
