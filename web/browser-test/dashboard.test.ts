@@ -1,14 +1,8 @@
-import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { LocalFederation, PATIENCE_MS, PROGRAM, until } from "./federation.ts";
+import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
 import { launch, photograph } from "./phone.ts";
-
-function linkTo(mint: LocalFederation): string {
-  const command = ["status", "--link", mint.node("guardian-0").url];
-  return execFileSync(PROGRAM, command, { encoding: "utf8" }).trim();
-}
 
 test("the dashboard shows a killed guardian, and a convicted one", async (suite) => {
   const mint = new LocalFederation();
@@ -17,21 +11,10 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
   suite.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1000, height: 760 } });
   page.setDefaultTimeout(PATIENCE_MS);
-<<<<<<< HEAD
-  await page.goto(linkTo(mint));
-||||||| c2d3a44c
-  await page.goto(mint.node("guardian-0").url);
-=======
   await page.goto(await mint.dashboard("guardian-0"));
->>>>>>> refused
   const row = page.locator('#guardians [data-guardian="2"]');
   await row.getByText("up", { exact: true }).waitFor();
-<<<<<<< HEAD
   await page.getByText("the reserve held 0.00 EUR, and the mint owed 0.00 EUR.").waitFor();
-||||||| c2d3a44c
-  await page.getByText("the reserve held 0, and the mint owed 0.").waitFor();
-=======
-  await page.getByText("the reserve held 0, and the mint owed 0.").waitFor();
   await page
     .locator('#links [data-link="2"]')
     .getByText(/\(source \w+\)/)
@@ -47,7 +30,6 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
     .locator("#invite")
     .getByText(/^hminvite1/)
     .waitFor();
->>>>>>> refused
 
   process.kill(mint.node("guardian-2").pid, "SIGKILL");
   await row.getByText("down", { exact: true }).waitFor();

@@ -1,8 +1,8 @@
 //! Where memory comes from.
 
-use std::{ffi::c_long, thread, time::Duration};
+use std::ffi::c_long;
 
-use mimalloc::{collect, option_set, sys};
+use mimalloc::{option_set, sys};
 
 /// Most memory is freed on another thread than took it, at which the system's allocator is slow.
 pub use mimalloc::MiMalloc as Allocator;
@@ -11,14 +11,6 @@ pub use mimalloc::MiMalloc as Allocator;
 const FREED_MEMORY_KEPT_MS: c_long = 30_000;
 /// Only a larger block than this goes back to the system at once.
 const FREED_BLOCK_KEPT_KIB_MAX: c_long = 256 << 10;
-/// With less to spare, which a busy guardian can take between two reviews,
-const SHORT_BYTES: u64 = 400_000_000;
-/// freed memory is kept only for the next few batches.
-const SHORT_KEPT_MS: c_long = 5;
-/// With less than this, none is kept. That saves 50 MB more, for a fifth more CPU.
-const VERY_SHORT_BYTES: u64 = 200_000_000;
-/// How often that is judged.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// With less, a guardian could not afford huge pages in a flood of idle connections.
 pub const HUGE_PAGES_MEMORY_BYTES_MIN: u64 = 8_000_000_000;
 
@@ -33,21 +25,4 @@ pub fn allow_huge_pages(#[allow(unused_variables, reason = "only Linux has them"
 pub fn keep_freed_memory() {
     option_set(sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
     option_set(sys::mi_option_arena_purge_immediate_size, FREED_BLOCK_KEPT_KIB_MAX);
-}
-
-/// From now on gives freed memory back the sooner, the fewer `spare_bytes` there are.
-/// Under load it is often half of all. See journal/memory-under-load.md.
-pub fn give_back_freed_memory(spare_bytes: impl Fn() -> u64 + Send + 'static) {
-    thread::spawn(move || {
-        loop {
-            if let spare @ ..SHORT_BYTES = spare_bytes() {
-                let kept_ms = if spare < VERY_SHORT_BYTES { 0 } else { SHORT_KEPT_MS };
-                option_set(sys::mi_option_purge_delay, kept_ms);
-                collect(true);
-            } else {
-                keep_freed_memory();
-            }
-            thread::sleep(REVIEW_INTERVAL);
-        }
-    });
 }

@@ -19,6 +19,8 @@ const SERVERS: [(&str, &str); 6] = [
 ];
 
 const OPTION: &str = "config";
+/// A file is read at every start, and must not vouch for every copy of a data folder.
+const FLAGS_ONLY: [&str; 2] = [OPTION, "confirm_copy"];
 const HELP: &str = "A TOML file with any of these options, such as `tls_key = \"privkey.pem\"`. \
     Flags come first, then the environment, then this file";
 
@@ -43,7 +45,10 @@ fn set_defaults(mut server: Command, file: &Table) -> Result<Command> {
     for (key, value) in file {
         let is_meant =
             |it: &&Arg| it.get_id() == key || it.get_long() == Some(&key.replace('_', "-"));
-        let option = server.get_arguments().find(is_meant).filter(|_| key != OPTION);
+        let option = server
+            .get_arguments()
+            .find(is_meant)
+            .filter(|it| !FLAGS_ONLY.contains(&it.get_id().as_str()));
         let option = option.with_context(|| format!("there is no option `{key}`"))?;
         let values = match (value, option.get_action()) {
             (Value::Array(items), ArgAction::Append) => items.iter().map(as_flag).collect(),
@@ -57,6 +62,29 @@ fn set_defaults(mut server: Command, file: &Table) -> Result<Command> {
 
 fn as_flag(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), String::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use harbormint_guardian::Config;
+
+    use super::*;
+
+    #[test]
+    fn an_empty_list_in_the_file_lists_nothing() {
+        let file = "keys = 'keys'\ndata = 'data'\ngateway_keys = []\npeers = []".parse().unwrap();
+        let options = set_defaults(Config::augment_args(Command::default()), &file).unwrap();
+        let given = options.try_get_matches_from(["guardian"]).unwrap();
+        let config = Config::from_arg_matches(&given).unwrap();
+        assert!(config.gateway_keys.is_empty() && config.peers.is_none());
+    }
+
+    #[test]
+    fn a_file_cannot_confirm_a_copy() {
+        let guardian = crate::guardian::Command::augment_args(Command::default());
+        assert!(set_defaults(guardian, &"confirm-copy = true".parse().unwrap()).is_err());
+    }
 }
 
 #[cfg(test)]

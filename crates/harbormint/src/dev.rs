@@ -152,13 +152,7 @@ fn describe(local: &Local) {
         println!("  {:<12} {}   process {pid}", node.to_string(), local.url(node));
     }
     let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
-<<<<<<< HEAD
     println!("\nFor a guardian's dashboard, run `harbormint status --link` with its address.");
-||||||| c2d3a44c
-    println!("\nEach guardian's address shows its dashboard.");
-=======
-    println!("\n`harbormint status --link ADDRESS` prints a link to a guardian's dashboard.");
->>>>>>> refused
     println!("The mint is open. Ctrl-C stops it. To become a member:\n");
     println!("  harbormint wallet join {invite}\n");
     println!("Or open the web wallet:\n");

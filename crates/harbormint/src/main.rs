@@ -6,6 +6,7 @@ mod config_file;
 mod demo;
 mod dev;
 mod files;
+mod guardian;
 mod operator;
 mod pages;
 mod proof;
@@ -56,7 +57,7 @@ enum Command {
     Audit(audit::Command),
     #[command(subcommand)]
     Setup(setup::Command),
-    Guardian(Box<harbormint_guardian::Config>),
+    Guardian(Box<guardian::Command>),
     Worker(worker::Command),
     Status(status::Command),
     Amend(amend::Command),
@@ -81,8 +82,12 @@ fn run() -> Result<ExitCode> {
     let program = config_file::apply(Options::command())?;
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
     process::prepare(tethered);
-    if let Command::Guardian(_) | Command::Worker(_) | Command::Gateway(_) | Command::Reserve(_) =
-        command
+    if let Command::Guardian(_)
+    | Command::Worker(_)
+    | Command::Gateway(_)
+    | Command::Reserve(_)
+    | Command::Shop(_)
+    | Command::WebWallet(_) = command
     {
         // Hooks send it to have a server read its files again. Those that may change are read anyway.
         process::survive(Signal::HUP);
@@ -94,16 +99,7 @@ fn run() -> Result<ExitCode> {
         Command::Shop(command) => command.run()?,
         Command::Audit(command) => return Ok(command.run()),
         Command::Setup(command) => command.run()?,
-        Command::Guardian(config) => {
-            let memory = harbormint_guardian::Memory::of(config.memory_mb)?;
-            allocator::give_back_freed_memory(move || memory.spare_bytes());
-            let bytes = memory.index_bytes + memory.rest_bytes;
-            allocator::allow_huge_pages(bytes >= allocator::HUGE_PAGES_MEMORY_BYTES_MIN);
-            match harbormint_guardian::serve(harbormint_guardian::Config {
-                version: VERSION,
-                ..*config
-            })? {}
-        }
+        Command::Guardian(command) => command.run()?,
         Command::Worker(command) => command.run()?,
         Command::Status(command) => return command.run(),
         Command::Amend(command) => command.run()?,

@@ -1,30 +1,13 @@
 //! Reads the pages that guardians and gateways serve, with or without TLS.
 
-<<<<<<< HEAD
 use std::{ffi::OsStr, pin::pin, time::Duration};
-||||||| c2d3a44c
-use std::time::Duration;
-=======
-use std::{net::IpAddr, time::Duration};
->>>>>>> refused
 
-<<<<<<< HEAD
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Arg, Command, builder::TypedValueParser, error::ErrorKind};
-||||||| c2d3a44c
-use anyhow::{Context, Result, ensure};
-=======
-use anyhow::{Context, Result, bail, ensure};
->>>>>>> refused
 use harbormint_transport::{read_body, tls};
-<<<<<<< HEAD
 use percent_encoding::percent_decode_str;
 use reqwest::{Url, header::AUTHORIZATION};
-||||||| c2d3a44c
-=======
-use reqwest::Url;
->>>>>>> refused
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -42,21 +25,6 @@ const SLOW: Duration = Duration::from_secs(3);
 const PAGE_BYTES_MAX: usize = 256 << 20;
 const REFUSAL_BYTES_MAX: usize = 1024;
 
-/// A server's URL as an operator types it. With no scheme it is plain HTTP.
-pub fn parse_url(text: &str) -> Result<Url> {
-    let scheme = if text.contains("://") { "" } else { "http://" };
-    let url: Url = format!("{scheme}{}", text.trim()).parse()?;
-    ensure!(["http", "https"].contains(&url.scheme()), "expected HOST:PORT, or a URL with http(s)");
-    Ok(url)
-}
-
-/// Whether `url` names the caller's own machine.
-pub fn is_local(url: &Url) -> bool {
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
-}
-
-<<<<<<< HEAD
 /// Reads a server's address as people type it: `localhost:7402` is plain HTTP.
 pub fn parse_url(text: &str) -> Result<Url> {
     let scheme = if text.contains("://") { "" } else { "http://" };
@@ -92,61 +60,14 @@ pub fn without_login(url: &Url) -> Url {
 
 /// [`ask`], for a command that has no runtime and asks one server. It soon says if that is silent.
 pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&[u8]>) -> Result<T> {
-||||||| c2d3a44c
-/// The JSON at `path` of the server at `url`.
-pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
-=======
-/// The JSON at `path` of the server at `url`.
-pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
-    get_within(TIMEOUT, url, path, password)
-}
-
-/// [`get`], for a caller with less patience.
-pub fn get_within<T: DeserializeOwned>(
-    timeout: Duration,
-    url: &str,
-    path: &str,
-    password: Option<&str>,
-) -> Result<T> {
->>>>>>> refused
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-<<<<<<< HEAD
         let mut page = pin!(ask(url, path, password, PATIENCE));
         if let Ok(page) = timeout(SLOW, &mut page).await {
             return page;
-||||||| c2d3a44c
-        let http = tls::client_for([url]).timeout(TIMEOUT).build()?;
-        let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
-        if password.is_some() {
-            request = request.basic_auth("", password);
-=======
-        let http = tls::client_for([url]).timeout(timeout).build()?;
-        let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
-        if password.is_some() {
-            request = request.basic_auth("", password);
->>>>>>> refused
         }
-<<<<<<< HEAD
         let url = without_login(&parse_url(url)?);
         eprintln!("{url} has not answered in {SLOW:?}. It is paused, overloaded or out of reach.");
         page.await
-||||||| c2d3a44c
-        let mut response = request.send().await?;
-        ensure!(response.status().is_success(), Refused(response.status().as_u16()));
-        let page =
-            read_body(&mut response, PAGE_BYTES_MAX).await?.context("the page is too large")?;
-        Ok(serde_json::from_slice(&page)?)
-=======
-        let mut response = request.send().await?;
-        if !response.status().is_success() {
-            let why = read_body(&mut response, REFUSAL_BYTES_MAX).await?.unwrap_or_default();
-            let why = String::from_utf8_lossy(&why).lines().take(1).collect();
-            bail!(Refused(response.status().as_u16(), why));
-        }
-        let page =
-            read_body(&mut response, PAGE_BYTES_MAX).await?.context("the page is too large")?;
-        Ok(serde_json::from_slice(&page)?)
->>>>>>> refused
     })
 }
 
@@ -171,7 +92,11 @@ pub async fn ask<T: DeserializeOwned>(
         request = request.header(AUTHORIZATION, format!("Basic {login}"));
     }
     let mut response = request.send().await?;
-    ensure!(response.status().is_success(), Refused(response.status().as_u16()));
+    if !response.status().is_success() {
+        let why = read_body(&mut response, REFUSAL_BYTES_MAX).await?.unwrap_or_default();
+        let why = String::from_utf8_lossy(&why).lines().take(1).collect();
+        bail!(Refused(response.status().as_u16(), why));
+    }
     let page = read_body(&mut response, PAGE_BYTES_MAX).await?.context("the page is too large")?;
     Ok(serde_json::from_slice(&page)?)
 }

@@ -51,12 +51,7 @@ pub fn prepare(tethered: bool) {
     }));
 
     if process::id() == 1 {
-<<<<<<< HEAD
         _ = end_on_signals();
-||||||| c2d3a44c
-=======
-        thread::spawn(end_on_signals);
->>>>>>> refused
     }
     if tethered {
         thread::spawn(|| {
@@ -85,7 +80,6 @@ fn soon(end: fn()) {
 
 /// The kernel gives a container's first process only the signals that it handles.
 fn end_on_signals() -> io::Result<()> {
-<<<<<<< HEAD
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     for kind in [Signal::TERM, Signal::INT] {
         let _entered = runtime.enter();
@@ -107,24 +101,6 @@ fn forbid_core_dumps() {
 
 /// Keeps a signal from killing us. The handler outlives its runtime.
 pub fn survive(kind: Signal) {
-||||||| c2d3a44c
-/// Makes a write beyond `ulimit -f` fail, where it would kill us. The handler outlives its runtime.
-fn survive_file_size_limits() {
-=======
-    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let received = tokio::select! {
-            _ = terminate.recv() => Signal::TERM,
-            _ = interrupt.recv() => Signal::INT,
-        };
-        process::exit(128 + received.as_raw())
-    })
-}
-
-/// Makes a write beyond `ulimit -f` fail, where it would kill us. The handler outlives its runtime.
-fn survive_file_size_limits() {
->>>>>>> refused
     if let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_io().build() {
         let _entered = runtime.enter();
         _ = signal(SignalKind::from_raw(kind.as_raw()));

@@ -9,15 +9,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use harbormint_client::amendments::follow;
 use harbormint_guardian::Misconduct;
-<<<<<<< HEAD
-use harbormint_protocol::{Federation, GuardianId, decode, encode};
-use reqwest::Url;
-||||||| c2d3a44c
-use harbormint_protocol::{Federation, GuardianId, decode, encode};
-=======
 use harbormint_protocol::{Chain, Federation, GuardianId, decode, encode};
 use harbormint_transport::proxy::Proxy;
->>>>>>> refused
+use reqwest::Url;
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -44,15 +38,8 @@ pub enum Command {
     /// Save each proof that a guardian or gateway holds as a file, after checking it.
     Fetch {
         /// The guardian's or gateway's HTTP address.
-<<<<<<< HEAD
         #[arg(value_parser = pages::UrlParser)]
         url: Url,
-||||||| c2d3a44c
-        url: String,
-=======
-        #[arg(value_parser = pages::parse_url)]
-        url: reqwest::Url,
->>>>>>> refused
 
         /// The federation file.
         #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
@@ -94,9 +81,7 @@ impl Command {
                 }
                 verify(&file, &federation)
             }
-            Self::Fetch { url, federation, to } => {
-                fetch(url.as_str(), &read_federation(&federation)?, &to)
-            }
+            Self::Fetch { url, federation, to } => fetch(&url, &read_federation(&federation)?, &to),
             Self::Show { file, federation } => {
                 show_receipt::run(&files::read(&file)?, read_federation(&federation)?)
             }

@@ -5,17 +5,9 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Address, Amount, Nonce, hash};
-<<<<<<< HEAD
 use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust, replay};
 use harbormint_reserve_server::{Config, confirm, identity, read_key, serve};
-||||||| c2d3a44c
-use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust};
-use harbormint_reserve_server::{Config, identity, read_key, serve};
-=======
-use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust};
-use harbormint_reserve_server::{Config, identity, read_key, serve};
 use harbormint_transport::http;
->>>>>>> refused
 
 use crate::files;
 

@@ -12,24 +12,13 @@ use clap::Args;
 use harbormint_guardian::{
     Totals,
     dashboard::{
-<<<<<<< HEAD
-        Backing, Charge, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample, Verdict, Worker,
-        in_unit, local_passwords,
-||||||| c2d3a44c
-        Backing, Charge, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample, Verdict, Worker,
-=======
         Backing, Charge, Headroom, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample,
-        Verdict, Worker, local_passwords,
->>>>>>> refused
+        Verdict, Worker, in_unit, local_passwords,
     },
 };
 use harbormint_protocol::GuardianId;
 use harbormint_runtime::{LinkReport, Transport};
-<<<<<<< HEAD
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
-||||||| c2d3a44c
-=======
->>>>>>> refused
 use reqwest::Url;
 
 use crate::{
@@ -42,27 +31,12 @@ use crate::{
 #[derive(Args)]
 pub struct Command {
     /// The guardian's HTTP address.
-<<<<<<< HEAD
     #[arg(default_value = "http://localhost:7402", value_parser = pages::UrlParser)]
-||||||| c2d3a44c
-    #[arg(default_value = "http://localhost:7402")]
-    url: String,
-=======
-    #[arg(default_value = "http://localhost:7402", value_parser = pages::parse_url)]
->>>>>>> refused
     url: Url,
 
-<<<<<<< HEAD
     /// A file with the dashboard's password, if its operator has set one.
     // Off, like the guardian's `--dashboard-password-file`, which says what it gains. Give it if
     // the guardian has one. See journal/dashboard.md.
-||||||| c2d3a44c
-    /// A file with the dashboard's password, if it has one.
-    // Off, like the guardian's `--dashboard-password-file`, which says what it gains. Give it if
-    // the guardian has one. See journal/dashboard.md.
-=======
-    /// A file with the dashboard's password, if it has one.
->>>>>>> refused
     #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
 
@@ -73,10 +47,6 @@ pub struct Command {
     /// Print JSON.
     #[arg(long)]
     json: bool,
-
-    /// Only print a link that opens the dashboard in a browser. It holds the password.
-    #[arg(long, conflicts_with = "json")]
-    link: bool,
 }
 
 /// `Url` escapes all else, but takes a `%` for the start of an escape.
@@ -85,28 +55,16 @@ const CHART_SAMPLES: usize = 40;
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-<<<<<<< HEAD
         let (overview, password) = self
             .fetch()
             .with_context(|| format!("cannot ask {}", pages::without_login(&self.url)))?;
-||||||| c2d3a44c
-        let overview = self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
-=======
-        let (overview, password) =
-            self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
->>>>>>> refused
         let mut out = io::stdout().lock();
         if self.link {
-<<<<<<< HEAD
             let mut link = self.url;
             if let Some(password) = password.map(|it| percent_encode(&it, ESCAPED).to_string()) {
                 _ = (link.set_username("operator"), link.set_password(Some(&password)));
             }
             writeln!(out, "{link}")?;
-||||||| c2d3a44c
-=======
-            writeln!(out, "{}", link_to(self.url, &password))?;
->>>>>>> refused
             return Ok(ExitCode::SUCCESS);
         }
         if self.json {
@@ -118,7 +76,6 @@ impl Command {
         Ok(if overview.health == Health::Failing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 
-<<<<<<< HEAD
     /// Also returns the password that it took, unless that is the URL's own.
     fn fetch(&self) -> Result<(Overview, Option<Vec<u8>>)> {
         let ask = |password: Option<Vec<u8>>| match pages::get(
@@ -126,7 +83,7 @@ impl Command {
             OVERVIEW_PATH,
             password.as_deref(),
         ) {
-            Err(error) if matches!(error.downcast_ref(), Some(Refused(401))) => None,
+            Err(error) if matches!(error.downcast_ref(), Some(Refused(401, _))) => None,
             answer => Some(answer.map(|overview| (overview, password))),
         };
         let given = self.password_file.as_deref().map(files::read).transpose()?;
@@ -139,40 +96,6 @@ impl Command {
                  or as the guardian's user"
             )
         })
-||||||| c2d3a44c
-    fn fetch(&self) -> Result<Overview> {
-        let password = self.password_file.as_deref().map(files::read).transpose()?;
-        let password = password.as_deref().map(|it| str::from_utf8(it.trim_ascii_end()));
-        pages::get(&self.url, OVERVIEW_PATH, password.transpose()?).map_err(|error| {
-            match error.downcast_ref() {
-                Some(Refused(401)) => anyhow!("give its password with --password-file"),
-                Some(Refused(403)) => anyhow!("it has no password, so ask at localhost"),
-                _ => error,
-            }
-        })
-=======
-    /// Also returns the password that opened it.
-    fn fetch(&self) -> Result<(Overview, String)> {
-        let mut passwords = match &self.password_file {
-            Some(file) => vec![str::from_utf8(files::read(file)?.trim_ascii_end())?.into()],
-            None if pages::is_local(&self.url) => {
-                self.url.port_or_known_default().map(local_passwords).unwrap_or_default()
-            }
-            None => Vec::new(),
-        };
-        // This tells a guardian that wants a password from one that does not answer.
-        passwords.push(String::new());
-        for password in passwords {
-            match pages::get(self.url.as_str(), OVERVIEW_PATH, Some(&password)) {
-                Err(error) if matches!(error.downcast_ref(), Some(Refused(401, _))) => {}
-                answer => return Ok((answer?, password)),
-            }
-        }
-        bail!(
-            "give its password with --password-file. If it has none, ask at localhost, as root or \
-             as the guardian's user"
-        )
->>>>>>> refused
     }
 
     /// They never leave this machine.
@@ -181,13 +104,6 @@ impl Command {
         let is_local = addresses.iter().all(|it| it.ip().is_loopback());
         addresses.first().filter(|_| is_local).map_or(Vec::new(), |it| local_passwords(it.port()))
     }
-}
-
-fn link_to(mut url: Url, password: &str) -> Url {
-    // These fail only for a URL with no host.
-    _ = url.set_username("operator");
-    _ = url.set_password(Some(&password.replace('%', "%25")));
-    url
 }
 
 fn describe(overview: &Overview) -> Vec<String> {

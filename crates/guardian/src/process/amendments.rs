@@ -23,7 +23,6 @@ const ASKING_GAP: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
-<<<<<<< HEAD
     let eras = super::eras::page(federation.clone(), monitor.ballots.eras.clone());
     let shown = monitor.clone();
     let link = async move |Path(number): Path<u64>| {
@@ -31,20 +30,7 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
         shown.ballots.ledger.borrow().chain.link(number).map(encode).ok_or(missing)
     };
     let shown = monitor.clone();
-||||||| c2d3a44c
-    let known = federation.clone();
-    let link = async move |Path(number): Path<u64>| {
-        known.amendments().link(number).map(encode).ok_or(StatusCode::NOT_FOUND)
-    };
-    let ballots = monitor.ballots.clone();
-=======
-    let (known, status) = (federation.clone(), monitor.clone());
-    let link =
-        async move |Path(number): Path<u64>| link(status.lifecycle().may_testify(), &known, number);
-    let ballots = monitor.ballots.clone();
->>>>>>> refused
     let list = async move || {
-<<<<<<< HEAD
         caught_up(&shown).map(|()| {
             let ledger = shown.ballots.ledger.borrow().clone();
             let handed_in = shown.ballots.handed_in.borrow();
@@ -52,20 +38,13 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
             let ballots = [&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values()));
             (carried.map(|id| [(CARRIED_HEADER, id)]), encode(&ballots))
         })
-||||||| c2d3a44c
-        let (ledger, handed_in) = (ballots.ledger.borrow().clone(), ballots.handed_in.borrow());
-        encode(&[&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values())))
-=======
-        let (ledger, handed_in) = (ballots.ledger.get(), ballots.handed_in.borrow());
-        encode(&[&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values())))
->>>>>>> refused
     };
-    let monitor = monitor.clone();
+    let ballots = monitor.ballots.clone();
     let cast = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                            body: Bytes| {
         let _payment = allowance.pay(price::PAGE).await;
         let ballot = decode::<Ballot>(&body).ok().filter(|ballot| ballot.verify(&federation));
-        ballot.map(|ballot| monitor.hand_in(ballot)).ok_or(StatusCode::BAD_REQUEST)
+        ballot.map(|ballot| ballots.hand_in(ballot)).ok_or(StatusCode::BAD_REQUEST)
     };
     Router::new()
         .route("/amendments/{number}", get(link))
@@ -98,11 +77,4 @@ pub(super) fn keep_up<R>(
             }
         }
     });
-}
-
-/// Callers take "not found" from t guardians to mean that there is no such link. So a guardian says
-/// that only if its ledger `is_current`: one that is starting may hold the link and not have replayed it.
-fn link(is_current: bool, federation: &Federation, number: u64) -> Result<Vec<u8>, StatusCode> {
-    let missing = if is_current { StatusCode::NOT_FOUND } else { StatusCode::SERVICE_UNAVAILABLE };
-    federation.amendments().link(number).map(encode).ok_or(missing)
 }

@@ -18,13 +18,7 @@ use harbormint_transport::{address::every_interface, descriptors_max, http};
 use zeroize::Zeroizing;
 
 use super::{
-<<<<<<< HEAD
-    dashboard::{Door, user_folder},
-||||||| c2d3a44c
-    dashboard::Door,
-=======
     dashboard::{Door, Settings, user_folder},
->>>>>>> refused
     secrets::{self, Passphrase},
     worker_list,
 };
@@ -73,14 +67,8 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_LISTEN_HTTP", value_name = "IP:PORT")]
     pub listen_http: Option<SocketAddr>,
 
-<<<<<<< HEAD
     /// A file with the dashboard's password [default: one that works only on this machine, and
     /// that `harbormint status` finds].
-||||||| c2d3a44c
-    /// A file with the dashboard's password [default: none, and only this machine may look].
-=======
-    /// A file with the dashboard's password [default: one that `harbormint status` finds by itself].
->>>>>>> refused
     // Gain: the dashboard can be seen from other machines. There is nothing to measure. Off, since
     // the port is public and plain HTTP. Turn it on together with TLS. See
     // journal/dashboard.md.
@@ -109,16 +97,8 @@ pub struct Config {
 
     /// The public keys of gateways that get their full rate at once, also in a flood [default: none].
     #[arg(long, env = "HARBORMINT_GATEWAY_KEYS", value_name = "KEY,...", value_delimiter = ',')]
-<<<<<<< HEAD
     #[arg(value_parser = |key: &str| (!key.is_empty()).then(|| key.parse::<PublicKey>()).transpose())]
-    #[serde(default)]
     pub gateway_keys: Vec<Option<PublicKey>>,
-||||||| c2d3a44c
-    #[serde(default)]
-    pub gateway_keys: Vec<PublicKey>,
-=======
-    pub gateway_keys: Vec<PublicKey>,
->>>>>>> refused
 
     /// How many cores to use, as far as `memory-mb` has room for them [default: all].
     #[arg(long, env = "HARBORMINT_THREADS")]
@@ -146,20 +126,11 @@ pub struct Config {
 impl Config {
     /// Reads the files. Also returns where to serve HTTP.
     pub(super) fn load(&self) -> Result<(Setup<HttpReserve>, SocketAddr), Error> {
-<<<<<<< HEAD
         let descriptors = descriptors_max();
         if descriptors < DESCRIPTORS_MIN {
             return Err(Error::Config(format!(
                 "a guardian needs {DESCRIPTORS_MIN} open files, and may have {descriptors}: raise \
                  `ulimit -Hn` or LimitNOFILE"
-||||||| c2d3a44c
-=======
-        if descriptors_max() < DESCRIPTORS_MIN {
-            return Err(Error::Config(format!(
-                "a guardian needs {DESCRIPTORS_MIN} open files, and may have {}: raise \
-                 `ulimit -Hn` or LimitNOFILE",
-                descriptors_max()
->>>>>>> refused
             )));
         }
         let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
@@ -237,27 +208,13 @@ impl Config {
         })
     }
 
-<<<<<<< HEAD
-    pub(super) fn door(&self, port: u16) -> Result<Door, Error> {
-        match &self.dashboard_password_file {
-            Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end()),
-            None => Ok(Door::Local(port)),
-        }
-||||||| c2d3a44c
-    pub(super) fn door(&self) -> Result<Door, Error> {
-        match &self.dashboard_password_file {
-            Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end()),
-            None => Ok(Door::ThisMachine),
-        }
-=======
     pub(super) fn dashboard(&self, port: u16) -> Result<Settings, Error> {
         let door = match &self.dashboard_password_file {
             Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end())?,
-            None => Door::local(&user_folder(), port),
+            None => Door::Local(port),
         };
         let run_folder = self.run.clone().unwrap_or_else(user_folder);
         Ok(Settings { door, version: self.version, invite: self.invite.clone(), run_folder })
->>>>>>> refused
     }
 }
 

@@ -2,13 +2,8 @@
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::SystemTime};
 
-use axum::{
-    Json, Router,
-    extract::State,
-    http::{StatusCode, header::CONNECTION},
-    routing::get,
-};
-use commonware_runtime::{Clock, Metrics, telemetry::metrics::MetricsExt};
+use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use commonware_runtime::{Metrics, telemetry::metrics::MetricsExt};
 use commonware_utils::SystemTimeExt;
 use harbormint_protocol::{Federation, encode};
 use harbormint_transport::{descriptors_max, http};
@@ -17,24 +12,11 @@ use serde_json::json;
 use super::dashboard::VERSION_PATH;
 use crate::{
     Conviction, Error, Monitor, Phase,
-    limits::{FLUSH_PATIENCE, HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX, HTTP_TIME_PER_SECOND},
+    limits::{HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX, HTTP_TIME_PER_SECOND},
 };
 
 /// Where and how the pages are served.
-#[derive(Clone)]
 pub(super) struct Port(pub SocketAddr, pub http::Options);
-
-const FLUSHING: &str = "starting: waiting until the disk has saved what was written before";
-
-/// Says why a start is slow, in the log and to every caller, until it is dropped.
-pub(super) async fn explain_flush(clock: impl Clock, port: Port) -> Result<Infallible, Error> {
-    clock.sleep(FLUSH_PATIENCE).await;
-    tracing::warn!("{FLUSHING}. Other programs that write to the same disk slow this down");
-    let why = async || {
-        (StatusCode::SERVICE_UNAVAILABLE, [(CONNECTION, "close")], format!("{FLUSHING}\n"))
-    };
-    port.serve(Router::new().fallback(why).into()).await
-}
 
 pub(super) async fn serve(
     context: impl Metrics,

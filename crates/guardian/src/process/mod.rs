@@ -78,13 +78,7 @@ impl Config {
         run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
-<<<<<<< HEAD
-        let door = self.door(listen_http.port())?;
-||||||| c2d3a44c
-        let door = self.door()?;
-=======
         let settings = self.dashboard(listen_http.port())?;
->>>>>>> refused
         let data = self.data.clone();
         let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
         let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
@@ -110,40 +104,11 @@ impl Config {
         TcpListener::bind(setup.listen_peers).map_err(|error| {
             Error::Config(format!("cannot listen for guardians on {}: {error}", setup.listen_peers))
         })?;
-<<<<<<< HEAD
-        let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
-        let (front, end_front) = start_front((threads / 2).max(2))?;
-||||||| c2d3a44c
-        let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
-        let (front, end_front) = start_front((threads / 2).max(2))?;
-        // The runtime begins by flushing the folder's whole file system, with others' files too.
-        let flushing = front.child("flush").spawn(async |clock| {
-            clock.sleep(FLUSH_PATIENCE).await;
-            tracing::warn!(
-                "waiting until the disk has saved all that any program has written to the data \
-                 folder's file system. Give the folder a file system of its own"
-            );
-        });
-=======
         // With workers, all its cores may be needed for bytes and the ledger.
         let threads = setup.cores.get().clamp(2, 8);
         let (front, end_front) = start_front((setup.cores.get() / 4).clamp(2, 4))?;
         let port = http::Port(listen_http, self.http.clone());
-        // The runtime begins by flushing the data folder.
-        let flushing = front.child("flush").spawn({
-            let port = port.clone();
-            |clock| http::explain_flush(clock, port)
-        });
->>>>>>> refused
         let failure = runner(&self.data, threads).start(|context| async move {
-<<<<<<< HEAD
-||||||| c2d3a44c
-            flushing.abort();
-=======
-            flushing.abort();
-            // It may hold the port.
-            _ = flushing.await;
->>>>>>> refused
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let dashboard = dashboard::start(context.child("harbormint"), &setup, settings);

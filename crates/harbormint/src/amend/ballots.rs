@@ -50,26 +50,8 @@ impl<'a> Guardians<'a> {
         Ok(Self { operator, http: http.build()? })
     }
 
-<<<<<<< HEAD
     pub async fn read(&self) -> Result<Seen> {
         Ok(self.sum_up(self.pages().await?).await)
-||||||| c2d3a44c
-    /// The chain, and each operator's newest ballot that a ledger shows.
-    pub async fn read(&self) -> Result<Amendments> {
-        let ordered = self.pages().await?.into_iter().flat_map(|(ordered, _)| ordered);
-        let ballots = self.newest(ordered);
-        follow_guardians(&self.operator.federation, &Proxy::default(), PATIENCE).await;
-        let chain = (*self.operator.federation.amendments()).clone();
-        Ok(Amendments { chain, carried: None, ballots })
-=======
-    /// The chain, and each operator's newest ballot that a ledger shows.
-    pub async fn read(&self) -> Result<Amendments> {
-        let ordered = self.pages().await?.into_iter().flat_map(|(ordered, _)| ordered);
-        let ballots = self.newest(ordered);
-        follow_guardians(&self.operator.federation, &Proxy::default(), PATIENCE).await;
-        let chain = (*self.operator.federation.amendments()).clone();
-        Ok(Amendments { chain, ballots, ..Amendments::default() })
->>>>>>> refused
     }
 
     /// Replaces this operator's ballot, and waits until that has had its effect.
@@ -121,7 +103,7 @@ impl<'a> Guardians<'a> {
         };
         let carried = pages.iter().filter_map(|it| it.carried).find(is_believed);
         let ballots = self.newest(pages.into_iter().flat_map(|it| it.ordered));
-        Seen { ledger: Amendments { chain, carried: None, ballots }, carried }
+        Seen { ledger: Amendments { chain, ballots, ..Amendments::default() }, carried }
     }
 
     fn newest(&self, ballots: impl Iterator<Item = Ballot>) -> BTreeMap<GuardianId, Ballot> {

@@ -6,14 +6,8 @@ mod wording;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-<<<<<<< HEAD
-use harbormint_protocol::{Amendment, Chain, Digest, Federation};
+use harbormint_protocol::{Amendment, Chain, Digest, Federation, Unit};
 use harbormint_reserve::{Board, HttpReserve};
-||||||| c2d3a44c
-use harbormint_protocol::{Amendment, Digest};
-=======
-use harbormint_protocol::{Amendment, Digest, Unit};
->>>>>>> refused
 
 use crate::operator::{Files, Operator, say};
 use ballots::{Guardians, Seen};
@@ -52,14 +46,8 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let operator = Operator::new(&self.files, None).await?;
             let (federation, guardians) = (&operator.federation, Guardians::of(&operator)?);
-<<<<<<< HEAD
             let Seen { ledger: seen, carried } = guardians.read().await?;
-||||||| c2d3a44c
-            let seen = guardians.read().await?;
-=======
             Unit::show_on_this_thread(federation.charter().unit.clone());
-            let seen = guardians.read().await?;
->>>>>>> refused
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
                     return wording::list(federation, &seen, carried)

@@ -1,13 +1,7 @@
 //! Amendments in plain words.
 
 use harbormint_ledger::Amendments;
-<<<<<<< HEAD
-use harbormint_protocol::{Amendment, Change, Digest, Federation, GuardianId, Site, WindDown};
-||||||| c2d3a44c
-use harbormint_protocol::{Amendment, Change, Federation, GuardianId, Site, WindDown};
-=======
-use harbormint_protocol::{Amendment, Federation, GuardianId};
->>>>>>> refused
+use harbormint_protocol::{Amendment, Digest, Federation, GuardianId};
 
 pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>) -> Vec<String> {
     let mut lines = Vec::new();

@@ -1,7 +1,9 @@
 //! Finds out now what would otherwise fail on a member's phone, or at the first deposit.
 
 use std::{
-    io, thread,
+    io,
+    net::IpAddr,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -54,7 +56,9 @@ fn check_browsers_may_call(url: &str) -> Result<()> {
 }
 
 fn is_local(url: &str) -> bool {
-    url.parse().is_ok_and(|url: Url| pages::is_local(&url))
+    let url: Option<Url> = url.parse().ok();
+    let host = url.as_ref().and_then(Url::host_str).unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
 }
 
 fn check_key(ReserveInfo { identity, url }: &ReserveInfo, found: PublicKey) -> Result<()> {
@@ -80,6 +84,10 @@ fn ask_once_up<T: DeserializeOwned>(url: &str, path: &str) -> Result<T> {
 }
 
 fn ask<T: DeserializeOwned>(url: &str, path: &str) -> Result<T> {
-    pages::get_within(TIMEOUT, url, path, None)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime
+        .block_on(async {
+            tokio::time::timeout(TIMEOUT, pages::ask(url, path, None, TIMEOUT)).await?
+        })
         .with_context(|| format!("cannot read {path} at {url}"))
 }

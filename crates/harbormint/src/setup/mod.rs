@@ -9,20 +9,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use harbormint_client::amendments::follow_guardians;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianCode, Invite};
-use harbormint_transport::proxy::Proxy;
 use zeroize::Zeroizing;
 
-<<<<<<< HEAD
 use crate::{files, operator::follow_amendments};
-||||||| c2d3a44c
-use crate::files;
-=======
-use crate::{files, operator::PATIENCE};
->>>>>>> refused
 use roster::Site;
 
 /// Found a federation, together with the other guardians.
@@ -112,20 +104,10 @@ impl Command {
                 );
             }
             Self::Run(founder) => founder.run()?,
-<<<<<<< HEAD
-            Self::Invite { gateways, file } => {
-                let federation = file.read()?;
-                follow_amendments(&federation, file.reserve_url.as_deref())?;
-                println!("{}", Invite::new(&federation, gateways));
-            }
-||||||| c2d3a44c
-            Self::Invite { gateways, file } => println!("{}", Invite::new(&file.read()?, gateways)),
-=======
             Self::Invite { gateways, web_wallet, file } => {
                 println!("{}", file.invite(gateways, web_wallet)?)
             }
             Self::Passphrase(change) => change.run()?,
->>>>>>> refused
             Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
         }
         Ok(())
@@ -163,10 +145,9 @@ impl FederationFile {
 
     fn invite(&self, gateways: Vec<String>, web_wallet: Option<String>) -> Result<String> {
         let federation = self.read()?;
+        follow_amendments(&federation, self.reserve_url.as_deref())?;
         let invite = Invite::new(&federation, gateways);
         let Some(url) = web_wallet else { return Ok(invite.to_string()) };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(follow_guardians(&federation, &Proxy::default(), PATIENCE));
         checks::for_phones(&federation, &invite.gateways, &url)?;
         Ok(format!("{}/#{invite}", url.trim_end_matches('/')))
     }

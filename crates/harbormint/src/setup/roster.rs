@@ -24,17 +24,8 @@ pub fn from_codes(codes: &[GuardianCode]) -> Result<Vec<Guardian>> {
         let read = || anyhow::Ok(address.parse::<Site>()?.guardian(&parse_name(name)?, *identity));
         guardians.push(read().with_context(|| format!("cannot use code number {number}"))?);
         // A cheat is named, so it must not be able to borrow a name.
-<<<<<<< HEAD
         let letters = name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
         ensure!(names.insert(letters), "two of the codes are for {name}");
-||||||| c2d3a44c
-        ensure!(names.insert(name.to_lowercase()), "two of the codes are for {name}");
-=======
-        ensure!(
-            names.insert(name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "")),
-            "two of the codes are for {name}"
-        );
->>>>>>> refused
     }
     guardians.sort_by_key(|guardian| guardian.identity);
     Ok(guardians)
@@ -108,43 +99,24 @@ mod tests {
     use super::*;
 
     #[test]
-<<<<<<< HEAD
     fn real_names_are_taken_and_those_that_steer_a_terminal_or_borrow_another_are_not() {
+        let longest = "𠮷".repeat(NAME_CHARS_MAX);
         let code = |name: &str| GuardianCode {
             identity: PublicKey([1; 32]),
             name: name.into(),
             address: "quay.org".into(),
         };
-        for name in ["St. Mary’s Credit Union", "सहकारी संस्था", "Cafe\u{301} (North)"]
+        for name in ["St. Mary’s Credit Union", "सहकारी संस्था", "Cafe\u{301} (North)", &longest]
         {
-            assert_eq!(from_codes(&[code(name)]).unwrap()[0].name, name);
-        }
-        for name in ["", "a\nb", "a\u{202e}b", "a\u{200b}b", "a\u{9b}2J"] {
-            assert!(parse_name(name).is_err(), "{name:?}");
-        }
-        assert!(from_codes(&["Mary's", "Mary’s"].map(code)).is_err());
-||||||| c2d3a44c
-=======
-    fn real_names_survive_a_code_and_those_that_steer_a_terminal_are_refused() {
-        let longest = "𠮷".repeat(NAME_CHARS_MAX);
-        for name in [
-            "St. Mary’s Credit Union",
-            "Pennsylvania State Employees Credit Union",
-            "सहकारी संस्था",
-            &longest,
-        ] {
-            let name = parse_name(name).unwrap();
-            let code =
-                GuardianCode { identity: PublicKey([1; 32]), name, address: "quay.org".into() };
             assert_eq!(
-                from_codes(&[code.to_string().parse().unwrap()]).unwrap()[0].name,
-                code.name
+                from_codes(&[code(name).to_string().parse().unwrap()]).unwrap()[0].name,
+                name
             );
         }
         for name in ["", "a\nb", "a\u{202e}b", "a\u{200b}b", "a\u{9b}2J", &format!("{longest}a")] {
             assert!(parse_name(name).is_err(), "{name:?}");
         }
->>>>>>> refused
+        assert!(from_codes(&["Mary's", "Mary’s"].map(code)).is_err());
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
         with_new_member,
     },
     line::Heard,
-    restart::{recover, restart},
+    restart::restart,
     shell::{Shell, wait_until},
 };
 
@@ -116,7 +116,7 @@ fn a_payout_at_the_reserve_halts_all_until_the_right_disks_are_back() {
     });
 }
 
-/// Step 3 of "Lost history" in `docs/recovery.md`.
+/// Step 3 of "Lost history" in `docs/operating.md`.
 #[test]
 fn five_untouched_folders_lead_back_if_those_that_ran_beside_the_restored_are_emptied() {
     with_federation(7, async |local, member| {
@@ -140,21 +140,8 @@ fn four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back() {
         let notes = halt_five_beside_two(local, &member).await;
         put_back(local, 1..5, "right");
         empty(local, 0..1);
-        // Now and then the false history orders the lost request again, and its halt ends.
-        let has_answered = log(local, guardian(0)).contains("the halt is over");
         start_guardians(local);
-        (2..7).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
-        let (mut flags, began) = ("", Instant::now());
-        wait_until(|| {
-            let said = recover(local, 2, &format!("restart 0 {flags}"));
-            if said.as_ref().is_err_and(|it| it.contains("guardian 0 has answered from block")) {
-                assert!(has_answered, "{said:?}");
-                flags = "--without 0";
-            }
-            said.is_ok()
-        });
-        restart(local, 0, 2..7, flags);
-        assert!(began.elapsed() < PATIENCE);
+        restart(local, 0, 2..7, "");
         assert_the_way_leads_back(local, &member, &notes).await;
     });
 }

@@ -24,14 +24,8 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
         member.reissue(&member.deposit(&[0, 5]).await).await;
         let well = until_shown(local, &[], "holds 33: fully backed");
         assert!(well.contains("33 outstanding"), "{well}");
-<<<<<<< HEAD
-||||||| c2d3a44c
-        let overview = local.get(guardian(0), OVERVIEW_PATH).unwrap();
-        let Overview { history, .. } = serde_json::from_str(&overview).unwrap();
-=======
         // This is how a bare `proxy_pass` on the same machine calls.
         assert!(["/", OVERVIEW_PATH].iter().all(|page| local.get(guardian(0), page).is_err()));
->>>>>>> refused
         let Overview { history, .. } = overview(local);
         assert!(history.iter().any(|sample| sample.order_mean_ms.is_some()));
         until_shown(local, &[], "all 4 guardians are up");
@@ -247,10 +241,6 @@ fn status_shows_amounts_in_the_mints_unit_and_a_wind_down() {
         }
         until_shown(local, &[], "winding down, and takes no deposits: Goodbye");
     });
-}
-
-pub fn overview(local: &Local) -> Overview {
-    serde_json::from_str(&status(local, &["--json"]).1).unwrap()
 }
 
 /// Whether `harbormint status` succeeds for guardian 0, and all that it prints.

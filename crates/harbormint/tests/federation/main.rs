@@ -39,11 +39,7 @@ mod relay;
 mod reserve_copies;
 mod reserve_files;
 mod restart;
-<<<<<<< HEAD
 mod sealing;
-||||||| c2d3a44c
-=======
->>>>>>> refused
 mod servers;
 mod setup;
 mod shell;

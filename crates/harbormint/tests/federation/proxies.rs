@@ -2,20 +2,11 @@
 
 use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
-<<<<<<< HEAD
 use axum::{
     Router,
     http::{HeaderMap, Uri},
 };
 use harbormint_protocol::Invite;
-||||||| c2d3a44c
-use axum::{Router, http::Uri};
-use harbormint_protocol::Invite;
-=======
-use axum::{Router, http::Uri};
-use harbormint_protocol::{GuardianId, Invite};
-use harbormint_testkit::local::Node;
->>>>>>> refused
 use harbormint_transport::{
     http::{self, Capacity, Entrance},
     tls::{self, Tls},
@@ -70,30 +61,21 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
         run(command(&other, format!("audit {plain} --timeout 180")), 3, "certificate").await;
         run(command(&ours, format!("proof fetch {guardian}")), 0, "holds no proof").await;
         run(command(&other, format!("status {guardian}")), 1, "certificate").await;
-<<<<<<< HEAD
         let mut status = command(&ours, format!("status {guardian}"));
-        status.arg("--password-file").arg(password);
-||||||| c2d3a44c
-        let mut status = command(&ours, format!("status {guardian}"));
-=======
+        status.arg("--password-file").arg(&password);
+        let shown = tokio::task::spawn_blocking(move || status.output()).await.unwrap().unwrap();
+        assert!(String::from_utf8_lossy(&shown.stdout).contains("as seen by"), "{shown:?}");
         run(command(&ours, format!("status {guardian}")), 1, "cannot ask").await;
 
-        let password = local.layout().root().join("password");
-        fs::write(&password, "long enough to be one").unwrap();
-        let node = Node::Guardian(GuardianId(0));
-        let files = [
-            ("tls-certificate", &ours),
-            ("tls-key", &ours),
-            ("dashboard-password-file", &password),
-        ];
+        // The guardian can also serve TLS itself.
+        let files = [("tls-certificate", &ours), ("tls-key", &ours)];
         let flags = files.map(|(flag, file)| format!("--{flag}={}", file.display()).into());
-        local.command_line(node).extend(flags);
-        local.kill(node).unwrap();
+        local.command_line(first).extend(flags);
+        local.kill(first).unwrap();
         local.start_all().unwrap();
-        let url = local.url(node).replace("http:", "https:");
+        let url = local.url(first).replace("http:", "https:");
         let line = format!("status {url} --password-file {}", password.display());
         let mut status = command(&ours, line);
->>>>>>> refused
         let shown = tokio::task::spawn_blocking(move || status.output()).await.unwrap().unwrap();
         assert!(String::from_utf8_lossy(&shown.stdout).contains("as seen by"), "{shown:?}");
     });

@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 //! What service managers, containers and certificates ask of the servers.
 
 use std::{
@@ -104,24 +103,6 @@ fn a_guardian_that_may_open_too_few_files_says_so() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("open files, and may have 64"));
 }
 
-fn until_logged(local: &Local, words: &str) {
-    wait_until(|| fs::read_to_string(local.layout().log(SECOND_GATEWAY)).unwrap().contains(words));
-||||||| c2d3a44c
-=======
-//! What all servers share: a configuration file, TLS that follows its files, and named proxies.
-
-use std::{fs, process::Command};
-
-use harbormint_testkit::local::{Node, Ports};
-use rcgen::{CertificateParams, KeyPair, date_time_ymd};
-use reqwest::Client;
-use rustix::process::{Pid, Signal, kill_process};
-
-use crate::{
-    harness::{PROGRAM, with_federation},
-    shell::{Shell, wait_until},
-};
-
 #[test]
 fn members_keep_their_own_rate_limits_only_behind_a_proxy_that_is_named() {
     with_federation(4, async |local, _| {
@@ -151,7 +132,8 @@ fn members_keep_their_own_rate_limits_only_behind_a_proxy_that_is_named() {
 }
 
 #[tokio::test]
-async fn an_expired_certificate_is_reported_and_only_a_whole_renewal_replaces_it() {
+async fn the_web_wallet_survives_sighup_and_shows_its_certificates_expiry_only_with_private_metrics()
+ {
     let (shell, ports) = (Shell::new(), Ports::any().unwrap());
     let [expired, renewed] = [2001, 4000].map(|year| {
         let (mut terms, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
@@ -183,10 +165,6 @@ async fn an_expired_certificate_is_reported_and_only_a_whole_renewal_replaces_it
     assert_eq!(get(format!("https://{public}/ready")).await.status(), 200);
 }
 
-#[test]
-fn a_guardian_that_may_open_too_few_files_says_so() {
-    let line = format!("ulimit -n 64 && exec '{PROGRAM}' guardian --keys none --data none");
-    let output = Command::new("sh").args(["-c", &line]).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("open files, and may have 64"));
->>>>>>> refused
+fn until_logged(local: &Local, words: &str) {
+    wait_until(|| fs::read_to_string(local.layout().log(SECOND_GATEWAY)).unwrap().contains(words));
 }

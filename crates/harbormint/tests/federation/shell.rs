@@ -115,7 +115,7 @@ impl Drop for Running {
     }
 }
 
-pub fn wait_until(mut holds: impl FnMut() -> bool) {
+pub fn wait_until(holds: impl Fn() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < PATIENCE, "it never happened");

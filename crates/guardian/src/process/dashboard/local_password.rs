@@ -34,13 +34,20 @@ pub(super) fn own(port: u16) -> io::Result<String> {
     derive(&make_secret(&user_folder())?, port)
 }
 
-/// Returns its file, which is made if it is missing: the folder may be deleted at any time.
-fn make_secret(folder: &Path) -> io::Result<PathBuf> {
+/// Makes `folder` if it is missing, and fails unless it is this user's alone.
+pub(super) fn claim(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let (found, file) = (fs::symlink_metadata(folder)?, folder.join(SECRET_FILE));
+    let found = fs::symlink_metadata(folder)?;
     if found.uid() != geteuid().as_raw() || found.mode() & 0o022 != 0 {
         return Err(io::Error::other("another user can write in its folder"));
     }
+    Ok(())
+}
+
+/// Returns its file, which is made if it is missing: the folder may be deleted at any time.
+fn make_secret(folder: &Path) -> io::Result<PathBuf> {
+    claim(folder)?;
+    let file = folder.join(SECRET_FILE);
     if !file.exists() {
         let mut draft = NamedTempFile::new_in(folder)?;
         draft.write_all(&rand::random::<[u8; SECRET_BYTES]>())?;

@@ -6,13 +6,9 @@ mod amendments;
 mod backing;
 mod door;
 mod headroom;
-<<<<<<< HEAD
-mod local_password;
-||||||| c2d3a44c
-=======
 mod history;
 mod invitation;
->>>>>>> refused
+mod local_password;
 mod overview;
 mod reconciliation;
 mod recorder;
@@ -33,19 +29,12 @@ use harbormint_reserve::HttpReserve;
 use harbormint_runtime::Context;
 
 pub use backing::{Backing, Verdict};
-pub use door::local_passwords;
-pub(super) use door::{Door, user_folder};
+pub(super) use door::Door;
 pub use headroom::Headroom;
-<<<<<<< HEAD
+use invitation::Invitation;
 pub use local_password::local_passwords;
 pub(super) use local_password::user_folder;
 pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample, in_unit};
-||||||| c2d3a44c
-pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample};
-=======
-use invitation::Invitation;
-pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample};
->>>>>>> refused
 use recorder::Recorder;
 pub(super) use versions::VERSION_PATH;
 pub use workers::Worker;

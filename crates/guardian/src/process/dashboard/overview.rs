@@ -3,13 +3,7 @@
 use std::{net::SocketAddr, time::SystemTime};
 
 use harbormint_ordering::Heard;
-<<<<<<< HEAD
 use harbormint_protocol::{Amount, Digest, Federation, GuardianId, Unit};
-||||||| c2d3a44c
-use harbormint_protocol::{Digest, GuardianId};
-=======
-use harbormint_protocol::{Digest, GuardianId, Unit};
->>>>>>> refused
 use harbormint_runtime::LinkReport;
 use serde::{Deserialize, Serialize};
 
@@ -24,12 +18,7 @@ use crate::{
 pub struct Overview {
     /// The mint's name.
     pub mint: String,
-<<<<<<< HEAD
     /// What its money is. Every amount here counts the smallest part of that.
-||||||| c2d3a44c
-=======
-    /// What its amounts are counted in.
->>>>>>> refused
     pub unit: Option<Unit>,
     /// Of the federation file.
     pub fingerprint: Digest,
@@ -184,19 +173,6 @@ impl Peer {
     }
 }
 
-<<<<<<< HEAD
-/// A sum as the mint's members write it.
-pub fn in_unit(unit: Option<&Unit>, sum: u128) -> String {
-    Unit::show_on_this_thread(unit.cloned());
-    let shown = u64::try_from(sum).map(|it| Amount(it).to_string());
-    Unit::show_on_this_thread(None);
-    shown.unwrap_or_else(|_| format!("{sum} of the least amount"))
-}
-
-/// The health and the headline.
-||||||| c2d3a44c
-/// The gravest thing first.
-=======
 /// Guardians of different protocol versions refuse each other, and so seem to be down.
 pub(super) fn version_warning(guardians: &[Peer], ours: &str) -> Option<String> {
     let differs = |peer: &&Peer| peer.version.as_ref().is_some_and(|it| it != ours);
@@ -208,8 +184,15 @@ pub(super) fn version_warning(guardians: &[Peer], ours: &str) -> Option<String> 
     })
 }
 
-/// The gravest thing first.
->>>>>>> refused
+/// A sum as the mint's members write it.
+pub fn in_unit(unit: Option<&Unit>, sum: u128) -> String {
+    Unit::show_on_this_thread(unit.cloned());
+    let shown = u64::try_from(sum).map(|it| Amount(it).to_string());
+    Unit::show_on_this_thread(None);
+    shown.unwrap_or_else(|_| format!("{sum} of the least amount"))
+}
+
+/// The health and the headline.
 pub(super) fn judge(
     federation: &Federation,
     status: &Status,

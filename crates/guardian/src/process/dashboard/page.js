@@ -107,22 +107,8 @@ function showVerdict(backed, verdict, basis = "") {
   write("basis", basis);
 }
 
-<<<<<<< HEAD
-function inUnit(amount, unit) {
-  if (!unit) return digits(amount);
-  const one = 10n ** BigInt(unit.decimals);
-  const part = unit.decimals ? `.${String(amount % one).padStart(unit.decimals, "0")}` : "";
-  return `${digits(amount / one)}${part} ${unit.code}`;
-}
-
-function showBacking({ backing, status, unit }) {
-  const money = (amount = 0) => inUnit(BigInt(amount), unit);
-||||||| c2d3a44c
-function showBacking({ backing, status }) {
-=======
 function showBacking({ backing, status, unit }) {
   const money = (amount) => inUnit(unit, amount);
->>>>>>> refused
   // The books below are newer than the reading, so the verdict comes with its own figures.
   const { verdict, balance, age_ms } = backing ?? {};
   const held = `${Math.round(age_ms / 1000)} s ago the reserve held ${money(balance)}`;
@@ -133,64 +119,7 @@ function showBacking({ backing, status, unit }) {
   else if ("within" in verdict) showVerdict("unknown", `Backed to within ${money(verdict.within)}`, `${held}. That much was on its way or not checked yet, and could hide a loss. An audit can tell.`);
   else showVerdict("yes", "Fully backed", `${held}, and the mint owed ${money(verdict.backed)}.`);
   write("outstanding", money(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
-<<<<<<< HEAD
   for (const id of ["deposited", "redeemed", "fees", "unpaid_amount"]) write(id, money(status[id]));
-}
-
-/** Each series has a value or null for each second up to now. */
-function drawChart(id, first, second) {
-  const [width, left, top, bottom] = [byId(id).clientWidth, 48, 10, 128];
-  const span = CHART_SPANS_S.find((span) => span >= first.length) ?? first.length;
-  const greatest = Math.max(10, ...first, ...second);
-  const ceiling = [1, 2, 4, 6, 8, 10].map((it) => it * 10 ** Math.floor(Math.log10(greatest))).find((it) => it >= greatest);
-  const x = (age) => width - 2 - (age / span) * (width - 2 - left);
-  const y = (value) => bottom - (value / ceiling) * (bottom - top);
-
-  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
-    svg("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
-    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, digits(value)),
-  ]);
-  const times = [[span, "start"], [span / 2, "middle"], [0, "end"]].map(([age, anchor]) =>
-    svg("text", { x: x(age), y: bottom + 16, "text-anchor": anchor }, age ? `${age / 60} min ago` : "now"));
-  const line = (values, kind) => {
-    const step = (value, i) =>
-      value === null ? "" : `${(values[i - 1] ?? null) === null ? "M" : "L"}${x(values.length - 1 - i)} ${y(value)}h0`;
-    return svg("path", { class: kind, d: values.map(step).join("") });
-  };
-  byId(id).replaceChildren(svg("svg", {}, ...grid, ...times, line(second, "second"), line(first, "first")));
-||||||| c2d3a44c
-  else if ("short" in verdict) showVerdict("no", `Short by ${digits(verdict.short)}`, `${held}.`);
-  else if ("within" in verdict) showVerdict("unknown", `Backed to within ${digits(verdict.within)}`, `${held}. That much was on its way or not checked yet, and could hide a loss. An audit can tell.`);
-  else showVerdict("yes", "Fully backed", `${held}, and the mint owed ${digits(verdict.backed)}.`);
-  write("outstanding", digits(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
-  for (const id of ["deposited", "redeemed", "fees", "unpaid"]) write(id, digits(status[id]));
-}
-
-/** Each series has a value or null for each second up to now. */
-function drawChart(id, first, second) {
-  const [width, left, top, bottom] = [byId(id).clientWidth, 48, 10, 128];
-  const span = CHART_SPANS_S.find((span) => span >= first.length) ?? first.length;
-  const greatest = Math.max(10, ...first, ...second);
-  const ceiling = [1, 2, 4, 6, 8, 10].map((it) => it * 10 ** Math.floor(Math.log10(greatest))).find((it) => it >= greatest);
-  const x = (age) => width - 2 - (age / span) * (width - 2 - left);
-  const y = (value) => bottom - (value / ceiling) * (bottom - top);
-
-  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
-    svg("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
-    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, digits(value)),
-  ]);
-  const times = [[span, "start"], [span / 2, "middle"], [0, "end"]].map(([age, anchor]) =>
-    svg("text", { x: x(age), y: bottom + 16, "text-anchor": anchor }, age ? `${age / 60} min ago` : "now"));
-  const line = (values, kind) => {
-    const step = (value, i) =>
-      value === null ? "" : `${(values[i - 1] ?? null) === null ? "M" : "L"}${x(values.length - 1 - i)} ${y(value)}h0`;
-    return svg("path", { class: kind, d: values.map(step).join("") });
-  };
-  byId(id).replaceChildren(svg("svg", {}, ...grid, ...times, line(second, "second"), line(first, "first")));
-=======
-  for (const id of ["deposited", "redeemed", "fees"]) write(id, money(status[id]));
-  write("unpaid", digits(status.unpaid));
->>>>>>> refused
 }
 
 function showTraffic({ history }) {

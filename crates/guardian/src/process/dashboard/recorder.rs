@@ -18,8 +18,8 @@ use rand_core::Rng;
 use super::{
     Backing, Headroom, Settings, Verdict,
     backing::Earlier,
-    door::claim,
     history::{History, Minute},
+    local_password::claim,
     overview::{Charge, Overview, Peer, PeerState, Sample, judge, version_warning},
     reconciliation::{Account, Reconciliation},
     versions::Versions,
@@ -136,11 +136,6 @@ impl Recorder {
             [peer.votes_link, peer.bulk_link] = [Class::Votes, Class::Bulk]
                 .map(|class| self.monitor.links.peer(identity, class as u8));
         }
-<<<<<<< HEAD
-        let (health, headline) = judge(&self.federation, &status, &guardians, backing);
-||||||| c2d3a44c
-        let (health, headline) = judge(&status, &guardians, backing);
-=======
         guardians.iter_mut().zip(versions).for_each(|(peer, version)| peer.version = version);
         let (headroom, disk_days_left) =
             (*self.headroom.lock(), self.history.lock().disk_days_left());
@@ -148,8 +143,7 @@ impl Recorder {
         let filling =
             filling.map(|days| format!("at this rate the disk is full within {} days", days + 1));
         let refused = version_warning(&guardians, self.version);
-        let (health, headline) = judge(&status, &guardians, backing);
->>>>>>> refused
+        let (health, headline) = judge(&self.federation, &status, &guardians, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
             offence: misconduct.offence().into(),
@@ -161,7 +155,6 @@ impl Recorder {
             unit: self.federation.charter().unit.clone(),
             fingerprint: self.fingerprint,
             version: self.version.into(),
-            unit: self.federation.charter().unit.clone(),
             me: self.me,
             quorum,
             health,
