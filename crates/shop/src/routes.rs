@@ -14,7 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use harbormint_wallet::{add_exact_numbers, now_s};
+use harbormint_wallet::{now_s, quote_large_numbers};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Deserializer, Value, json};
 use tokio::{
@@ -133,7 +133,7 @@ async fn mint(State(shop): Shared) -> Json<Value> {
 async fn balance(State(shop): Shared) -> Answer {
     let held = spawn_blocking(move || shop.wallet.balance()).await.or(Err(Error::Stopping))??;
     let mut json = json!({ "spendable": held.spendable, "pending": held.pending, "unconfirmed": held.unconfirmed });
-    add_exact_numbers(&mut json);
+    quote_large_numbers(&mut json);
     Ok(Json(json))
 }
 

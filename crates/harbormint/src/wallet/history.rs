@@ -41,7 +41,8 @@ pub fn report(wallet: &Wallet, listing: &Listing, audience: Audience) -> Result<
             standing += &format!(", to …{}", &payee[payee.len() - 8..]);
         }
         if let Some(request) = wallet.request_of(op.number)? {
-            standing += &format!(".{}", requests::describe(request.terms()));
+            let told = requests::describe(request.terms());
+            standing = format!("{}.{told}", standing.trim_end_matches('.'));
             json["request"] = requests::request_json(&request);
             label = Label { key: request.terms().id.clone(), memo: request.terms().memo.clone() };
         } else if let Some(given) = wallet.label(op.number)? {

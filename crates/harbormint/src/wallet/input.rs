@@ -2,18 +2,11 @@
 
 use std::{
     fs::File,
-<<<<<<< HEAD
     io::{self, BufRead, BufReader, IsTerminal, Read, Write},
-||||||| c2d3a44c
-use std::io::{self, BufRead, IsTerminal, Read, Write};
-=======
-    io::{self, BufRead, IsTerminal, Read, Write},
-    mem::take,
     path::Path,
->>>>>>> refused
 };
 
-use harbormint_protocol::{PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
+use harbormint_protocol::{MintUpdate, PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
 use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
 use nix::unistd::{getpgid, getpgrp, getpid, getppid, getsid, tcgetpgrp};
 use zeroize::Zeroizing;
@@ -27,7 +20,9 @@ pub fn read_token(argument: &str) -> Result<String, Error> {
     if argument != "-" {
         return Ok(argument.into());
     }
-    Ok(read("Paste the token: ", |text| text.parse::<AnyToken>().is_ok())?.to_string())
+    let is_whole =
+        |text: &str| text.parse::<AnyToken>().is_ok() || text.parse::<MintUpdate>().is_ok();
+    Ok(read("Paste the token: ", is_whole)?.to_string())
 }
 
 /// The same for a payment request.
@@ -36,58 +31,6 @@ pub fn read_request(argument: &str) -> Result<String, Error> {
         return Ok(argument.into());
     }
     Ok(read("Paste the request: ", |text| text.parse::<PaymentRequest>().is_ok())?.to_string())
-}
-
-/// The tokens that payers show, one after another, on standard input.
-pub struct Tokens {
-    decoder: encoding_rs::Decoder,
-    unread: String,
-}
-
-impl Tokens {
-    pub fn new() -> Self {
-        Self { decoder: encoding_rs::UTF_8.new_decoder(), unread: String::new() }
-    }
-
-    /// The next text that is a token, or will never be one. `None` at the end of the input.
-    pub async fn read(&mut self) -> Result<Option<String>, Error> {
-        if io::stdin().is_terminal() {
-            let _ = write!(io::stderr(), "Paste the token: ");
-        }
-        loop {
-            if let Some(end) = end_of_first(&self.unread) {
-                return Ok(Some(self.unread.drain(..end).collect()));
-            }
-            let reading = tokio::task::spawn_blocking(|| {
-                let mut bytes = vec![0; PASTED_BYTES_MAX];
-                io::stdin().read(&mut bytes).map(|count| (bytes, count))
-            });
-            let (bytes, count) = tokio::select! {
-                Ok(()) = tokio::signal::ctrl_c() => return Err(Error::Stopped),
-                read = reading => read.map_err(io::Error::from)??,
-            };
-            if count == 0 {
-                return Ok(Some(take(&mut self.unread)).filter(|it| !it.trim().is_empty()));
-            }
-            self.unread.reserve(self.decoder.max_utf8_buffer_length(count).unwrap_or_default());
-            let _ = self.decoder.decode_to_string(&bytes[..count], &mut self.unread, false);
-        }
-    }
-}
-
-/// A token may be wrapped over lines, so a damaged one ends only at an empty line or the next token.
-fn end_of_first(text: &str) -> Option<usize> {
-    let (mut end, mut has_begun) = (0, false);
-    for line in text.split_inclusive('\n') {
-        let lower = line.to_lowercase();
-        let begins = ["hmtoken1", "hmlocked1"].iter().any(|prefix| lower.contains(prefix));
-        if has_begun && (begins || line.trim().is_empty()) {
-            return Some(end);
-        }
-        (end, has_begun) = (end + line.len(), has_begun || begins);
-    }
-    let is_none = !has_begun && text.ends_with('\n') && !text.trim().is_empty();
-    (is_none || end > PASTED_BYTES_MAX || text.parse::<AnyToken>().is_ok()).then_some(end)
 }
 
 /// The first so many bytes of a list.

@@ -8,13 +8,9 @@ mod output;
 mod payroll;
 mod report;
 mod requests;
-<<<<<<< HEAD
-mod terminal;
-||||||| c2d3a44c
-=======
 mod sheet;
+mod terminal;
 mod updates;
->>>>>>> refused
 mod visit;
 mod wage_file;
 mod wage_keys;
@@ -37,22 +33,10 @@ use harbormint_transport::{
     proxy::Proxy,
 };
 use harbormint_wallet::{
-<<<<<<< HEAD
-    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_at,
+    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_via,
 };
 use input::{read_backup, read_request, read_token};
 use output::{News, print, tell};
-||||||| c2d3a44c
-use harbormint_wallet::{Backup, Error, Network, Seed, Wallet, WordsError, fetch_federation};
-use input::{read_backup, read_request, read_token};
-use output::{News, print};
-use report::Report;
-=======
-    Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_via,
-};
-use input::{Tokens, read_backup, read_request, read_token};
-use output::{News, print};
->>>>>>> refused
 use report::{Ending, Report};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
@@ -123,7 +107,6 @@ impl Command {
         let unit = wallet.federation().charter().unit.clone();
         let amount = self.action.amount(unit.as_ref())?;
         Unit::show_on_this_thread(unit);
-<<<<<<< HEAD
         let Action::Request(asking @ Asking { wait: true, .. }) = &self.action else {
             return self.visit(wallet, (proxy, amount), backup, None, news).await;
         };
@@ -131,7 +114,7 @@ impl Command {
         // Other commands may use the wallet meanwhile.
         drop(wallet);
         let request = waiting.request().expect("it is new");
-        print(Ok(requests::made(request, true)), &News::default(), self.json);
+        print(Ok(requests::made(request, asking)), &News::default(), self.json);
         // To give up would lose the request, and its payer cannot take a locked token back.
         loop {
             let awaited = Some((&mut waiting, read_token("-")?));
@@ -150,37 +133,9 @@ impl Command {
                 _ => return outcome,
             };
             tell(&refusal.adding("The request still waits.").aside);
-||||||| c2d3a44c
-        let mut awaited = None;
-        if let Action::Request(asking) = &self.action
-            && asking.wait
-        {
-            let waiting = wallet.request_and_wait(asking.order(amount))?;
-            // Other commands may use the wallet meanwhile.
-            drop(wallet);
-            let request = waiting.request().expect("it is new");
-            print(Ok(requests::made(request, true)), &News::default(), self.json);
-            awaited = Some((waiting, read_token("-")?));
-            wallet = self.in_turn(|| Wallet::open(&folder)).await?;
-=======
-        match &self.action {
-            Action::Request(asking) if asking.wait => {
-                let waiting = wallet.request_and_wait(asking.order(amount))?;
-                // Other commands may use the wallet meanwhile.
-                drop(wallet);
-                let request = waiting.request().expect("it is new");
-                print(Ok(requests::made(request, asking)), &News::default(), self.json);
-                self.wait(waiting, &folder, proxy, news).await
-            }
-            _ => {
-                let visit = Visit { amount, backup, ..self.visit(wallet, proxy, news)? };
-                visit.perform(&self.action).await
-            }
->>>>>>> refused
         }
     }
 
-<<<<<<< HEAD
     async fn visit<'a>(
         &self,
         wallet: Wallet,
@@ -189,45 +144,6 @@ impl Command {
         awaited: Option<(&'a mut Waiting, String)>,
         news: &'a mut News,
     ) -> Result<Report, Error> {
-||||||| c2d3a44c
-=======
-    /// Shows a request, and tries tokens until one is taken.
-    async fn wait(
-        &self,
-        mut waiting: Waiting,
-        folder: &Path,
-        proxy: Proxy,
-        news: &mut News,
-    ) -> Result<Report, Error> {
-        let request = waiting.request().expect("it is new").clone();
-        let mut tokens = Tokens::new();
-        while let Some(token) = tokens.read().await? {
-            let wallet = self.in_turn(|| Wallet::open(folder)).await?;
-            if let Ok(Some(update)) = updates::take(&wallet, &token) {
-                print(Ok(update), &News::default(), self.json);
-                continue;
-            }
-            let awaited = Some((&mut waiting, token));
-            let visit = Visit { awaited, ..self.visit(wallet, proxy.clone(), news)? };
-            let report = match visit.perform(&self.action).await {
-                Err(Error::Stopped) => return Err(Error::Stopped),
-                outcome => outcome.unwrap_or_else(|error| report::error(&error)),
-            };
-            if report.ending != Ending::Failure || report.deed.is_some() {
-                return Ok(report);
-            }
-            print(Ok(report.adding("Still waiting.")), &News::default(), self.json);
-        }
-        Ok(requests::with_standing(Report::default(), &request, Amount::ZERO))
-    }
-
-    fn visit<'a>(
-        &self,
-        wallet: Wallet,
-        proxy: Proxy,
-        news: &'a mut News,
-    ) -> Result<Visit<'a>, Error> {
->>>>>>> refused
         let usual = wallet.gateways();
         let gateways = self.gateways(&usual);
         news.has_gateways = !gateways.is_empty();
@@ -239,19 +155,10 @@ impl Command {
             network.check_routes()?;
         }
         let audience = Audience::new(self.json);
-<<<<<<< HEAD
         let is_mint_silent = false;
         Visit { wallet, network, proxy, audience, amount, awaited, backup, is_mint_silent, news }
             .perform(&self.action)
             .await
-||||||| c2d3a44c
-        Visit { wallet, network, proxy, audience, amount, awaited, backup, news }
-            .perform(&self.action)
-            .await
-=======
-        let (amount, awaited, backup) = (Amount::ZERO, None, None);
-        Ok(Visit { wallet, network, proxy, audience, amount, awaited, backup, news })
->>>>>>> refused
     }
 
     /// Reads standard input if the command takes any. A token takes the place of its `-`.
@@ -297,40 +204,17 @@ impl Command {
         proxy: &Proxy,
     ) -> Result<Wallet, Error> {
         let kept = if self.gateway.is_empty() { &invite.gateways } else { &self.gateway }.clone();
-<<<<<<< HEAD
-        invite.gateways = self.gateways(&kept).to_vec();
-        invite.gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
-        // The guardians would see the member's address.
-        let urls = if invite.gateways.is_empty() { &invite.guardians } else { &invite.gateways };
-        let urls = urls.iter().map(String::as_str).collect();
-        let federation = Arc::new(fetch_federation_at(urls, &invite, proxy, self.timeout()).await?);
-||||||| c2d3a44c
-        invite.gateways = self.gateways(&kept).to_vec();
-        invite.gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
-        if !invite.gateways.is_empty() {
-            // They would see the member's address.
-            invite.guardians.clear();
-        }
-        let federation = Arc::new(fetch_federation(&invite, proxy, self.timeout()).await?);
-=======
         let gateways = self.gateways(&kept);
         let federation =
             Arc::new(fetch_federation_via(&invite, gateways, proxy, self.timeout()).await?);
->>>>>>> refused
         let Some(seed) = words else {
             let seed = Seed::random(&mut rand::rng());
             return self.in_turn(|| Wallet::join(folder, &federation, &kept, &seed)).await;
         };
         // More words are most likely another program's, and would look like a wallet that has lost all.
         if seed.word_count() > 12 {
-<<<<<<< HEAD
-            let network = Network::over(&federation, &invite.gateways, proxy, self.timeout());
-            network.follow_amendments(self.timeout()).await;
-||||||| c2d3a44c
-            let network = Network::over(&federation, &invite.gateways, proxy, self.timeout());
-=======
             let network = Network::over(&federation, gateways, proxy, self.timeout());
->>>>>>> refused
+            network.follow_amendments(self.timeout()).await;
             if !seed.keys(federation.id()).have_a_past(&network).await? {
                 return Err(WordsError::NoPast(seed.word_count()).into());
             }

@@ -7,14 +7,8 @@ use std::{
 };
 
 use harbormint_protocol::{NoteFee, WindDown};
-<<<<<<< HEAD
-use harbormint_wallet::{Error, Operation};
+use harbormint_wallet::{Error, Operation, quote_large_numbers};
 use serde_json::{Value, json};
-||||||| c2d3a44c
-use harbormint_wallet::{Error, Operation};
-=======
-use harbormint_wallet::{Error, Operation, add_exact_numbers};
->>>>>>> refused
 
 use super::{
     report::{self, Ending, Report},
@@ -116,15 +110,8 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     let Report { text, aside, mut json, ending, deed, .. } = report;
     let tell_news = || news.finished.iter().for_each(|operation| tell(&news.words(operation)));
     let printed = if as_json {
-<<<<<<< HEAD
         json["finished"] = news.finished.iter().map(|operation| news.json(operation)).collect();
         quote_large_numbers(&mut json);
-||||||| c2d3a44c
-        json["finished"] = news.finished.iter().map(wording::operation_json).collect();
-=======
-        json["finished"] = news.finished.iter().map(wording::operation_json).collect();
-        add_exact_numbers(&mut json);
->>>>>>> refused
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {
         tell_news();
@@ -152,16 +139,4 @@ pub fn tell(text: &str) {
 
 fn write_line(mut output: impl Write, text: &str) -> io::Result<()> {
     if text.is_empty() { Ok(()) } else { writeln!(output, "{text}") }
-}
-
-/// JavaScript would round these without a word, so they become strings, as RFC 7493 advises.
-fn quote_large_numbers(json: &mut Value) {
-    match json {
-        Value::Number(number) if number.as_u64() > Some(1 << 53) => {
-            *json = number.to_string().into()
-        }
-        Value::Array(items) => items.iter_mut().for_each(quote_large_numbers),
-        Value::Object(fields) => fields.values_mut().for_each(quote_large_numbers),
-        _ => {}
-    }
 }

@@ -3,16 +3,10 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Amount, PaymentProof, PaymentRequest, PaymentTerms};
-<<<<<<< HEAD
 use harbormint_wallet::{
     AnyToken, Delivery, Error, Order, Progress, Status, Waiting, Wallet, now_s,
 };
-||||||| c2d3a44c
-use harbormint_wallet::{AnyToken, Delivery, Error, Order, Progress, Status, Waiting, now_s};
-=======
-use harbormint_wallet::{AnyToken, Delivery, Error, Order, Progress, Status, Waiting, now_s};
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
->>>>>>> refused
 use serde_json::{Value, json};
 
 use super::{
@@ -68,16 +62,9 @@ pub fn request_json(request: &PaymentRequest) -> Value {
     })
 }
 
-<<<<<<< HEAD
 /// Adds whether a token that is worth `got` pays `request`. If not, the command has failed.
 ///
 /// One that was partly spent, or is not yet reissued, keeps its own error.
-||||||| c2d3a44c
-/// Adds whether a token that is worth `got` pays `request`.
-=======
-/// Adds whether a token that is worth `got` pays `request`. Too little is a failure, though the
-/// money stays.
->>>>>>> refused
 pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) -> Report {
     let asked = request.terms().amount;
     let (missing, extra) =
@@ -85,28 +72,16 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
     let standing = match (missing, extra) {
         (Amount::ZERO, Amount::ZERO) => format!("That is the {asked} that you asked for."),
         (Amount::ZERO, _) => format!("That is {extra} more than you asked for."),
-        _ => {
-            let unpaid = report::error(&Error::Underpaid { missing, asked });
-            (report.ending, report.json["error"]) = (unpaid.ending, unpaid.json["error"].clone());
-            report = report.adding(&unpaid.aside);
-            "The request is NOT paid.".into()
-        }
+        _ => format!("That is NOT enough: {missing} of the {asked} is missing."),
     };
-<<<<<<< HEAD
     let standing = standing + &describe(request.terms());
-||||||| c2d3a44c
-    report.text = format!("{}\n{standing}{}", report.text, describe(request.terms()));
-=======
-    report.text =
-        format!("{}\n{standing}{}", report.text, describe(request.terms())).trim_start().into();
->>>>>>> refused
     (report.json["request"], report.json["missing"]) = (request_json(request), json!(missing));
     if report.ending != Ending::Success {
         return Report { deed: Some(standing.clone()), ..report.adding(&standing) };
     }
     report.text = format!("{}\n{standing}", report.text);
     if missing > Amount::ZERO {
-        let Report { json, aside, ending, .. } = report::error(&Error::Underpaid(missing));
+        let Report { json, aside, ending, .. } = report::error(&Error::Underpaid { missing, asked });
         report.json["error"] = json["error"].clone();
         report = Report { ending, ..report.adding(&aside) };
     }
@@ -132,21 +107,9 @@ impl Visit<'_> {
         let request = waiting.request().expect("it is not paid yet").clone();
         let token: AnyToken = text.parse()?;
         let report = match &token {
-<<<<<<< HEAD
             AnyToken::Locked(locked) if locked.payee == request.terms().payee => {
                 let fee = self.wallet.quote_receive(&token).unwrap_or_default();
                 match self.wallet.accept_awaited(waiting, locked)?.saved() {
-||||||| c2d3a44c
-            // A payer who is offline cannot lock one.
-            AnyToken::Open(_) => self.receive(text, offline).await?,
-            AnyToken::Locked(token) => {
-                match self.wallet.accept_awaited(&mut waiting, token)?.saved() {
-=======
-            // A payer who is offline cannot lock one.
-            AnyToken::Open(_) => self.receive(text, offline).await?,
-            AnyToken::Locked(token) => {
-                match self.wallet.accept_awaited(waiting, token)?.saved() {
->>>>>>> refused
                     Err(in_doubt) => report::progress(&self.wallet, &in_doubt),
                     Ok(accepted) => {
                         if !offline {

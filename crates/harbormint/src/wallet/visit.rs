@@ -3,26 +3,12 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-<<<<<<< HEAD
-use harbormint_protocol::{Address, Amount, PaymentRequest};
-||||||| c2d3a44c
-use harbormint_protocol::{Address, Amount};
-=======
-use harbormint_protocol::Amount;
->>>>>>> refused
+use harbormint_protocol::{Amount, PaymentRequest};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
-<<<<<<< HEAD
-    AnyToken, Backup, Destination, Doubt, Error, Failure, Kind, Network, Operation, Progress,
+    AnyToken, Backup, Doubt, Error, Failure, Kind, Network, Operation, Progress,
     Route, Status, Waiting, Wallet,
-||||||| c2d3a44c
-    AnyToken, Backup, Destination, Doubt, Error, Kind, Network, Operation, Progress, Route, Status,
-    Waiting, Wallet, Written,
-=======
-    AnyToken, Backup, Doubt, Error, Kind, Network, Operation, Progress, Route, Status, Waiting,
-    Wallet, Written,
->>>>>>> refused
 };
 use tokio::signal::ctrl_c;
 
@@ -67,19 +53,12 @@ impl Visit<'_> {
             Ok(()) = ctrl_c() => None,
             outcome = self.catch_up_and_act(action, &mut begun_after) => Some(outcome),
         };
-<<<<<<< HEAD
-        let outcome = outcome.unwrap_or_else(|| {
-            self.stopped(action, begun_after).map(|report| match offer {
-                Some((request, got)) => requests::with_standing(report, &request, got),
-                None => report,
-            })
-||||||| c2d3a44c
-        let outcome = outcome.unwrap_or_else(|| self.stopped(begun_after));
-=======
         let outcome = outcome.unwrap_or_else(|| match action {
             Action::PayMany(payroll) => self.stopped_paying(payroll),
-            _ => self.stopped(begun_after),
->>>>>>> refused
+            _ => self.stopped(action, begun_after).map(|report| match offer {
+                Some((request, got)) => requests::with_standing(report, &request, got),
+                None => report,
+            }),
         });
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending, &was_overtaken);
@@ -145,22 +124,12 @@ impl Visit<'_> {
             Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
             read => _ = read?,
         }
-<<<<<<< HEAD
         (self.network.timeout, self.is_mint_silent) = (timeout, silence.is_some());
+        if action.relies_on_keys() {
+            self.wallet.refuse_copy()?;
+        }
         if silence.is_none() && action.is_online() && action.needs_own_notes() {
             self.update_copy().await?;
-||||||| c2d3a44c
-        self.network.timeout = timeout;
-        if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
-            self.update_copy(is_check).await?;
-=======
-        self.network.timeout = timeout;
-        if action.relies_on_keys() && self.wallet.is_copy()? {
-            return Err(Error::StaleCopy);
-        }
-        if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
-            self.update_copy(is_check).await?;
->>>>>>> refused
         }
         *begun_after = Some(self.wallet.last_number()?);
         match silence {
@@ -221,68 +190,38 @@ impl Visit<'_> {
     }
 
     /// Any step may come upon notes that another device has spent, and a restore finishes earlier work.
-<<<<<<< HEAD
     fn add_news(
         &mut self,
         last_before: u64,
         was_pending: &[Operation],
         was_overtaken: &[Operation],
     ) -> Result<(), Error> {
-        let first = was_pending.first().map_or(last_before + 1, |operation| operation.number);
-        let mut news = self.wallet.since(first - 1)?;
-        let is_in =
-            |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
-        news.retain(|op| !is_in(&self.news.finished, op));
-        news.retain(|op| match op.kind {
-            Kind::Overtaken | Kind::Gone => op.number > last_before,
-            _ => op.status != Status::Pending && is_in(was_pending, op),
-        });
-        let mut tokens = self.wallet.overtaken_tokens()?;
-        tokens.retain(|op| !is_in(was_overtaken, op) && !is_in(&self.news.finished, op));
-        self.news.finished.splice(..0, news.into_iter().rev().chain(tokens));
-||||||| c2d3a44c
-    fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
-        let first = was_pending.first().map_or(last_before + 1, |operation| operation.number);
-        let mut news = self.wallet.history((self.last_number()? + 1 - first) as u32)?;
-        let is_in =
-            |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
-        news.retain(|op| !is_in(&self.news.finished, op));
-        news.retain(|op| match op.kind {
-            Kind::Overtaken | Kind::Gone => op.number > last_before,
-            _ => op.status != Status::Pending && is_in(was_pending, op),
-        });
-        self.news.finished.splice(..0, news.into_iter().rev());
-=======
-    fn add_news(&mut self, last_before: u64, was_pending: &[Operation]) -> Result<(), Error> {
-        let mut news = self.wallet.history((self.last_number()? - last_before) as u32)?;
+        let mut news = self.wallet.since(last_before)?;
         news.retain(|op| matches!(op.kind, Kind::Overtaken | Kind::Gone));
         for before in was_pending.iter().rev() {
             news.extend(
                 self.wallet.operation(before.number)?.filter(|op| op.status != Status::Pending),
             );
         }
-        news.retain(|op| self.news.finished.iter().all(|it| it.number != op.number));
-        self.news.finished.splice(..0, news.into_iter().rev());
->>>>>>> refused
+        let is_in =
+            |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
+        news.retain(|op| !is_in(&self.news.finished, op));
+        let mut tokens = self.wallet.overtaken_tokens()?;
+        tokens.retain(|op| !is_in(was_overtaken, op) && !is_in(&self.news.finished, op));
+        self.news.finished.splice(..0, news.into_iter().rev().chain(tokens));
         Ok(())
     }
 
     async fn act(&mut self, action: &Action, earlier: Option<u64>) -> Result<Report, Error> {
+        if let Some(report) = self.take_update(action)? {
+            return Ok(report);
+        }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
-        let mut proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline)?;
-        let (wallet, network) = (&mut self.wallet, &self.network);
-<<<<<<< HEAD
-||||||| c2d3a44c
-        let amount = self.amount;
-        let mut proposal = Proposal::of(action, amount, wallet, &self.proxy)?;
-=======
-        let amount = self.amount;
-        let proposal = Proposal::of(action, amount, wallet, &self.proxy);
+        let proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline);
         if let Some((key, to)) = action.keyed()? {
             return self.pay_once(key, to, proposal).await;
         }
-        let mut proposal = proposal?;
->>>>>>> refused
+        let (wallet, network, mut proposal) = (&mut self.wallet, &self.network, proposal?);
         if let Action::Deposit { .. } = action {
             proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
         }
@@ -297,7 +236,13 @@ impl Visit<'_> {
             Action::Request(ref asking) => {
                 return match self.awaited.take() {
                     Some((waiting, token)) => {
-                        self.take_awaited(waiting, &token, asking.offline).await
+                        match self.take_awaited(waiting, &token, asking.offline).await {
+                            Err(Error::UnknownKeyset(_)) if !asking.offline => {
+                                self.network.follow_amendments(self.network.timeout).await;
+                                self.take_awaited(waiting, &token, false).await
+                            }
+                            outcome => outcome,
+                        }
                     }
                     None => Ok(requests::made(&wallet.request(asking.order(amount))?, asking)),
                 };
@@ -353,6 +298,21 @@ impl Visit<'_> {
         })
     }
 
+    /// Takes the mint's new keys, if they have come with a token. Returns a report if they came alone.
+    fn take_update(&self, action: &Action) -> Result<Option<Report>, Error> {
+        match (action, &self.awaited) {
+            (Action::Receive { token, .. } | Action::Recover { token }, _) => {
+                updates::take(&self.wallet, token)
+            }
+            // The command waits for a payment, so it has not succeeded.
+            (_, Some((_, text))) => match updates::take(&self.wallet, text)? {
+                Some(_) => text.parse::<AnyToken>().map(|_| None),
+                None => Ok(None),
+            },
+            _ => Ok(None),
+        }
+    }
+
     /// Whether a token for `amount` is made of the notes at hand, since the mint cannot reissue them.
     pub fn pays_as_offline(&self, amount: Amount) -> bool {
         self.is_mint_silent && self.wallet.can_send(amount)
@@ -378,32 +338,9 @@ impl Visit<'_> {
         shown: Option<PaymentRequest>,
     ) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
-<<<<<<< HEAD
         let token: AnyToken = token.parse()?;
         let progress =
             wallet.take_token((!offline).then_some(network), &token, shown.as_ref()).await?;
-||||||| c2d3a44c
-        // With no network, to write it down is all that was asked.
-        let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
-        let progress = match (token.parse()?, offline) {
-            (AnyToken::Open(token), true) => kept(wallet.receive_offline(&token)?),
-            (AnyToken::Open(token), false) => wallet.receive(network, &token).await?,
-            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
-            (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
-        };
-=======
-        if let Some(report) = updates::take(wallet, token)? {
-            return Ok(report);
-        }
-        // With no network, to write it down is all that was asked.
-        let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
-        let progress = match (token.parse()?, offline) {
-            (AnyToken::Open(token), true) => kept(wallet.receive_offline(&token)?),
-            (AnyToken::Open(token), false) => wallet.receive(network, &token).await?,
-            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
-            (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
-        };
->>>>>>> refused
         let report = report::progress(wallet, &progress);
         let (got, number) = match progress {
             Progress::Done(taken) => (taken.amount, taken.number),

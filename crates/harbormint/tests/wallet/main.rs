@@ -13,13 +13,10 @@ mod reports;
 mod requests;
 mod rotations;
 mod routes;
+mod shop_server;
 mod shops;
-<<<<<<< HEAD
 mod terminals;
 mod tills;
-||||||| c2d3a44c
-=======
->>>>>>> refused
 
 use std::{
     fs,

@@ -81,31 +81,6 @@ fn a_waiting_payee_is_paid_offline_and_no_copy_takes_that_token() {
 }
 
 #[test]
-fn a_waiting_payee_outlasts_bad_tokens_and_fails_on_too_little() {
-    let folder = tempfile::tempdir().unwrap();
-    let (_local, alice, bob) = euros(folder.path());
-    let spent = alice.token("send 5");
-    alice.succeeds(&format!("receive {spent}"));
-    for (paid, status, missing) in [("5", 0, 0), ("4.99", 1, 1)] {
-        let mut till = bob.start("request 5 --wait");
-        let (mut shown, said) = (till.stdin.take().unwrap(), till.stdout.take().unwrap());
-        let mut said = BufReader::new(said).lines();
-        let mut next = || serde_json::from_str::<Value>(&said.next().unwrap().unwrap()).unwrap();
-        let request: PaymentRequest = next()["request"]["text"].as_str().unwrap().parse().unwrap();
-        let token = alice.token(&format!("lock {paid} --to {}", request.terms().payee));
-        for bad in ["hello", &format!("{}\n", &token[..90]), &spent] {
-            writeln!(shown, "{bad}").unwrap();
-            assert!(next()["error"].is_object());
-        }
-        writeln!(shown, "{}\n{}", &token[..70], &token[70..]).unwrap();
-        assert_eq!(next()["missing"], missing);
-        assert_eq!(till.wait().unwrap().code(), Some(status));
-    }
-    assert_eq!(bob.succeeds("balance")["balance"]["spendable"], 999);
-    assert_eq!(bob.start("request 5 --wait").wait().unwrap().code(), Some(1));
-}
-
-#[test]
 fn a_payer_loses_nothing_whatever_a_shop_answers() {
     let folder = tempfile::tempdir().unwrap();
     let (local, alice, bob) = euros(folder.path());

@@ -202,7 +202,7 @@ fn a_leaked_old_key_takes_only_what_is_left_in_its_keyset() {
 
 #[test]
 fn a_running_shop_takes_old_and_new_notes_and_none_that_overdraw_their_keyset() {
-    use super::shops::{deliver, order, settled};
+    use super::shop_server::{deliver, order, settled};
     let folder = tempfile::tempdir().unwrap();
     let (local, dealt) = with_known_keys(folder.path());
     let (alice, mut shop) =
