@@ -123,7 +123,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [long-runs](long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
 - [A record against 179 promises](record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
-- [refused-work](refused-work.md): features and speed work that did not land, and the bugs that they found.
+- [refused-work](refused-work.md): features and speed work that landed a release late, and the bugs that they found.
+- [merging-the-late-work](merging-the-late-work.md): how that work met 430 commits of fixes, and what stayed out.
 
 **Bugs**
 

@@ -49,20 +49,11 @@ Also tried for the copies: to stop each request's clock for the time that useful
 
 - Three of ordering's cases are expected to fail: a leader on a slow link in a busy mint ([65](bug-65-hindered-repair.md)), a lone batch with jitter, and the peak of a pruned disk. Each failed as expected on 12 further seeds.
   We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back.
-<<<<<<< HEAD
 - `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.
   After [the work on full links](full-links.md) the lane in two parts passes, and this test failed on 3 seeds of 120. [The refused work](refused-work.md) traced that.
   The leader lets its proposals out every 225 ms, and voters allow a silence of 172. On those seeds two of three voters saw only 185 to 191 ms, so their complaints need over 25 pauses. Every member was still answered in time.
   A stricter rule would end the term of an honest leader, which waits 187 ms when votes are slow to reach it. CI runs one fixed seed, in simulated time.
 - Neither small limit is a stall or a disk that grows. A lone batch takes 41.3 ms, and each of its five hops may add the test's 1 ms of jitter. A pruned disk deletes whole files, so its peak is over by up to one section.
-||||||| c2d3a44c
-- `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.
-  After [the work on full links](full-links.md) the lane in two parts passes, and this test failed on 3 seeds of 120. We did not look for the cause.
-=======
-- `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments, and fails on 4 seeds of 120. Its limit is unchanged.
-
-[The true limits](#the-true-limits) has the causes.
->>>>>>> refused
 
 ## Two tests on real processes that a kill could mislead
 

@@ -1,7 +1,7 @@
-# Work that did not land
+# Work that landed a release late
 
-[refused-work.patch.xz](refused-work.patch.xz) applies to `c2d3a44`, with `xz -dc refused-work.patch.xz | git apply`. It changes 846 files, and its own journal entries are in it.
-CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331](bug-331-acknowledged-out-of-turn.md). Correctness came next, so its features and speed work stayed out.
+Commit `c3c8d428` changes 846 files of `c2d3a44`. CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331](bug-331-acknowledged-out-of-turn.md).
+Correctness came next, so `1de76c81` was released without it. [It was merged afterwards](merging-the-late-work.md). This entry is what we knew before that merge.
 
 ## What it holds
 

@@ -2,7 +2,7 @@
 # Measures a long ledger. Run it from the root of the repository, after
 # `cargo build --release --workspace --bins --example scale`. FOLDER needs 50 MB for each million notes.
 #
-#   measure.sh mint FOLDER MILLION_NOTES [OPTION...]   long_history.toml at this size. It writes FOLDER/report
+#   measure.sh mint FOLDER MILLION_NOTES [OPTION...]   long_history.toml at this size: a row of figures.csv
 #   measure.sh store FOLDER MILLION_NOTES INDEX_MB     the store alone, for two minutes
 #
 # With COLD=1, the ledger's files are dropped from the page cache over and over. So a start finds
@@ -30,4 +30,10 @@ fi
 sed "s/^preloaded_spent = .*/preloaded_spent = ${notes}000000/" workloads/long_history.toml >"$folder/workload.toml"
 keep_cold
 target/release/harbormint-lab bench "$folder/workload.toml" --work-dir "$folder" \
-    --report "$folder/../report" "$@"
+    --report "$folder/report.json" "$@" >&2 || true
+python3 -c '
+import json, sys
+report = json.load(open(sys.argv[2]))
+keys = "guardian_rss_mb rejoin_s p99_ms guardian_page_reads_per_request guardian_disk_read_bytes_per_request"
+print(sys.argv[1], *(round(report[key], 3) for key in keys.split()), report["passed"], sep=",")
+' "$notes" "$folder/report.json"

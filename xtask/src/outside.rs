@@ -17,14 +17,13 @@ pub fn test() -> Outcome {
     quiet_step("Python packages", &mut python("-m pip install --quiet -r requirements.txt"))?;
     quiet_step(
         "Python format",
-        &mut python("-m ruff format --check --no-cache --config ruff.toml . ../memory ../figures"),
+        &mut python("-m ruff format --check --no-cache --config ruff.toml . ../memory"),
     )?;
     quiet_step(
         "Python lints",
-        &mut python("-m ruff check --no-cache --config ruff.toml . ../memory ../figures"),
+        &mut python("-m ruff check --no-cache --config ruff.toml . ../memory"),
     )?;
     quiet_step("Python types", &mut python("-m mypy"))?;
-    quiet_step("Python types of the tools", &mut python("-m mypy --strict ../memory ../figures"))?;
-    quiet_step("figures", &mut python("../figures --check"))?;
+    quiet_step("Python types of the chart", &mut python("-m mypy --strict ../memory"))?;
     quiet_step("outside checker", python("-m unittest").env("HARBORMINT_PROGRAM", program()))
 }
