@@ -5,10 +5,11 @@
 
 use std::{collections::VecDeque, sync::Arc, vec};
 
+use borsh::BorshDeserialize;
 use commonware_runtime::Handle;
 use harbormint_ledger::{Ordered, ReadSet, keys};
 use harbormint_ordering::{Anchor, Batch, Block, Event, Evidence};
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{Entry, Finding, GuardianId};
 use harbormint_store::SegmentCount;
 use tokio::sync::mpsc;
 
@@ -44,6 +45,8 @@ pub(crate) struct BegunBlock {
     pub anchor: Anchor,
     /// Of its batches, none of which is empty.
     pub bytes: u64,
+    /// True of an empty block too.
+    pub only_moves_the_pin: bool,
     pub stretches: Stretches,
 }
 
@@ -60,6 +63,7 @@ impl Step {
         match event {
             Event::Block(Block { anchor, batches }) => Self::Block(BegunBlock {
                 bytes: batches.iter().map(|batch| batch.payload.len() as u64).sum(),
+                only_moves_the_pin: batches.iter().all(|it| only_moves_the_pin(&it.payload)),
                 stretches: Stretches::begin(guardian, anchor.height(), batches),
                 anchor,
             }),
@@ -118,6 +122,17 @@ impl Stretches {
             self.begun.push_back(guardian.context.child("look_up").spawn(|_| work));
         }
     }
+}
+
+/// Guardians move the pin unasked. If the witnesses heard of that, backups that opened by mistake
+/// would shut the true folders out before any member had come.
+fn only_moves_the_pin(mut payload: &[u8]) -> bool {
+    u32::deserialize(&mut payload).is_ok_and(|entries| {
+        (0..entries).all(|_| {
+            let entry = Entry::deserialize(&mut payload);
+            matches!(entry, Ok(Entry::Excerpt(it)) if matches!(it.finding, Finding::Extends(_)))
+        })
+    })
 }
 
 /// Takes the batches of the next stretch, if there are any.

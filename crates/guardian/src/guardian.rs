@@ -1,6 +1,6 @@
 //! What the steps of the pipeline share.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -18,12 +18,10 @@ use crate::{
     amend::Keyring,
     cpu_pool::CpuPool,
     lag::Lag,
-    lane_waits::LaneWaits,
     limits::RESERVE_TIMEOUT,
     lock::WriterFirst,
     lost_history::LostHistory,
     metrics::Metrics,
-    pacer::Pacer,
     payouts::PayoutRoom,
     pin::{self, claims::Claim},
     serve::{reply::Outbox, sign::Signer, watches::Watches, workers::WorkerDoor},
@@ -50,14 +48,12 @@ pub(crate) struct Guardian<E: Runtime> {
     pub workers: Pool,
     /// How many of their cores are this machine's.
     pub own_cores: usize,
-    pub lane_waits: LaneWaits,
     pub worker_door: WorkerDoor<E>,
     pub signer: Arc<Signer<E>>,
     /// Calls to the reserve on behalf of clients, each of which takes a connection.
     pub reserve_calls: Semaphore,
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied: Unapplied,
-    pub pacer: Mutex<Pacer>,
     pub payout_room: PayoutRoom,
     pub pin: pin::Signals,
     pub claims: mpsc::Sender<Claim>,
@@ -73,12 +69,6 @@ impl<E: Runtime> Guardian<E> {
         if self.rewarded.is_first(acceptance.position.0) {
             session.resources().add_weight();
         }
-    }
-
-    /// How long work waits for a core: first for its lane's quota, and then in the workers' queue.
-    pub fn wait_for_cores(&self) -> Duration {
-        let now = self.context.current();
-        self.lane_waits.longest(now) + self.workers.longest_wait(now)
     }
 
     /// The reserve's answer to `call`, if it comes in time.

@@ -57,11 +57,6 @@ impl Lag {
         self.holds(|status| status.is_congested)
     }
 
-    /// How long our batches have lately queued for the links.
-    pub fn backlog(&self) -> Duration {
-        self.0.get().map_or(Duration::ZERO, |(ordering, _)| ordering.borrow().backlog)
-    }
-
     /// Sleeps for `interval`. While the mint is quiet it sleeps on, for [`QUIET_INTERVALS`] in all.
     ///
     /// It is for a task that polls for what only blocks can bring about.

@@ -35,8 +35,6 @@ pub const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub const DESCRIPTORS_MIN: usize = 512;
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
 pub const OWN_DESCRIPTORS: usize = 384;
-/// With a lower limit on open files, clients could take those, so a guardian does not start.
-pub const DESCRIPTORS_MIN: usize = 512;
 /// Sessions that have been thrown out and are not yet closed.
 pub const SESSIONS_CLOSING_MAX: usize = 64;
 /// How long a session stays open to say why it is ending.
@@ -180,14 +178,12 @@ pub const ADMIT_QUEUE_REQUESTS_MAX: usize = 1024;
 pub const ADMIT_QUEUE_BYTES_MAX: usize = 3 << 20;
 /// A request that has waited this long to be paid for is turned away.
 pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
-/// No request is admitted while work waits this long for a core. Gateways hold back long before.
-pub const POOL_WAIT_MAX: Duration = Duration::from_millis(400);
+/// No request is admitted while work waits this long for a core.
+pub const POOL_WAIT_MAX: Duration = Duration::from_millis(200);
 /// Nor while a batch of our lane has waited this long to be applied, which outlasts a change of leader,
 pub const UNAPPLIED_AGE_MAX: Duration = Duration::from_secs(1);
 /// unless less than this waits in all.
 pub const UNAPPLIED_BYTES_FREE: usize = 2 << 20;
-/// What f lanes can add to the wait for a core that gateways are told. It is half of what those tolerate.
-pub const LANE_WAIT_EXCESS_MAX: Duration = Duration::from_millis(50);
 /// What a client is told when it is turned away.
 pub const RETRY_AFTER_MS: u32 = 100;
 /// A session's last earnings buy no place in a shared batch. They pay for three times as many requests in its own.
@@ -215,28 +211,10 @@ pub const LANE_QUEUE_ENTRY_BYTES: usize = 4 << 10;
 pub const LANE_WINDOWS_MEMORY_PARTS: u64 = 12;
 /// The least time between two batches in this guardian's lane.
 pub const LANE_GAP: Duration = Duration::from_millis(5);
-/// A lane is paced, and carries no hints, until its links have had no queue for this long.
-pub const FULL_LINKS_MEMORY: Duration = Duration::from_secs(10);
-/// After a step in the load, links seem full for up to so long while TCP's window grows.
-pub const SLOW_START_MAX: Duration = Duration::from_secs(2);
-/// Its batches are then this far apart,
-pub const PACED_LANE_GAP: Duration = Duration::from_millis(15);
-/// and it goes this many times as fast as it has of late.
-pub const PACE_GAIN: f64 = 1.25;
-/// That doubles in each such time without a queue.
-pub const PACE_DOUBLING: Duration = Duration::from_secs(2);
-/// A slower lane is paced as if it had this rate. Its batches are only two packets long.
-pub const PACE_BYTES_PER_S_MIN: f64 = 200e3;
-/// A faster lane is not paced.
-pub const PACE_BYTES_PER_S_MAX: f64 = harbormint_ordering::limits::FAST_LANE_BYTES_PER_S;
-/// Behind full links, what a batch takes beyond this to be applied counts as a wait for them.
-pub const ORDERING_TIME_ALLOWED: Duration = Duration::from_millis(600);
+/// A lane carries no hints for this long after its links were full.
+pub const HINTS_PAUSE: Duration = Duration::from_secs(10);
 /// With slower verdicts than this, it is the cores that are short.
 pub const IDLE_TURNAROUND_MAX: Duration = Duration::from_millis(75);
-/// Nor is a lane paced while verifying and signing take more than one part in this many of the cores,
-pub const PACED_CORES_BUSY_PARTS: u32 = 4;
-/// over this long.
-pub const CORES_BUSY_PERIOD: Duration = Duration::from_secs(1);
 /// Entries go into a lane batch until it is this long.
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 /// Batches are applied together until they are this long. Reads wait meanwhile.

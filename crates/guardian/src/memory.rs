@@ -142,21 +142,21 @@ mod tests {
     }
 
     #[test]
-<<<<<<< HEAD
     fn the_lanes_of_the_largest_federation_fit_in_the_least_setting() {
         harbormint_known_bug::fails(583, "do not fit", || {
+            let least = Memory::of(Some(MEMORY_MB_MIN)).unwrap();
             let lanes = harbormint_protocol::limits::GUARDIANS_MAX;
-            let windows = lanes * harbormint_ordering::limits::LANE_WINDOW_BYTES;
+            let windows = lanes * least.lane_window_bytes(lanes);
             // Sessions and the queues that follow the setting are promised more than the other half.
-            let room = Memory::of(Some(MEMORY_MB_MIN)).unwrap().part(2, usize::MAX);
+            let room = least.part(2, usize::MAX);
             assert!(windows <= room, "{windows} bytes do not fit in {room}");
         });
-||||||| c2d3a44c
-=======
+    }
+
+    #[test]
     fn only_a_small_setting_leaves_cores_unused() {
         let cores = |mb| Memory::of(Some(mb)).unwrap().cores_max().get();
         assert_eq!([MEMORY_MB_MIN, 512, 2048, 8192].map(cores), [2, 4, 29, 68]);
->>>>>>> refused
     }
 
     #[test]

@@ -43,14 +43,7 @@ use crate::{
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
-<<<<<<< HEAD
     lifecycle::{gaps::Gaps, lineage::Lineage, rows, securing::Securing},
-||||||| c2d3a44c
-    lifecycle::{lineage::Lineage, rows},
-=======
-    lane_waits::LaneWaits,
-    lifecycle::{lineage::Lineage, rows},
->>>>>>> refused
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRY_BYTES, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         STRETCHES_AHEAD_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
@@ -201,10 +194,8 @@ pub async fn run_on<E: Runtime>(
         workers,
         signer: Arc::new(signer),
         reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
-        lane_waits: LaneWaits::new(federation.n(), federation.f()),
         own_cores: setup.cores.get(),
         lane,
-        pacer: Mutex::new(crate::pacer::Pacer::new()),
         unapplied: Unapplied::default(),
         payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
         pin: pin::Signals::default(),
@@ -239,7 +230,6 @@ pub async fn run_on<E: Runtime>(
         pool: guardian.pool.clone(),
         lag: guardian.lag.clone(),
         metrics: guardian.metrics.clone(),
-        lane_waits: guardian.lane_waits.clone(),
         lanes: (0..federation.n()).map(|_| LaneQuota::new()).collect(),
     }));
     let (ordering, events) =
@@ -261,15 +251,9 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
-<<<<<<< HEAD
     let lineage = Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?);
     let gaps = Gaps::new(lineage.clone(), federation.clone());
-    let shelf = Shelf {
-||||||| c2d3a44c
-    let shelf = Shelf {
-=======
     let checkpoints = CheckpointStore {
->>>>>>> refused
         kept,
         files: files.clone(),
         ordering: ordering.clone(),
@@ -283,7 +267,6 @@ pub async fn run_on<E: Runtime>(
     let (show_eras, shown_eras) = mpsc::channel(1);
     let answered_height = era_file.answered_height;
     let eras = era_file.follow(guardian.clone(), reserve.clone(), ordering.status(), shown_eras);
-<<<<<<< HEAD
     let gossip = Gossip {
         guardian: guardian.clone(),
         ordering: ordering.clone(),
@@ -292,25 +275,10 @@ pub async fn run_on<E: Runtime>(
         told: 0,
     };
     let inquiries = lost_history::peers::run(rng, gossip, gaps, roster.clone(), channels.receipts);
-    let (desk, notary) =
-        notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
-    let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
-||||||| c2d3a44c
-    let gossip =
-        Gossip { guardian: guardian.clone(), ordering: ordering.clone(), later: show_eras };
-    let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
-    let (desk, notary) =
-        notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
-    let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
-=======
-    let gossip =
-        Gossip { guardian: guardian.clone(), ordering: ordering.clone(), later: show_eras };
-    let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
     let (desk, certifier) =
         certifier::open(guardian.clone(), roster, checkpoints.clone(), channels.checkpoints).await;
     let catch_up =
         CatchUp { guardian: guardian.clone(), desk, checkpoints, fetcher: fetcher.clone() };
->>>>>>> refused
     let commons = Commons::start(
         front.child("commons"),
         setup.free_time_per_second,

@@ -1,10 +1,6 @@
 //! The batches of our own lane that are not yet applied. Their age shows that *others* are overloaded.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 use commonware_utils::sync::Mutex;
 
@@ -38,15 +34,11 @@ impl Unapplied {
         Counted { all: self.clone(), number, bytes }
     }
 
-    /// How long the oldest has waited.
-    pub fn age(&self, now: SystemTime) -> Duration {
-        let oldest = self.0.lock().since.values().next().copied();
-        oldest.and_then(|since| now.duration_since(since).ok()).unwrap_or_default()
-    }
-
     /// Whether a new request would only join a queue. A bound in bytes alone would be a bound on the rate.
     pub fn is_late(&self, now: SystemTime) -> bool {
-        self.age(now) > UNAPPLIED_AGE_MAX && self.0.lock().bytes >= UNAPPLIED_BYTES_FREE
+        let batches = self.0.lock();
+        batches.bytes >= UNAPPLIED_BYTES_FREE
+            && batches.since.values().next().is_some_and(|it| *it + UNAPPLIED_AGE_MAX < now)
     }
 }
 

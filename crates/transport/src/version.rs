@@ -21,7 +21,7 @@ pub const VERSION: u32 = 1;
 
 /// The version that guardians speak among themselves. It also goes up with any change to the
 /// ledger's state, since guardians that differ in that cannot certify a checkpoint together.
-pub const PEER_VERSION: u32 = 3;
+pub const PEER_VERSION: u32 = 4;
 
 /// The other side speaks the first of these versions, and this side the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -294,17 +294,6 @@ mod tests {
         callers.order(&[(Lane, 1)]);
         let (Callers(mut queue, waiting), turns) = (callers, Arc::new(Semaphore::new(1)));
         let _turn = Some(Arc::new(turns.clone().try_acquire_owned().unwrap()));
-<<<<<<< HEAD
-        let (answer, _) = oneshot::channel();
-        queue.push(Order { class: Sign, tasks: Vec::new(), weight: 1, answer, _turn }, START);
-        queue.overtaken = SIGNING_OVERTAKEN_MAX;
-        let leave = Arc::new(Leave(Mutex::new(waiting)));
-        let (waker, next_turn) = (Waker::from(leave.clone()), pin!(turns.acquire()));
-        assert!(next_turn.poll(&mut Context::from_waker(&waker)).is_pending());
-
-        assert!(queue.next(START, Duration::ZERO).is_none());
-||||||| c2d3a44c
-=======
         let ((answer, _), (tasks, begun)) = (oneshot::channel(), Default::default());
         queue.push(Order { class: Sign, tasks, weight: 1, answer, _turn, begun }, START);
         queue.overtaken = SIGNING_OVERTAKEN_MAX;
@@ -313,7 +302,6 @@ mod tests {
         assert!(next_turn.poll(&mut Context::from_waker(&waker)).is_pending());
 
         assert!(queue.next(START, FULL, Duration::ZERO).is_none());
->>>>>>> refused
         assert!(leave.0.lock().unwrap().is_empty());
         assert_eq!((queue.oldest(), queue.due()), (None, None));
     }

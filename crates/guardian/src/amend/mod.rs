@@ -16,16 +16,8 @@ use std::{
 };
 
 use commonware_macros::select;
-<<<<<<< HEAD:crates/guardian/src/amend.rs
-use harbormint_ledger::Amendments;
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, Eras, GuardianId};
-||||||| c2d3a44c:crates/guardian/src/amend.rs
-use harbormint_ledger::Amendments;
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
-=======
 use harbormint_ledger::{Amendments, Rotations};
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
->>>>>>> refused:crates/guardian/src/amend/mod.rs
+use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, Eras, GuardianId};
 use harbormint_reserve::Board;
 pub(crate) use keyring::Keyring;
 use rotator::{Due, Rotator};
@@ -36,14 +28,8 @@ pub(crate) use self::shown::Shown;
 use crate::{
     Error, Misconduct, Runtime,
     guardian::Guardian,
-<<<<<<< HEAD:crates/guardian/src/amend.rs
     limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL, RESERVE_RETRY_INTERVAL},
-||||||| c2d3a44c:crates/guardian/src/amend.rs
-    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL},
-=======
-    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL},
     metrics::Stage,
->>>>>>> refused:crates/guardian/src/amend/mod.rs
     spread::Admitted,
 };
 

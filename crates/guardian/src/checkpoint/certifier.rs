@@ -144,7 +144,6 @@ async fn keep_endorsed<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let mut is_disk_tight = guardian.monitor.is_disk_tight.subscribe();
     loop {
-<<<<<<< HEAD:crates/guardian/src/checkpoint/notary.rs
         let tight = async {
             is_disk_tight.wait_for(|it| *it).await.expect("the monitor holds the sender");
             guardian.context.sleep(SAMPLE_INTERVAL).await;
@@ -152,21 +151,12 @@ async fn keep_endorsed<E: Runtime>(
         select! {
             changed = endorsed.changed() => changed.map_err(|_| Error::Stopped)?,
             () = tight => {
-                shelf.lock().await.make_room(&guardian).await?;
+                checkpoints.lock().await.make_room(&guardian).await?;
                 continue;
             },
         }
-        // A catch-up holds the shelf, so that the files which it fetches are not swept away.
-        let mut shelf = shelf.lock().await;
-||||||| c2d3a44c:crates/guardian/src/checkpoint/notary.rs
-        endorsed.changed().await.map_err(|_| Error::Stopped)?;
-        // A catch-up holds the shelf, so that the files which it fetches are not swept away.
-        let mut shelf = shelf.lock().await;
-=======
-        endorsed.changed().await.map_err(|_| Error::Stopped)?;
         // A catch-up holds the checkpoint store, so that the files which it fetches are not swept away.
         let mut checkpoints = checkpoints.lock().await;
->>>>>>> refused:crates/guardian/src/checkpoint/certifier.rs
         let newest = endorsed.borrow_and_update().clone().expect("only checkpoints are sent");
         checkpoints.keep(&guardian, newest).await?;
     }

@@ -159,22 +159,10 @@ mod tests {
             made.iter().filter(|it| offers.part(it.heading().digest, 0) == Some(encode(it))).count()
         };
         let tails = made[3..9].iter().filter_map(|it| it.manifest.tail).collect();
-<<<<<<< HEAD
-        assert_eq!(offers.renew(&shelf, SHORT, false, NOW), Hold { height: 3, tails });
-||||||| c2d3a44c
-        assert_eq!(offers.renew(&shelf, SHORT, NOW), Hold { height: 3, tails });
-=======
-        assert_eq!(offers.renew(&checkpoints, SHORT, NOW), Hold { height: 3, tails });
->>>>>>> refused
+        assert_eq!(offers.renew(&checkpoints, SHORT, false, NOW), Hold { height: 3, tails });
         assert_eq!(offered(&offers), 7);
         assert_eq!(
-<<<<<<< HEAD
-            offers.renew(&shelf, SHORT, false, NOW + HOLD_PATIENCE),
-||||||| c2d3a44c
-            offers.renew(&shelf, SHORT, NOW + HOLD_PATIENCE),
-=======
-            offers.renew(&checkpoints, SHORT, NOW + HOLD_PATIENCE),
->>>>>>> refused
+            offers.renew(&checkpoints, SHORT, false, NOW + HOLD_PATIENCE),
             Hold { height: 10, tails: Vec::new() }
         );
         assert_eq!((offered(&offers), offers.made_bytes), (1, 0));
@@ -182,8 +170,8 @@ mod tests {
 
     #[test]
     fn a_tight_disk_holds_nothing() {
-        let (mut offers, shelf, _) = offers(1);
-        assert_eq!(offers.renew(&shelf, SHORT, true, NOW), Hold { height: 10, tails: Vec::new() });
+        let (mut offers, checkpoints, _) = offers(1);
+        assert_eq!(offers.renew(&checkpoints, SHORT, true, NOW), Hold { height: 10, tails: Vec::new() });
     }
 
     #[test]
@@ -191,18 +179,9 @@ mod tests {
         let many = Extent { blocks: HELD_BLOCKS_MAX + 1, ..SHORT };
         let large = Extent { bytes: HELD_DISK_BYTES_MAX, ..SHORT };
         for (log, tail_bytes) in [(many, 1), (large, 1), (SHORT, HELD_DISK_BYTES_MAX / 4)] {
-<<<<<<< HEAD
-            let (mut offers, shelf, _) = offers(tail_bytes);
-            assert_eq!(
-                offers.renew(&shelf, log, false, NOW),
-||||||| c2d3a44c
-            let (mut offers, shelf, _) = offers(tail_bytes);
-            assert_eq!(offers.renew(&shelf, log, NOW), Hold { height: 10, tails: Vec::new() });
-=======
             let (mut offers, checkpoints, _) = offers(tail_bytes);
             assert_eq!(
-                offers.renew(&checkpoints, log, NOW),
->>>>>>> refused
+                offers.renew(&checkpoints, log, false, NOW),
                 Hold { height: 10, tails: Vec::new() }
             );
         }

@@ -68,16 +68,8 @@ impl<E: Runtime> Gossip<E> {
             let is_whole = gathered.gather(&eras, &federation) && part == Part::Last;
             (gathered, is_whole, highest.filter(|it| it.verify(&federation)))
         };
-<<<<<<< HEAD
-        let (gathered, is_whole, highest) = self.guardian.pool.run(Stage::Chore, verify).await;
+        let (gathered, is_whole, highest) = self.guardian.pool.run(Stage::Background, verify).await;
         if is_whole && gathered != ours {
-||||||| c2d3a44c
-        let (later, highest) = self.guardian.pool.run(Stage::Chore, verify).await;
-        if let Some(later) = later {
-=======
-        let (later, highest) = self.guardian.pool.run(Stage::Background, verify).await;
-        if let Some(later) = later {
->>>>>>> refused
             // If it is full, the guardian is about to start again.
             let _ = self.later.try_send(gathered.clone());
         }

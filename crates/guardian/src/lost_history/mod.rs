@@ -159,16 +159,8 @@ impl<E: Runtime> Guardian<E> {
             return Standing::Settled;
         }
         let (federation, copy) = (self.federation.clone(), shown.clone());
-<<<<<<< HEAD
-        if !self.pool.run(Stage::Chore, move |_| copy.verify(&federation)).await {
-            return Standing::Settled;
-||||||| c2d3a44c
-        if !self.pool.run(Stage::Chore, move |_| copy.verify(&federation)).await {
-            return false;
-=======
         if !self.pool.run(Stage::Background, move |_| copy.verify(&federation)).await {
-            return false;
->>>>>>> refused
+            return Standing::Settled;
         }
         if is_ahead {
             let ahead = &mut self.lost_history.known.lock().ahead;

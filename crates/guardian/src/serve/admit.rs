@@ -81,7 +81,7 @@ impl Queue {
         let mut waiting = self.waiting.lock();
         let is_full = waiting.candidates.len() >= ADMIT_QUEUE_REQUESTS_MAX
             || waiting.bytes + bytes > ADMIT_QUEUE_BYTES_MAX;
-        if let Some(cause) = shortage(guardian, since).or(is_full.then_some("session")) {
+        if let Some(cause) = shortage(guardian).or(is_full.then_some("session")) {
             return turn_away(guardian, &self.outbox, id, cause);
         }
         let _memory = resources.hold(bytes);
@@ -240,17 +240,10 @@ async fn spread<E: Runtime>(
 }
 
 /// What there is too little of for another request.
-<<<<<<< HEAD
 pub(crate) fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
     let now = guardian.context.current();
-||||||| c2d3a44c
-fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
-    let now = guardian.context.current();
-=======
-fn shortage<E: Runtime>(guardian: &Guardian<E>, now: SystemTime) -> Option<&'static str> {
->>>>>>> refused
     let causes = [
-        (guardian.wait_for_cores() > POOL_WAIT_MAX, "cores"),
+        (guardian.workers.longest_wait(now) > POOL_WAIT_MAX, "cores"),
         (guardian.unapplied.is_late(now), "ordering"),
         (guardian.lane.capacity() == 0, "lane"),
         (guardian.lag.is_window_full(), "checkpoints"),

@@ -310,17 +310,8 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
                 session.outbox.room().await;
                 session.outbox.state(vec![Statement::Open(OpenEra { nonce, number })]);
             }
-<<<<<<< HEAD
             Query::Ready => session.outbox.tell(guardian.monitor.read(|status| status.readiness)),
             Query::ExplainReadiness => session.outbox.explain_readiness(),
-||||||| c2d3a44c
-=======
-            Query::Load => {
-                let wait = guardian.wait_for_cores().max(crate::spread::wait_for_links(guardian));
-                let wait_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
-                session.outbox.notify(Notice::Load { wait_ms });
-            }
->>>>>>> refused
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),
             Query::Show(_) => {}

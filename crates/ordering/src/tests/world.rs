@@ -82,13 +82,9 @@ pub struct Node {
     pub disk: Disk,
     pub timing: Timing,
     pub window: Window,
-<<<<<<< HEAD
     pub restart: Option<Restart>,
-||||||| c2d3a44c
-=======
     pub lane_window_bytes: usize,
     pub undelivered_bytes_max: usize,
->>>>>>> refused
     pub memory: Arc<Mutex<Memory>>,
     task: Option<Handle<()>>,
 }
@@ -103,43 +99,33 @@ impl World {
         crate::initialize(self.machine(&disk)).await.unwrap();
         let memory = Arc::new(Mutex::new(Memory::new(self.origin.clone())));
         let (timing, window) = (Timing::default(), Window::ENDLESS);
-<<<<<<< HEAD
-        self.nodes.push(Node { guardian, disk, timing, window, restart: None, memory, task: None });
-||||||| c2d3a44c
-        self.nodes.push(Node { guardian, disk, timing, window, memory, task: None });
-=======
         self.nodes.push(Node {
             guardian,
             disk,
             timing,
             window,
+            restart: None,
             lane_window_bytes: BLOCK_LANE_BYTES_MAX,
             undelivered_bytes_max: crate::limits::UNDELIVERED_BYTES_MAX,
             memory,
             task: None,
         });
->>>>>>> refused
         self.nodes.len() - 1
     }
 
     pub fn start(&mut self, node: usize) {
         let machine = self.machine(&self.nodes[node].disk.clone());
-<<<<<<< HEAD
-        let Node { guardian, timing, window, restart, memory, task, .. } = &mut self.nodes[node];
-||||||| c2d3a44c
-        let Node { guardian, timing, window, memory, task, .. } = &mut self.nodes[node];
-=======
         let Node {
             guardian,
             timing,
             window,
+            restart,
             lane_window_bytes,
             undelivered_bytes_max,
             memory,
             task,
             ..
         } = &mut self.nodes[node];
->>>>>>> refused
         let anchor = {
             let mut memory = memory.lock();
             (memory.height, memory.replayed) = (memory.checkpoint.height(), false);

@@ -11,14 +11,8 @@ use harbormint_runtime::SendWindow;
 use tokio::sync::Mutex;
 
 use super::wire::{self, Message, Part};
-<<<<<<< HEAD
 use crate::chunk::Chunk;
-use crate::limits::{DONOR_BURST, PAGE_BYTES};
-||||||| c2d3a44c
-use crate::limits::{DONOR_BURST, PAGE_BYTES};
-=======
 use crate::limits::{DONOR_BURST, PAGE_BYTES, UNSENT_BYTES_MAX};
->>>>>>> refused
 use crate::{Files, Runtime};
 
 /// `queues` holds one queue for each peer.
@@ -29,32 +23,6 @@ pub(super) async fn run<E: Runtime, S: Sender>(
     bytes_per_s: NonZeroU64,
 ) {
     let clock = files.context();
-<<<<<<< HEAD
-    // It takes one ask from each queue that has any, round and round.
-    let mut asks = stream::select_all(queues);
-    let mut paid_until = clock.current();
-    while let Some((peer, part)) = asks.next().await {
-        paid_until = paid_until.max(clock.current() - DONOR_BURST);
-        let (len, answer) = match read(&files, part).await {
-            Some(Chunk::Sound(bytes)) => (bytes.len(), Message::Give(part, bytes.into())),
-            Some(Chunk::Rotten(bytes)) => (bytes.len(), Message::Rotten(part, bytes.into())),
-            None => (0, Message::Lack(part)),
-        };
-        // Short answers take work too.
-        let charge = len.max(PAGE_BYTES);
-        wire::send(clock, &mut sender, &peer, &answer).await;
-||||||| c2d3a44c
-    // It takes one ask from each queue that has any, round and round.
-    let mut asks = stream::select_all(queues);
-    let mut paid_until = clock.current();
-    while let Some((peer, part)) = asks.next().await {
-        paid_until = paid_until.max(clock.current() - DONOR_BURST);
-        let bytes = read(&files, part).await;
-        // Short answers take work too.
-        let charge = bytes.as_ref().map_or(0, Vec::len).max(PAGE_BYTES);
-        let answer = bytes.map_or(Message::Lack(part), |bytes| Message::Give(part, bytes));
-        wire::send(clock, &mut sender, &peer, &answer).await;
-=======
     // Peers get it in the order in which they have come.
     let turn = Mutex::new(clock.current());
     let (files, sender, turn) = (&files, &sender, &turn);
@@ -64,14 +32,16 @@ pub(super) async fn run<E: Runtime, S: Sender>(
             let mut paid_until = turn.lock().await;
             clock.sleep_until(*paid_until).await;
             *paid_until = (clock.current() - DONOR_BURST).max(*paid_until);
-            let bytes = read(files, part).await;
+            let (len, answer) = match read(files, part).await {
+                Some(Chunk::Sound(bytes)) => (bytes.len(), Message::Give(part, bytes.into())),
+                Some(Chunk::Rotten(bytes)) => (bytes.len(), Message::Rotten(part, bytes.into())),
+                None => (0, Message::Lack(part)),
+            };
             // Short answers take work too.
-            let charge = bytes.as_ref().map_or(0, Vec::len).max(PAGE_BYTES);
+            let charge = len.max(PAGE_BYTES);
             *paid_until += Duration::from_secs_f64(charge as f64 / bytes_per_s.get() as f64);
             drop(paid_until);
->>>>>>> refused
 
-            let answer = bytes.map_or(Message::Lack(part), |bytes| Message::Give(part, bytes));
             wire::send(clock, &mut sender, &peer, window.admit(answer.encode().into()).await).await;
         }
     };

@@ -36,13 +36,7 @@ use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
     leap::Leaping,
-<<<<<<< HEAD
-    lookout::Lookout,
-||||||| c2d3a44c
-    lookout::{FALSE_FINALIZATION, Lookout},
-=======
-    observer::{CertificateObserver, FALSE_FINALIZATION},
->>>>>>> refused
+    observer::CertificateObserver,
     slowed::Slowed,
 };
 use crate::{

@@ -24,20 +24,8 @@ use crate::{
     simplex::votes::Finalization,
 };
 
-<<<<<<< HEAD:crates/ordering/src/simplex/engine/lookout.rs
-/// The certificate channel, with a lookout on it.
-pub(crate) struct Lookout {
-||||||| c2d3a44c:crates/ordering/src/simplex/engine/lookout.rs
-pub(crate) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
-
-/// The certificate channel, with a lookout on it.
-pub(crate) struct Lookout {
-=======
-pub(crate) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
-
 /// The certificate channel, with an observer on it.
 pub(crate) struct CertificateObserver {
->>>>>>> refused:crates/ordering/src/simplex/engine/observer.rs
     pub receiver: Inbox,
     pub scheme: Scheme,
     pub suspects: Suspects,

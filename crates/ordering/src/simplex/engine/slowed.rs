@@ -90,19 +90,7 @@ impl<E: Runtime> Storage for FailStopDisk<E> {
             self.watermark.forget(view).await;
             self.fail_stop.pass(self.stock.prune(view).await).await?;
         }
-<<<<<<< HEAD
-        self.fuse.pass(self.inner.remove(partition, name).await).await
-||||||| c2d3a44c
-        match self.inner.remove(partition, name).await {
-            missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,
-            removed => self.fuse.pass(removed).await,
-        }
-=======
-        match self.inner.remove(partition, name).await {
-            missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,
-            removed => self.fail_stop.pass(removed).await,
-        }
->>>>>>> refused
+        self.fail_stop.pass(self.inner.remove(partition, name).await).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
