@@ -145,8 +145,6 @@ pub struct Status {
     /// Our lane is as far ahead of a quorum as the links carry in a fraction of a second. The caller
     /// should turn work away. This changes many times a second under overload.
     pub is_congested: bool,
-    /// How long its batches have lately queued for the links. It fades within seconds.
-    pub backlog: std::time::Duration,
     /// Nothing has waited to be ordered for a while, here or at any peer, so there are no views.
     pub is_quiet: bool,
     /// The blocks that have not been pruned.

@@ -105,7 +105,7 @@ pub(crate) const BACKLOG_TARGET: Duration = Duration::from_millis(120);
 pub(crate) const LINK_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Seven lanes reach this at about 15,000 requests a second. Beyond it, busy processors and lost
 /// packets delay acknowledgements many times a second, on links that have room.
-pub const FAST_LANE_BYTES_PER_S: f64 = 4e6;
+pub(crate) const FAST_LANE_BYTES_PER_S: f64 = 4e6;
 /// What a lane may have under way on any link, so that its rate can still be measured.
 pub(crate) const LANE_FLIGHT_BYTES_MIN: u64 = 24 << 10;
 /// What a batch may take to be ordered, beyond its hops and fsyncs, while some peer's link is full.

@@ -43,7 +43,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             return Ok(own.checkpoint);
         }
         // The peers that can mend it may have moved.
-        if let Some(newest) = self.shelf.lock().await.kept.back() {
+        if let Some(newest) = self.checkpoints.lock().await.kept.back() {
             self.guardian.monitor.ballots.show(newest.checkpoint.books.amendments());
         }
         let mut offer_patience = OFFER_PATIENCE;

@@ -108,10 +108,6 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.flow.tick(self.own.unordered_bytes(), self.peers.view_cost(), now);
     }
 
-    pub fn own_backlog(&self) -> Duration {
-        self.flow.recent_backlog()
-    }
-
     /// How long pushes queue: ours, or those of some honest guardian if that is longer.
     pub fn backlog(&self) -> Duration {
         self.flow.recent_backlog().max(self.peers.backlog())
