@@ -73,18 +73,18 @@ pub(crate) fn addresses(
 fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>, mut oracle: peers::Oracle) {
     let (federation, overrides) = (setup.federation.clone(), setup.peers.clone());
     let ledger = setup.monitor.ballots.ledger.clone();
-    let mut followed = ledger.get();
+    let mut known = addresses(&federation, overrides.as_deref());
     context.child("moves").spawn(|_| async move {
-        let mut known = addresses(&federation, overrides.as_deref());
         loop {
-            followed = ledger.until(|it| !std::sync::Arc::ptr_eq(it, &followed)).await;
-            federation.follow(&followed.chain.0);
+            let changed = ledger.changed();
+            federation.follow(&ledger.get().chain.0);
             let before = std::mem::replace(&mut known, addresses(&federation, overrides.as_deref()));
             for (identity, address) in known.iter().filter(|it| !before.contains(it)) {
                 if let Err(error) = peers::readdress(&mut oracle, identity, address) {
                     tracing::warn!(%error, "a guardian has moved to an address that cannot be dialled");
                 }
             }
+            changed.await;
         }
     });
 }

@@ -134,6 +134,10 @@ pub async fn run_on<E: Runtime>(
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
     let Setup { federation, keys, reserve, monitor, .. } = setup;
+    // The process takes amendments from anyone, to find guardians that have moved. A signed restart may
+    // have lost those, and which batches are valid depends on the keysets. So this copy follows only the ledger.
+    let federation = Arc::new(Federation::clone(&federation));
+    federation.rely_on(&Chain::default());
     let me = federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
     let roster = roster(&federation)?;
     // Before anything that may take long, since the network is up.

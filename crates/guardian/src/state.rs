@@ -1,9 +1,9 @@
 //! The ledger's two halves, which always stand at the same position.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::future::BoxFuture;
-use harbormint_ledger::{Books, Credit, Credited, ReadSet};
+use harbormint_ledger::{Amendments, Books, Credit, Credited, ReadSet};
 use harbormint_protocol::{LedgerKey, Position, RequestId};
 use harbormint_store::{Error, Store};
 
@@ -65,13 +65,20 @@ impl<E: Runtime> Guardian<E> {
         Ok((ReadSet::new(keys, values.await?), read))
     }
 
+    /// Tells the other tasks of the ledger's amendments, once their keysets can be used.
+    pub fn show_amendments(&self, amendments: &Arc<Amendments>) {
+        let shown = &self.monitor.ballots.ledger;
+        if !shown.are(amendments) {
+            if let Some(keys) = self.keyring.follow(amendments) {
+                self.workers.set_keys(keys);
+            }
+            shown.set(amendments);
+        }
+    }
+
     /// Tells the other tasks and operators what the books now say. A closed keyset is logged once in each run.
     pub fn show_books(&self, books: &Books) {
-        if !self.monitor.ballots.ledger.are(books.amendments())
-            && let Some(keys) = self.keyring.follow(books.amendments())
-        {
-            self.workers.set_keys(keys);
-        }
+        self.show_amendments(books.amendments());
         let closed = books.supply().closed();
         for keyset in closed {
             if self.monitor.read(|status| !status.closed.contains(keyset)) {

@@ -268,7 +268,6 @@ impl Monitor {
     }
 
     pub(crate) fn show_books(&self, books: &Books) {
-        self.ballots.ledger.set(books.amendments());
         self.update(|status| {
             status.mark = books.mark();
             status.deposited = books.deposited();

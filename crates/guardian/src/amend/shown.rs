@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Amendments;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, futures::Notified};
 
 /// Not a `watch`, which wakes its receivers in random order: a simulated run could not be replayed.
 #[derive(Default)]
@@ -22,17 +22,24 @@ impl Shown {
         Arc::ptr_eq(&self.amendments.lock(), amendments)
     }
 
-    /// Wakes nobody unless they have changed.
     pub fn set(&self, amendments: &Arc<Amendments>) {
-        let before = std::mem::replace(&mut *self.amendments.lock(), amendments.clone());
-        if !Arc::ptr_eq(&before, amendments) {
-            self.changed.notify_waiters();
-        }
+        *self.amendments.lock() = amendments.clone();
+        self.wake();
+    }
+
+    /// Has those who wait look again, as after the process has learnt of amendments from elsewhere.
+    pub fn wake(&self) {
+        self.changed.notify_waiters();
+    }
+
+    /// Ready once they are set, or [`Self::wake`] is called, at any time after this call.
+    pub fn changed(&self) -> Notified<'_> {
+        self.changed.notified()
     }
 
     pub async fn until(&self, holds: impl Fn(&Arc<Amendments>) -> bool) -> Arc<Amendments> {
         loop {
-            let (changed, amendments) = (self.changed.notified(), self.get());
+            let (changed, amendments) = (self.changed(), self.get());
             if holds(&amendments) {
                 return amendments;
             }

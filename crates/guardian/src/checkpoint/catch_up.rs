@@ -44,7 +44,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         }
         // The peers that can mend it may have moved.
         if let Some(newest) = self.checkpoints.lock().await.kept.back() {
-            self.guardian.monitor.ballots.show(newest.checkpoint.books.amendments());
+            self.guardian.show_amendments(newest.checkpoint.books.amendments());
         }
         let mut offer_patience = OFFER_PATIENCE;
         // Every later checkpoint needs these too, so none is a reason to give up our own for them.

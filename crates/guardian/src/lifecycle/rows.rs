@@ -101,7 +101,7 @@ async fn write<E: Runtime>(
         let row = row.with_anchor(&keys.identity);
         let mut call = pin!(async {
             // The reserve takes a row to mean that it has missed no wind-down.
-            let amendments = monitor.ballots.ledger.borrow().clone();
+            let amendments = monitor.ballots.ledger.get();
             if amendments.chain.0.len() > links_shown {
                 show_links(guardian, reserve, &amendments.chain).await?;
                 links_shown = amendments.chain.0.len();
