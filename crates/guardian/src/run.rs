@@ -16,7 +16,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing, roster};
-use harbormint_protocol::{Federation, GuardianKeys};
+use harbormint_protocol::{Chain, Federation, GuardianKeys};
 use harbormint_reserve::{Board, Reserve, RowKeeper};
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{

@@ -27,12 +27,12 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
     let shown = monitor.clone();
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
-        shown.ballots.ledger.borrow().chain.link(number).map(encode).ok_or(missing)
+        shown.ballots.ledger.get().chain.link(number).map(encode).ok_or(missing)
     };
     let shown = monitor.clone();
     let list = async move || {
         caught_up(&shown).map(|()| {
-            let ledger = shown.ballots.ledger.borrow().clone();
+            let ledger = shown.ballots.ledger.get();
             let handed_in = shown.ballots.handed_in.borrow();
             let carried = ledger.carried.as_ref().map(|it| it.amendment.id().to_string());
             let ballots = [&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values()));
@@ -67,14 +67,14 @@ pub(super) fn keep_up<R>(
     context.spawn(async move |clock| {
         loop {
             clock.sleep(ASKING_GAP).await;
-            // Whoever dials watches the ledger's amendments, and so is woken.
             let ledger = &monitor.ballots.ledger;
-            if caught_up(&monitor).is_ok() {
-                ledger.send_if_modified(|it| federation.rely_on(&it.chain));
-            } else {
+            if caught_up(&monitor).is_err() {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
-                ledger.send_modify(|_| ());
+            } else if !federation.rely_on(&ledger.get().chain) {
+                continue;
             }
+            // Whoever dials waits for the ledger's amendments.
+            ledger.wake();
         }
     });
 }
