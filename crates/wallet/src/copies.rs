@@ -25,7 +25,7 @@ impl Wallet {
     ///
     /// That one has then used the tag that this wallet would use next. The question names no note.
     pub async fn look_for_copy(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         self.look_up_next_tag(&network.for_questions()).await
@@ -33,12 +33,12 @@ impl Wallet {
 
     /// [`Self::look_for_copy`], by any route that a payment may take.
     pub(crate) async fn look_up_next_tag(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         let next = self.store.count(|counters| Counters::take_own(&mut { *counters }))?;
         let is_ours = self.in_flight_under(next)? > 0;
-        if is_ours || self.is_copy()? || self.store.notes(State::Held)?.is_empty() {
+        if is_ours || self.is_copy()? || self.store.tally(State::Held)?.count() == 0 {
             return Ok(());
         }
         match network.has_record(Tag::of(&self.keys.tag(next))).await? {
@@ -50,12 +50,12 @@ impl Wallet {
     /// Notes that a request in flight has found the tag of its `counter` taken.
     pub(crate) fn meet_used_tag(&self, counter: u64) -> Result<(), Error> {
         // A wallet's own requests may share a counter too.
-        if self.store.count(|counters| counters.is_unrecorded(counter))?
+        if self.store.count_with(counter, |counters, counter| counters.is_unrecorded(counter))?
             && self.in_flight_under(counter)? == 1
         {
             self.store.set_met_other_device(true)?;
         }
-        Ok(self.store.count(|counters| counters.mark_recorded(counter))?)
+        Ok(self.store.count_with(counter, Counters::mark_recorded)?)
     }
 
     fn in_flight_under(&self, counter: u64) -> Result<usize, Error> {
@@ -78,7 +78,7 @@ impl Wallet {
     fn become_copy(&self) -> Result<(), Error> {
         self.store.transact(|| {
             self.store.mark_copy(true)?;
-            self.store.count(Counters::leave_series)?;
+            self.store.leave_series()?;
             self.draw_address()
         })
     }

@@ -43,11 +43,6 @@ impl Counters {
         Self { next: first, recorded: first }
     }
 
-    /// Moves to the start of another series.
-    pub fn leave_series(&mut self) {
-        *self = Self::draw(&[series_of(self.next)].into());
-    }
-
     /// The counter for a request whose inputs are the member's alone. No contested request gets it.
     pub fn take_own(&mut self) -> u64 {
         self.pass(own_from(self.next.min(self.last(OWN_COUNTER_GAP_MAX))))

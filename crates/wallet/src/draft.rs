@@ -74,17 +74,7 @@ impl Wallet {
         mut inputs: Inputs,
         mut wanted: Wanted,
     ) -> Result<(), Error> {
-<<<<<<< HEAD
-        // A backup from before would not know what becomes of these inputs.
-        self.outdate_backups()?;
-        let tag_key = self.keys.tag(counter);
-        let tag = Tag::of(&tag_key);
-||||||| c2d3a44c
-        let tag_key = self.keys.tag(counter);
-        let tag = Tag::of(&tag_key);
-=======
         let tag = Tag::of(&self.keys.tag(counter));
->>>>>>> refused
         // Any other order could show which outputs are the payment and which the change, or which
         // inputs are padding.
         wanted.notes.sort_unstable();
@@ -106,6 +96,8 @@ impl Wallet {
         inputs: Inputs,
         wanted: Wanted,
     ) -> Result<(), Error> {
+        // A backup from before would not know what becomes of these inputs.
+        self.outdate_backups()?;
         let tag_key = self.keys.tag(counter);
         let (tag, digest) = (Tag::of(&tag_key), inputs.digest());
         let keyset = wanted.keyset.unwrap_or_else(|| self.federation.active_keyset().id());

@@ -61,8 +61,6 @@ pub enum Error {
     MayBePaidElsewhere,
     #[error("nothing was paid: {0}")]
     ShopRefused(ShopRefusal),
-    #[error("the token is taken, but it does not pay the request: {0} is missing")]
-    Underpaid(Amount),
     #[error("operation {0} has no proof that it paid a request")]
     NoProof(u64),
     #[error("this does not prove that its request was paid")]
@@ -73,7 +71,7 @@ pub enum Error {
     BadLabel,
     #[error("the list cannot be used: {0}")]
     BadList(String),
-    #[error("{missing} of the {asked} is missing")]
+    #[error("the token is taken, but it does not pay the request: {missing} is missing")]
     Underpaid { missing: Amount, asked: Amount },
     #[error("the wallet can spend only {0}")]
     InsufficientFunds(Amount),
@@ -167,12 +165,11 @@ impl Error {
             Self::BelowFee(_) => 710,
             Self::BadAmount | Self::UnclearAmount(_) | Self::Terms(BadTerms::Amount) => 711,
             Self::Terms(_) | Self::BadLabel => 733,
-            Self::KeyReused(_) => 736,
+            Self::KeyReused(_) => 738,
             Self::BadList(_) => 737,
             Self::Expired => 730,
             Self::PaidBefore(_) => 731,
             Self::ShopRefused(_) => 732,
-            Self::Underpaid(_) => 735,
             Self::NoProof(_) | Self::FalseProof => 734,
             Self::Underpaid { .. } => 735,
             Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,

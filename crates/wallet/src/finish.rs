@@ -7,46 +7,27 @@
 use std::mem;
 
 use harbormint_client::{Answer, Issued, Mint};
-<<<<<<< HEAD
-use harbormint_protocol::{Amount, Conflict, Inputs, Note, Request};
-use harbormint_reserve::{Accounts, Refusal, Reserve};
-||||||| c2d3a44c
-use harbormint_protocol::{Amount, Conflict, Inputs, Note, Request};
-use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
-use tokio::time::sleep;
-=======
 use harbormint_protocol::{
     Amount, Conflict, Inputs, KeysetId, Note, OutputSecret, Record, Request,
 };
-use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
+use harbormint_reserve::{Accounts, Refusal, Reserve};
 use rayon::prelude::*;
-use tokio::time::sleep;
->>>>>>> refused
 
 use crate::{
     Cause, DepositStep, Error, Kind, Network, Operation, Progress, RedeemStep, RestoreStep, Status,
     Wallet, Written,
     change::{portions, surplus},
-<<<<<<< HEAD
     claims::renewing,
-||||||| c2d3a44c
-=======
     counters::Counters,
->>>>>>> refused
     draft::Wanted,
-<<<<<<< HEAD
-    limits::QUESTIONS_AT_ONCE_MAX,
-||||||| c2d3a44c
-    limits::{QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
-=======
     keysets::successor,
-    limits::{QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
->>>>>>> refused
+    limits::QUESTIONS_AT_ONCE_MAX,
     locked,
     network::at_once,
     operation::InFlight,
     plan::padding,
     store::State,
+    tally::Tally,
 };
 
 impl Wallet {
@@ -135,15 +116,20 @@ impl Wallet {
                 for receipt in &operation.receipts {
                     network.deliver(receipt).await?;
                 }
-                self.commit(operation, |op| {
-                    op.status = Status::Done;
-                    let mut ids = op.receipts.iter().map(|receipt| receipt.fact.id);
-                    Ok(ids.try_for_each(|id| self.store.forget_unpaid_request(id))?)
-                })
+                self.end_paid_out(operation)
             }
             Kind::Change | Kind::Overtaken | Kind::Gone => self.end(operation, Status::Done),
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
         }
+    }
+
+    /// Ends a redemption that the reserve has paid.
+    pub(crate) fn end_paid_out(&self, redemption: &mut Operation) -> Result<(), Error> {
+        self.commit(redemption, |op| {
+            op.status = Status::Done;
+            let mut ids = op.receipts.iter().map(|receipt| receipt.fact.id);
+            Ok(ids.try_for_each(|id| self.store.forget_unpaid_request(id))?)
+        })
     }
 
     /// [`Self::draft_or_end`], after the questions that must come first.
@@ -169,19 +155,10 @@ impl Wallet {
         }
         if kind == Kind::Accept && is_first {
             network.ping().await?;
-<<<<<<< HEAD
             let padding = self.padding_for(&notes)?;
-            let mut kept = self.store.notes(State::Held)?;
-            kept.retain(|note| !padding.contains(note));
+            let kept = self.store.tally(State::Held)?.beyond(&Tally::of(&padding));
             let padded = Inputs::Notes([&notes[..], &padding].concat());
             if !padding.is_empty() && self.notes_within_quote(operation, &padded, &kept)?.1 {
-||||||| c2d3a44c
-            let padding = padding(&notes, &self.store.notes(State::Held)?, self.fee())?;
-            if !padding.is_empty() {
-=======
-            let padding = padding(&notes, &self.store.newest_held()?, self.fee())?;
-            if !padding.is_empty() {
->>>>>>> refused
                 return self.commit(operation, |op| self.pad(op, notes, padding));
             }
         }
@@ -220,6 +197,8 @@ impl Wallet {
     ) -> Result<(), Error> {
         let sent = mem::take(&mut operation.in_flight);
         self.commit(operation, |op| {
+            // Another operation may have met a loss while this one waited for its answers.
+            op.is_shared |= self.store.operation(op.number)?.is_some_and(|it| it.is_shared);
             sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
                 Outcome::Issued(issued) => self.keep(op, sent, issued),
                 Outcome::TagUsed => self.redraft(op, sent),
@@ -292,13 +271,7 @@ impl Wallet {
     /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
-<<<<<<< HEAD
         self.meet_used_tag(counter)?;
-||||||| c2d3a44c
-        self.store.count(|counters| counters.mark_recorded(counter))?;
-=======
-        self.store.count_with(counter, Counters::mark_recorded)?;
->>>>>>> refused
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
@@ -374,7 +347,7 @@ impl Wallet {
 
     /// What to hand in beside `locked` notes. A copy's notes may be in a token that a payee holds.
     pub(crate) fn padding_for(&self, locked: &[Note]) -> Result<Vec<Note>, Error> {
-        let held = if self.is_copy()? { Vec::new() } else { self.store.notes(State::Held)? };
+        let held = if self.is_copy()? { Vec::new() } else { self.store.newest_held()? };
         Ok(padding(locked, &held, self.fee())?)
     }
 
@@ -389,22 +362,12 @@ impl Wallet {
     /// Drafts a request that turns all of `inputs` into notes.
     ///
     /// If they are too little to buy one, they are paid out. That is free, and the fee would take them all.
-<<<<<<< HEAD
-    fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
-        let budget = surplus(&inputs, Amount::ZERO, self.fee())?;
-        let (notes, _) =
-            self.notes_within_quote(operation, &inputs, &self.store.notes(State::Held)?)?;
-||||||| c2d3a44c
-    fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
-        let budget = surplus(&inputs, Amount::ZERO, self.fee())?;
-        let notes = restock(budget, &self.store.notes(State::Held)?, self.fee());
-=======
     pub(crate) fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
         let Ok(budget) = surplus(&inputs, Amount::ZERO, self.fee()) else {
             return self.cash_cheaply(operation, inputs);
         };
-        let notes = restock(budget, &self.store.tally(State::Held)?, self.fee());
->>>>>>> refused
+        let (notes, _) =
+            self.notes_within_quote(operation, &inputs, &self.store.tally(State::Held)?)?;
         let wanted = if notes.is_empty() { Wanted::cash(budget) } else { Wanted::notes(notes) };
         self.draft(operation, inputs, wanted)
     }

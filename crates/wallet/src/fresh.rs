@@ -8,6 +8,7 @@ use crate::{
     Error, Failure, Network, Operation, Wallet, Written,
     change::select,
     gather::Fit,
+    keyed::Purpose,
     plan::{makes_short_token, play, renew, sweep},
     store::State,
     wallet::worth,
@@ -23,7 +24,7 @@ impl Wallet {
         amount: Amount,
     ) -> Result<Written<(Operation, Token)>, Error> {
         let notes = self.fresh_notes(network, amount, None).await?;
-        self.put_in_token(&notes, None)
+        self.put_in_token(&notes, Purpose::None)
     }
 
     /// What [`Self::send_fresh`] would pay the mint, or a payment of this shop's `request`.
@@ -39,7 +40,7 @@ impl Wallet {
     }
 
     pub(crate) async fn fresh_notes(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
         request: Option<&PaymentRequest>,

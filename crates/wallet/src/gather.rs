@@ -2,13 +2,7 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-<<<<<<< HEAD
-    Amount, Inputs, Note, NoteFee, PaymentRequest,
-||||||| c2d3a44c
-    Amount, Inputs, Note, NoteFee,
-=======
-    Amount, Denomination, Inputs, Note, NoteFee,
->>>>>>> refused
+    Amount, Denomination, Inputs, Note, NoteFee, PaymentRequest,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve};
@@ -18,15 +12,8 @@ use crate::{
     breakdown::merges,
     change::{price, select},
     draft::Wanted,
-<<<<<<< HEAD
-    limits::DELIVERED_NOTES_MAX,
+    limits::{DELIVERED_NOTES_MAX, PILE_NOTES_MIN, STOCK_NOTES},
     plan::{Plan, merge, play, renew, shorten, split, tidy},
-||||||| c2d3a44c
-    plan::{Plan, merge, shorten, split, tidy},
-=======
-    limits::{PILE_NOTES_MIN, STOCK_NOTES},
-    plan::{Plan, merge, shorten, split, tidy},
->>>>>>> refused
     store::State,
     tally::Tally,
     wallet::worth,
@@ -71,14 +58,6 @@ impl Wallet {
     /// It pays nobody, so it may be repeated after any error.
     pub async fn make_change(
         &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        amount: Amount,
-    ) -> Result<(), Error> {
-        self.gather_token(network, amount).await
-    }
-
-    pub(crate) async fn gather_token(
-        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
     ) -> Result<(), Error> {

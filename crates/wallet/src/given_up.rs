@@ -22,7 +22,7 @@ pub(crate) struct GivenUp {
 impl Wallet {
     /// Those that have a request which is not in the `past`, and which the reserve says it has not paid.
     pub(crate) async fn find_given_up(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         past: &[Past],
     ) -> Result<Vec<GivenUp>, Error> {

@@ -40,7 +40,7 @@ impl Wallet {
         let tags: Vec<_> = drawn.iter().map(|it| Tag::of(&self.keys.tag(it.next))).collect();
         for (counters, record) in drawn.into_iter().zip(network.find(&tags, None).await?) {
             if record.is_none() {
-                self.store.save_side_series(counters)?;
+                self.store.transact(|| Ok(self.store.save_side_series(counters)?))?;
             }
         }
         let side = self.store.side_series()?.into_iter().take(wanted).map(Series::Side);

@@ -2,16 +2,8 @@
 
 use std::time::Duration;
 
-<<<<<<< HEAD
 use harbormint_protocol::{Federation, Invite, UncheckedFederation};
-use harbormint_transport::{proxy::Proxy, read_body};
-||||||| c2d3a44c
-use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
-use harbormint_transport::{proxy::Proxy, read_body};
-=======
-use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
 use harbormint_transport::{address::check_gateway_via, proxy::Proxy, read_body};
->>>>>>> refused
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
@@ -24,7 +16,6 @@ pub async fn fetch_federation(
     fetch_federation_at(invite.urls().collect(), invite, proxy, timeout).await
 }
 
-<<<<<<< HEAD
 /// [`fetch_federation`], which asks only at `urls`.
 pub async fn fetch_federation_at(
     urls: Vec<&str>,
@@ -35,10 +26,6 @@ pub async fn fetch_federation_at(
     Routes::new(Party::Mint, urls).ask(timeout, |url| fetch(url, proxy, invite)).await
 }
 
-async fn fetch(url: &str, proxy: &Proxy, invite: &Invite) -> Result<Federation, Miss> {
-||||||| c2d3a44c
-async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {
-=======
 /// [`fetch_federation`] from `gateways` alone. Only with none does it show the guardians the member's address.
 pub async fn fetch_federation_via(
     invite: &Invite,
@@ -47,13 +34,14 @@ pub async fn fetch_federation_via(
     timeout: Duration,
 ) -> Result<Federation, Error> {
     gateways.iter().try_for_each(|url| check_gateway_via(url, proxy))?;
-    let mut invite = Invite { gateways: gateways.into(), ..invite.clone() };
-    invite.guardians.retain(|_| gateways.is_empty());
-    fetch_federation(&invite, proxy, timeout).await
+    let urls = match gateways {
+        [] => invite.guardians.iter(),
+        _ => gateways.iter(),
+    };
+    fetch_federation_at(urls.map(String::as_str).collect(), invite, proxy, timeout).await
 }
 
-async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {
->>>>>>> refused
+async fn fetch(url: &str, proxy: &Proxy, invite: &Invite) -> Result<Federation, Miss> {
     let http = proxy.client_for(url).build()?;
     let url = format!("{}/federation", url.trim_end_matches('/'));
     let mut response = http.get(url).send().await?.error_for_status()?;

@@ -72,8 +72,8 @@ impl Wallet {
             Recipient::Payee(payee) => self.lock_for(network, amount, payee, purpose).await,
             Recipient::Reserve(to) => self.redeem_for(network, amount, to, purpose).await,
             Recipient::Bearer => {
-                self.gather_token(network, amount).await?;
-                let sent = self.send_for(amount, purpose)?.saved();
+                let notes = self.fresh_notes(network, amount, None).await?;
+                let sent = self.put_in_token(&notes, purpose)?.saved();
                 Ok(sent.map_or_else(|doubt| *doubt, |(payment, _)| Progress::Done(payment)))
             }
         }

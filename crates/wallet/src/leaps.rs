@@ -9,8 +9,7 @@ use harbormint_protocol::{Position, Receipt};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Destination, Error, Kind, Network, Operation, RedeemStep, Wallet, counters::Counters,
-    finish::foreign, store::State,
+    Destination, Error, Kind, Network, Operation, RedeemStep, Wallet, finish::foreign, store::State,
 };
 
 impl Wallet {
@@ -23,7 +22,7 @@ impl Wallet {
         self.store.transact(|| {
             self.outdate_backups()?;
             self.store.set_leaps(position.leaps())?;
-            self.store.count(Counters::leave_series)?;
+            self.store.leave_series()?;
             self.store.set_notices_read(0, self.store.notices_read()?.1)?;
             self.share_pending()?;
             // A copy must not take the money from its original unasked.
@@ -42,7 +41,7 @@ impl Wallet {
     ///
     /// The reserve pays no receipt that the ledger lacks, and its notes are unspent again.
     pub(crate) async fn ask_again_if_lost(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         redemption: &mut Operation,
         to: Destination,

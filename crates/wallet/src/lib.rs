@@ -24,23 +24,15 @@ mod error;
 mod finish;
 mod fresh;
 mod gather;
-<<<<<<< HEAD
-mod given_up;
-||||||| c2d3a44c
-=======
 mod genuine;
+mod given_up;
 mod groups;
 mod held;
->>>>>>> refused
 mod join;
-<<<<<<< HEAD
-mod leaps;
-||||||| c2d3a44c
-=======
 mod json;
 mod keyed;
 mod keysets;
->>>>>>> refused
+mod leaps;
 pub mod limits;
 #[cfg(test)]
 mod linking;
@@ -66,27 +58,17 @@ mod search;
 mod seed;
 mod sent;
 mod store;
-<<<<<<< HEAD
 mod takeover;
-||||||| c2d3a44c
-=======
 mod tally;
 mod together;
->>>>>>> refused
 mod wallet;
 
 pub use delivery::ShopRefusal;
 pub use error::{Error, Party};
-<<<<<<< HEAD
-pub use join::{fetch_federation, fetch_federation_at};
-||||||| c2d3a44c
-pub use join::fetch_federation;
-=======
 pub use genuine::GenuineToken;
-pub use join::{fetch_federation, fetch_federation_via};
+pub use join::{fetch_federation, fetch_federation_at, fetch_federation_via};
 pub use json::add_exact_numbers;
 pub use keyed::{Label, Payment, Recipient};
->>>>>>> refused
 pub use network::Network;
 pub use operation::{
     Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status, now_s,

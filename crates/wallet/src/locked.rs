@@ -11,36 +11,13 @@ use harbormint_protocol::{
     Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms, encode,
 };
 use harbormint_reserve::{Accounts, Reserve};
-<<<<<<< HEAD
 use harbormint_transport::proxy::Proxy;
-||||||| c2d3a44c
-=======
 use rayon::prelude::*;
->>>>>>> refused
 
 use crate::{
-<<<<<<< HEAD
-    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
-    change::price,
-    draft::Wanted,
-    finish::foreign,
-    gather::Fit,
-    limits::BACKUP_PAYEES_MAX,
-    store::State,
-    wallet::{check_amount, worth},
-||||||| c2d3a44c
-    Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
-    change::price,
-    draft::Wanted,
-    finish::foreign,
-    gather::Fit,
-    store::State,
-    wallet::{check_amount, worth},
-=======
-    Error, Kind, Network, Operation, Progress, Status, Wallet, Written, change::price,
+    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written, change::price,
     check::telltale, draft::Wanted, finish::foreign, gather::Fit, genuine::verify_notes,
-    keyed::Purpose, store::State, wallet::check_amount,
->>>>>>> refused
+    keyed::Purpose, limits::BACKUP_PAYEES_MAX, store::State, wallet::check_amount,
 };
 
 impl Wallet {
@@ -89,7 +66,7 @@ impl Wallet {
         }
         self.quote_lock(amount)?;
         let exact = self.gather(network, price(amount, self.fee())?, self.fit_for_lock()?).await?;
-        if let Some(request) = request {
+        if let Purpose::Request(request) = purpose {
             self.finish_takeover(network).await?;
             self.look_up_next_tag(network).await?;
             self.check_payable(request, &Proxy::default())?;
@@ -165,14 +142,8 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
     ) -> Result<Progress, Error> {
-<<<<<<< HEAD
-        let written = self.begin_accept(token, true, None)?;
-||||||| c2d3a44c
-        let written = self.accept_offline(token)?;
-=======
         network.learn_keysets(&token.plain_notes()).await;
-        let written = self.accept_offline(token)?;
->>>>>>> refused
+        let written = self.begin_accept(token, true, None)?;
         Ok(self.run(network, written).await)
     }
 
@@ -193,14 +164,8 @@ impl Wallet {
 
     /// The payees of the locked payments that are not seen claimed.
     ///
-<<<<<<< HEAD
     /// A restore needs them for the locks of releases that wrote no memo, which are the oldest.
-||||||| c2d3a44c
-    /// A restore needs them for the locks of releases that wrote no memo.
-=======
-    /// A restore needs them for the locks of releases that wrote no memo. Those had no keys either,
-    /// so a finished payment with a key is left out.
->>>>>>> refused
+    /// Those had no keys either, so a finished payment with a key is left out.
     pub fn open_payees(&self) -> Result<Vec<Payee>, Error> {
         let open = self.pending()?.into_iter().chain(self.store.unclaimed_locks_without_keys()?);
         let payee =

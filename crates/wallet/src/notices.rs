@@ -34,31 +34,17 @@ impl Wallet {
 
     /// [`Self::read_notices`], which leaves any reissue pending.
     pub(crate) async fn follow_notices(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let network = &network.for_questions();
         self.read_notices_again(network).await?;
         let (read, suspicion) = self.store.notices_read()?;
-<<<<<<< HEAD
         let in_flight = self.notices_in_flight()?;
         // A restore that is over cannot take notes that a new wallet is yet to get. Later it skips
         // none, since even an empty wallet must learn that another device pays its requests.
-        let may_skip = read == 0 && in_flight.is_empty() && self.notes_at_risk()?.is_empty();
-||||||| c2d3a44c
-        let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
-            .map(|sent| sent.request.terms.tag.notice_id())
-            .collect();
-        // A restore that is over cannot take notes that this wallet is yet to get.
-        let may_skip = in_flight.is_empty() && self.notes_at_risk()?.is_empty();
-=======
-        let in_flight: BTreeSet<NoticeId> = (self.pending()?.iter().flat_map(|op| &op.in_flight))
-            .map(|sent| sent.request.terms.tag.notice_id())
-            .collect();
-        // A restore that is over cannot take notes that this wallet is yet to get.
         let at_risk = [self.store.tally(State::Held)?, self.store.tally(State::Sent)?];
-        let may_skip = in_flight.is_empty() && at_risk == [Tally::EMPTY; 2];
->>>>>>> refused
+        let may_skip = read == 0 && in_flight.is_empty() && at_risk == [Tally::EMPTY; 2];
         let is_ours = |id, mac| self.keys.notice(id) == mac;
         let (mut ours, mut end, reached) = network.notices(read, may_skip, is_ours).await?;
         let is_past_loss = reached.leaps() > self.store.leaps()?;
@@ -112,7 +98,7 @@ impl Wallet {
     /// Fails if another device has filed a notice since the last reading. It names no note and drops
     /// none, so it may take any route that the lock after it takes.
     pub(crate) async fn refuse_unread_notice(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         let (read, suspicion) = self.store.notices_read()?;
@@ -143,7 +129,7 @@ impl Wallet {
 
     /// Settles [`Suspicion::ReadNotice`]. The notes that those restores took are written off already.
     async fn read_notices_again(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         let (read, Suspicion::ReadNotice) = self.store.notices_read()? else { return Ok(()) };

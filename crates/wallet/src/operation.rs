@@ -140,14 +140,10 @@ pub enum Cause {
     Reserve(Refusal),
     /// The mint did, since its first keyset is closed or retired. The notes are not spent.
     Closed(Conflict),
-<<<<<<< HEAD
     /// The mint has given up a redemption in a loss, and a restore has taken its amount back.
     GivenUp,
-||||||| c2d3a44c
-=======
     /// The same for a later keyset.
     ClosedLater(Conflict, KeysetId),
->>>>>>> refused
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -163,16 +159,10 @@ impl Operation {
         let Status::Failed(cause) = self.status else { return None };
         let failure = match cause {
             Cause::Reserve(refusal) => Failure::Reserve(refusal),
-<<<<<<< HEAD
-            Cause::Closed(why) => Failure::Closed(why),
             Cause::GivenUp => Failure::GivenUp,
-||||||| c2d3a44c
-            Cause::Closed(why) => Failure::Closed(why),
-=======
             Cause::Closed(Conflict::KeysetRetired)
             | Cause::ClosedLater(Conflict::KeysetRetired, _) => Failure::FeeChanged,
             Cause::Closed(why) | Cause::ClosedLater(why, _) => Failure::Closed(why),
->>>>>>> refused
             Cause::Spent => {
                 let kept = self.amount.try_sub(self.lost).ok().filter(|_| self.kind.is_incoming());
                 Failure::Spent { lost: self.lost, kept: kept.unwrap_or_default() }

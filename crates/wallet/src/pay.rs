@@ -10,12 +10,8 @@ use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 use crate::{
     Error, Network, Operation, Progress, Status, Wallet, Written,
     delivery::{self, ShopRefusal},
-<<<<<<< HEAD
     gather::Fit,
-||||||| c2d3a44c
-=======
     keyed::Purpose,
->>>>>>> refused
     operation::now_s,
 };
 
@@ -63,10 +59,9 @@ impl Wallet {
         proxy: &Proxy,
     ) -> Result<Written<(Operation, Token)>, Error> {
         self.check_payable(request, proxy)?;
-<<<<<<< HEAD
         self.check_outlasts_fees(request.terms().amount, 1)?;
         let notes = self.notes_for_token(request.terms().amount, Fit::of_token(Some(request)))?;
-        self.put_in_token(&notes, Some(request))
+        self.put_in_token(&notes, Purpose::Request(request))
     }
 
     /// [`Self::pay_by_token`], with notes as [`Self::send_fresh`] takes them.
@@ -78,33 +73,12 @@ impl Wallet {
     ) -> Result<Written<(Operation, Token)>, Error> {
         self.check_payable(request, proxy)?;
         let notes = self.fresh_notes(network, request.terms().amount, Some(request)).await?;
-        self.put_in_token(&notes, Some(request))
-||||||| c2d3a44c
-        self.send_for(request.terms().amount, Some(request))
-=======
-        self.send_for(request.terms().amount, Purpose::Request(request))
->>>>>>> refused
+        self.put_in_token(&notes, Purpose::Request(request))
     }
 
     /// The numbers of the payments whose shops have yet to answer, oldest first.
     pub fn undelivered(&self) -> Result<Vec<u64>, Error> {
-<<<<<<< HEAD
-        let mut numbers = Vec::new();
-        for Operation { number, .. } in self.store.operations(Status::Unclaimed)? {
-            numbers.extend(self.awaits_shop(number)?.then_some(number));
-        }
-        Ok(numbers)
-||||||| c2d3a44c
-        let mut numbers = Vec::new();
-        for number in self.store.unacknowledged(Status::Unclaimed)? {
-            let is_for_a_shop =
-                self.request_of(number)?.is_some_and(|it| it.terms().deliver_to.is_some());
-            numbers.extend(is_for_a_shop.then_some(number));
-        }
-        Ok(numbers)
-=======
         Ok(self.store.unacknowledged(Status::Unclaimed)?)
->>>>>>> refused
     }
 
     /// Such a payment stays unclaimed even if its token is spent, since only that gets the shop's answer.
@@ -160,31 +134,12 @@ impl Wallet {
         if terms.payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
-<<<<<<< HEAD
-        // A token of which any part was spent has paid, even if the rest came back.
-        let stands = |op: &Operation| match (op.kind, op.status) {
-            (Kind::Accept | Kind::Receive, _) | (_, Status::Failed(_)) => false,
-            (_, Status::Returned(_)) => op.lost > Amount::ZERO,
-            _ => true,
-        };
         // A restore finds no request, but it finds the locks to the address that is this one's alone.
         let known = [
             self.store.operations_for(request.digest())?,
             self.locks_to(&terms.payee, terms.amount)?,
         ];
-        if let Some(first) = known.into_iter().flatten().find(stands) {
-||||||| c2d3a44c
-        // A token of which any part was spent has paid, even if the rest came back.
-        let stands = |op: &Operation| match (op.kind, op.status) {
-            (Kind::Accept, _) | (_, Status::Failed(_)) => false,
-            (_, Status::Returned(_)) => op.lost > Amount::ZERO,
-            _ => true,
-        };
-        if let Some(first) = self.store.operations_for(request.digest())?.into_iter().find(stands) {
-=======
-        let answers = self.store.operations_for(request.digest())?;
-        if let Some(first) = answers.into_iter().find(Operation::stands) {
->>>>>>> refused
+        if let Some(first) = known.into_iter().flatten().find(Operation::stands) {
             return Err(Error::PaidBefore(first.into()));
         }
         if terms.expires.is_some_and(|at_s| at_s <= now_s()) {

@@ -106,8 +106,8 @@ impl Wallet {
                 unpaid.push((payment, self.cost_of(payment)?.denominations().collect()));
             }
         }
-        if !unpaid.is_empty() && self.is_copy()? {
-            return Err(Error::StaleCopy);
+        if !unpaid.is_empty() {
+            self.refuse_copy()?;
         }
         let total = unpaid.iter().map(|(payment, _)| payment.amount).try_sum()?;
         let wanted: Tally = unpaid.iter().flat_map(|(_, notes)| notes.denominations()).collect();

@@ -75,16 +75,8 @@ pub(crate) fn split(
     let budget = worth(&inputs)?;
     let mut outputs = stock(budget, fee);
     // Only a fee can leave a stock too small for this. Then the request must show what is missing.
-<<<<<<< HEAD
     if count_to_pay(&outputs, missing).is_none() {
-        outputs = restock(budget.try_sub(price)?, &left, fee);
-||||||| c2d3a44c
-    if !can_pay(&outputs, missing) {
-        outputs = restock(budget.try_sub(price)?, &left, fee);
-=======
-    if !can_pay(&outputs, missing) {
         outputs = restock(budget.try_sub(price)?, &Tally::of(&left), fee);
->>>>>>> refused
         outputs.extend(missing.denominations());
     }
     Ok(Some(Plan { inputs, outputs }))
@@ -132,11 +124,11 @@ pub(crate) fn renew(
     Ok(stocked.or(exact))
 }
 
-/// The [`reach`] that is left once `plan` is carried out, and its new notes have paid `amount`.
+/// The [reach](Tally::reach) that is left once `plan` is carried out, and its new notes have paid `amount`.
 fn reach_after(held: &[Note], plan: &Plan, amount: Amount) -> Result<Amount, Overflow> {
     let mut held = held.to_vec();
     play(&mut held, plan);
-    reach(select(held, amount).left)
+    Tally::of(&select(held, amount).left).reach()
 }
 
 /// Does to `held` what `plan` would, as far as denominations go.
@@ -189,13 +181,7 @@ pub(crate) fn tidy(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
 /// Merges a pile of spare notes at a mint with no fee, if there is one.
 pub(crate) fn sweep(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
     let inputs = spare(&mut notes, 2 * SPARE_NOTES_MAX);
-<<<<<<< HEAD
-    let outputs = restock(worth(&inputs)?, &notes, NoteFee::default());
-||||||| c2d3a44c
-    let outputs = restock(worth(&inputs)?, &notes, free);
-=======
-    let outputs = restock(worth(&inputs)?, &Tally::of(&notes), free);
->>>>>>> refused
+    let outputs = restock(worth(&inputs)?, &Tally::of(&notes), NoteFee::default());
     Ok(Some(Plan { inputs, outputs }).filter(|plan| plan.inputs.len() >= SPARE_NOTES_MAX))
 }
 

@@ -1,27 +1,30 @@
 //! What money that comes in will cost, and keeping to that.
 //!
-//! A fee follows from the notes at hand, which may be others by the time that the mint answers.
+//! A fee follows from the notes at hand, which may be others by the time that the mint answers. So a
+//! quote is a ceiling. If the mint has raised its fee since, no request may keep to it. The money is then
+//! reissued all the same, as the fewest notes and with no padding, since a payer could still take it back.
 
-use harbormint_protocol::{Amount, Denomination, Inputs, Note};
+use harbormint_protocol::{Amount, Denomination, Inputs};
 
 use crate::{
     AnyToken, Error, Operation, Wallet,
     change::{fewest, portions, surplus},
     plan::restock,
     store::State,
+    tally::Tally,
     wallet::{check_amount, worth},
 };
 
 impl Wallet {
     /// The most that the mint would take for reissuing `token`, if none of it is spent.
     pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
-        let (mut notes, mut held) = (token.plain_notes(), self.store.notes(State::Held)?);
+        let (mut notes, mut held) = (token.plain_notes(), self.store.tally(State::Held)?);
         notes.sort_unstable_by_key(|note| note.serial);
         let mut unpadded = Amount::ZERO;
         if matches!(token, AnyToken::Locked(_)) {
             unpadded = fee_for(worth(&notes)?, &fewest(worth(&notes)?, self.fee()))?;
             let padding = self.padding_for(&notes)?;
-            held.retain(|note| !padding.contains(note));
+            held = held.beyond(&Tally::of(&padding));
             notes.extend(padding);
         }
         let fees = portions(&notes).try_fold(Amount::ZERO, |fees, portion| {
@@ -38,7 +41,7 @@ impl Wallet {
         }
         // One for the deposit, and one for its first note.
         self.check_outlasts_fees(amount, 2)?;
-        let (fee, held) = (self.fee().0, self.store.notes(State::Held)?);
+        let (fee, held) = (self.fee().0, self.store.tally(State::Held)?);
         Ok(fee.try_add(self.fee_to_restock(amount.try_sub(fee)?, &held)?)?)
     }
 
@@ -47,7 +50,7 @@ impl Wallet {
         &self,
         operation: &Operation,
         inputs: &Inputs,
-        held: &[Note],
+        held: &Tally,
     ) -> Result<(Vec<Denomination>, bool), Error> {
         let (budget, quote) =
             (surplus(inputs, Amount::ZERO, self.fee())?, self.store.quote(operation.number)?);
@@ -61,7 +64,7 @@ impl Wallet {
         }
     }
 
-    fn fee_to_restock(&self, budget: Amount, held: &[Note]) -> Result<Amount, Error> {
+    fn fee_to_restock(&self, budget: Amount, held: &Tally) -> Result<Amount, Error> {
         fee_for(budget, &restock(budget, held, self.fee()))
     }
 }

@@ -5,23 +5,8 @@ use harbormint_protocol::{Note, PaymentRequest, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-<<<<<<< HEAD
-    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written, store::State,
-    wallet::worth,
-||||||| c2d3a44c
-    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
-    change::portions,
-    plan::{padding, restock},
-    store::State,
-    wallet::{check_amount, worth},
-=======
-    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
-    change::portions,
-    plan::{padding, restock},
-    store::State,
-    tally::Tally,
-    wallet::{check_amount, worth},
->>>>>>> refused
+    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written, keyed::Purpose,
+    store::State, wallet::worth,
 };
 
 impl Wallet {
@@ -54,6 +39,9 @@ impl Wallet {
         token: &AnyToken,
         shown: Option<&PaymentRequest>,
     ) -> Result<Progress, Error> {
+        if let Some(network) = network {
+            network.learn_keysets(&token.plain_notes()).await;
+        }
         let written = match token {
             AnyToken::Open(token) => self.begin_receive(token, shown)?,
             AnyToken::Locked(token) => self.begin_accept(token, network.is_some(), shown)?,
@@ -75,7 +63,7 @@ impl Wallet {
         let fee = self.quote_receive(&AnyToken::Open(token.clone()))?;
         self.begin(Kind::Receive, amount, |operation| {
             self.store.add_quote(operation.number, fee)?;
-            self.store.answer(operation.number, shown)?;
+            self.record(operation.number, shown.map_or(Purpose::None, Purpose::Request))?;
             for owned in &token.notes {
                 // A payee has the key of a note that we sent, and can have its serial signed again.
                 if self.store.is_known_unless(&owned.note, State::Sent)? {
@@ -100,72 +88,12 @@ impl Wallet {
         if self.store.locked_token(number)?.is_some() {
             return Err(Error::OtherPayee);
         }
-<<<<<<< HEAD
         let token = self.kept_token(number)?;
         if self.came_too_late(number)? {
             self.stop_asking_shop(number)?;
             return Err(Error::ShopGivenUp(number));
-||||||| c2d3a44c
-        let token = self.token(number)?;
-        self.receive(network, &token).await
-    }
-
-    /// What the mint would take for reissuing `token` now, if none of it is spent.
-    ///
-    /// For a token that fills several requests this is an estimate.
-    pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
-        let (mut notes, mut held) = (token.plain_notes(), self.store.notes(State::Held)?);
-        notes.sort_unstable_by_key(|note| note.serial);
-        if matches!(token, AnyToken::Locked(_)) {
-            let padding = padding(&notes, &held, self.fee())?;
-            held.retain(|note| !padding.contains(note));
-            notes.extend(padding);
-=======
-        let token = self.token(number)?;
-        self.receive(network, &token).await
-    }
-
-    /// What the mint would take for reissuing `token` now, if none of it is spent.
-    ///
-    /// For a token that fills several requests this is an estimate.
-    pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
-        let (mut notes, mut held) = (token.plain_notes(), self.store.tally(State::Held)?);
-        notes.sort_unstable_by_key(|note| note.serial);
-        if matches!(token, AnyToken::Locked(_)) {
-            let padding = padding(&notes, &self.store.newest_held()?, self.fee())?;
-            held = held.beyond(&Tally::of(&padding));
-            notes.extend(padding);
->>>>>>> refused
         }
-<<<<<<< HEAD
         self.receive(network, &token).await
-||||||| c2d3a44c
-        portions(&notes).try_fold(Amount::ZERO, |fees, portion| {
-            Ok(fees.try_add(self.fee_to_restock(worth(portion)?, &held)?)?)
-        })
-    }
-
-    /// What the mint would take of a deposit of `amount`.
-    pub fn quote_deposit(&self, amount: Amount) -> Result<Amount, Error> {
-        check_amount(amount)?;
-        // One for the deposit, and one for its first note.
-        self.check_outlasts_fees(amount, 2)?;
-        let (fee, held) = (self.fee().0, self.store.notes(State::Held)?);
-        Ok(fee.try_add(self.fee_to_restock(amount.try_sub(fee)?, &held)?)?)
-=======
-        portions(&notes).try_fold(Amount::ZERO, |fees, portion| {
-            Ok(fees.try_add(self.fee_to_restock(worth(portion)?, &held)?)?)
-        })
-    }
-
-    /// What the mint would take of a deposit of `amount`.
-    pub fn quote_deposit(&self, amount: Amount) -> Result<Amount, Error> {
-        check_amount(amount)?;
-        // One for the deposit, and one for its first note.
-        self.check_outlasts_fees(amount, 2)?;
-        let (fee, held) = (self.fee().0, self.store.tally(State::Held)?);
-        Ok(fee.try_add(self.fee_to_restock(amount.try_sub(fee)?, &held)?)?)
->>>>>>> refused
     }
 
     /// Refuses `notes` if they are all of a token that one earlier operation took in.
@@ -184,22 +112,4 @@ impl Wallet {
             .filter(|op| matches!(op.kind, Kind::Receive | Kind::Accept) && op.amount == amount);
         first.map_or(Ok(()), |first| Err(Error::Repeated(first.into())))
     }
-<<<<<<< HEAD
-||||||| c2d3a44c
-
-    /// A budget that buys no note is paid out, which is free.
-    fn fee_to_restock(&self, budget: Amount, held: &[Note]) -> Result<Amount, Error> {
-        let bought = restock(budget, held, self.fee());
-        let rest = bought.iter().try_fold(budget, |rest, note| rest.try_sub(note.amount()))?;
-        Ok(if bought.is_empty() { Amount::ZERO } else { rest })
-    }
-=======
-
-    /// A budget that buys no note is paid out, which is free.
-    fn fee_to_restock(&self, budget: Amount, held: &Tally) -> Result<Amount, Error> {
-        let bought = restock(budget, held, self.fee());
-        let rest = bought.iter().try_fold(budget, |rest, note| rest.try_sub(note.amount()))?;
-        Ok(if bought.is_empty() { Amount::ZERO } else { rest })
-    }
->>>>>>> refused
 }

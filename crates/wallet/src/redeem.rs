@@ -64,7 +64,7 @@ impl Wallet {
             } else if may_merge {
                 let needs_no_change = worth(&taken)? == amount;
                 let merged = match self.merge_pile(network).await {
-                    Ok(false) => self.prepare(network, merge(taken, self.fee())?).await,
+                    Ok(false) => self.prepare(network, merge(taken, self.fee())?).await.map(drop),
                     merged => merged.map(drop),
                 };
                 match merged {
@@ -73,7 +73,7 @@ impl Wallet {
                     Err(Error::Preparing(Failure::Closed(_))) if needs_no_change => {
                         may_merge = false
                     }
-                    merged => _ = merged?,
+                    merged => merged?,
                 }
             } else {
                 let spent = network.spent_of(taken.iter().map(|note| note.serial)).await?;

@@ -2,14 +2,8 @@
 
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
-<<<<<<< HEAD
-    Amount, LockedToken, NoticeId, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms,
-    Salt,
-||||||| c2d3a44c
-    Amount, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
-=======
-    Amount, Digest, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
->>>>>>> refused
+    Amount, Digest, LockedToken, NoticeId, PaymentEvidence, PaymentProof, PaymentRequest,
+    PaymentTerms, Salt,
 };
 
 use crate::{Error, Kind, Wallet, Written};
@@ -55,16 +49,11 @@ impl Wallet {
     ///
     /// If the result is dropped, only [`Self::recover`] takes such a token.
     pub fn request_and_wait(&self, order: Order) -> Result<Waiting, Error> {
-<<<<<<< HEAD
         Ok(Waiting {
-            request: Some(self.sign_request(order)?),
+            request: Some(self.sign_request(order, None)?),
             after: self.last_number()?,
             others_notice: self.store.others_notice()?,
         })
-||||||| c2d3a44c
-        Ok(Waiting(Some(self.sign_request(order)?)))
-=======
-        Ok(Waiting(Some(self.sign_request(order, None)?)))
     }
 
     /// Makes a shop's request, whose token is to be posted to `url`. The caller keeps it.
@@ -75,7 +64,6 @@ impl Wallet {
     /// The payee's word that a token has paid its `request`. Give it only once the token is reissued.
     pub fn acknowledge(&self, request: &PaymentRequest, token_id: Digest) -> Signature {
         request.acknowledge(token_id, &self.keys.payee_key(request.terms().payee.salt))
->>>>>>> refused
     }
 
     /// Takes the one token that `waiting` is for, whatever it is worth. After an error it waits on.

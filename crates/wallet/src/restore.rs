@@ -187,26 +187,10 @@ impl Wallet {
         });
         let paid = &self.store.named_payees()?;
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid };
-<<<<<<< HEAD
-        let accepted: Vec<_> =
-            wanted.clone().map(|it| (it.tag, it.record.acceptance.position)).collect();
-        let each = wanted.zip(network.memos(&accepted).await?);
-        let mut found =
-            at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
-                .await?;
+        let mut found = collecting.collect_all(network, &Vec::from_iter(wanted), &unknown).await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
         found.sort_by_key(|it| matches!(it, Found::Locked(lock) if !lock.is_claimed));
         let given_up = self.find_given_up(network, &past).await?;
-||||||| c2d3a44c
-        let accepted: Vec<_> =
-            wanted.clone().map(|it| (it.tag, it.record.acceptance.position)).collect();
-        let each = wanted.zip(network.memos(&accepted).await?);
-        let found =
-            at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
-                .await?;
-=======
-        let found = collecting.collect_all(network, &Vec::from_iter(wanted), &unknown).await?;
->>>>>>> refused
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
@@ -360,7 +344,8 @@ impl Wallet {
     ) -> Result<(), Error> {
         let mut payment = self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
         payment.receipts.push(receipt);
-        payment.fee = self.fee().times(token.notes.len())?;
+        let keyset = token.notes.first().and_then(|it| self.federation.keyset(it.lock.keyset));
+        payment.fee = keyset.map_or(self.fee(), |it| it.note_fee()).times(token.notes.len())?;
         self.store.add_locked_token(payment.number, &token)?;
         self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })
     }

@@ -7,16 +7,9 @@ use harbormint_client::Mint;
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-<<<<<<< HEAD
     DepositStep, Error, Kind, Network, Operation, Party, Progress, RedeemStep, RestoreStep, Status,
-    Wallet, Written, finish::outcomes,
-||||||| c2d3a44c
-    DepositStep, Error, Kind, Network, Operation, Party, RedeemStep, RestoreStep, Status, Wallet,
-    finish::outcomes,
-=======
-    DepositStep, Error, Kind, Network, Operation, Party, RedeemStep, RestoreStep, Status, Wallet,
-    finish::outcomes, limits::QUESTIONS_AT_ONCE_MAX, plan::padding, store::State, tally::Tally,
->>>>>>> refused
+    Wallet, Written, finish::outcomes, limits::QUESTIONS_AT_ONCE_MAX, plan::padding, store::State,
+    tally::Tally,
 };
 
 /// What an operation needs next. Each can be out of order while the others work.
@@ -43,7 +36,7 @@ impl Wallet {
     ///
     /// The others stay pending. It waits once for a silent reserve, and twice for a silent mint.
     pub async fn resume(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let Round { ended, delays } = self.carry_on(network).await?;
@@ -57,7 +50,7 @@ impl Wallet {
 
     /// Carries the operation with this number as far as it goes, and says how it then stands.
     pub async fn carry_through(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         number: u64,
     ) -> Result<Progress, Error> {
@@ -66,7 +59,7 @@ impl Wallet {
     }
 
     pub(crate) async fn carry_on(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Round, Error> {
         let mut round = self.settle(network).await?;
@@ -91,30 +84,6 @@ impl Wallet {
                     continue;
                 }
             }
-<<<<<<< HEAD
-            let number = operation.number;
-            tried.push(number);
-            match self.finish(network, operation).await {
-                Ok(operation) => round.ended.push(operation),
-                Err(delay) => {
-                    match delay {
-                        // The mint may lack the transfer of this deposit alone.
-                        Error::NoAnswer { party: Party::Mint, .. } => {
-                            stuck.extend(service.filter(|it| *it != Service::Attesting));
-                        }
-                        Error::NoAnswer { .. } => stuck.push(Service::Reserve),
-                        _ => {}
-||||||| c2d3a44c
-            let number = operation.number;
-            tried.push(number);
-            match self.finish(network, operation).await {
-                Ok(operation) => round.ended.push(operation),
-                Err(delay) => {
-                    match delay {
-                        Error::NoAnswer { party: Party::Mint, .. } => stuck.extend(service),
-                        Error::NoAnswer { .. } => stuck.push(Service::Reserve),
-                        _ => {}
-=======
             // The first goes alone, or each would make up the same stock of small notes.
             waiting.truncate(if round.ended.is_empty() { 1 } else { self.wave(&waiting)?.max(1) });
             let numbers: Vec<_> = waiting.iter().map(|operation| operation.number).collect();
@@ -125,12 +94,14 @@ impl Wallet {
                     Ok(operation) => round.ended.push(operation),
                     Err(delay) => {
                         match delay {
-                            Error::NoAnswer { party: Party::Mint, .. } => stuck.extend(service),
+                            // The mint may lack the transfer of this deposit alone.
+                            Error::NoAnswer { party: Party::Mint, .. } => {
+                                stuck.extend(service.filter(|it| *it != Service::Attesting));
+                            }
                             Error::NoAnswer { .. } => stuck.push(Service::Reserve),
                             _ => {}
                         }
                         round.delays.push((number, delay));
->>>>>>> refused
                     }
                 }
             }
@@ -157,15 +128,13 @@ impl Wallet {
 
     /// Sends every request in flight, all at once, and acts on those that are answered.
     pub(crate) async fn settle(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Round, Error> {
         let (mut round, mut waiting) = (Round::default(), self.pending()?);
         waiting.retain(|operation| !operation.in_flight.is_empty());
         let answers = join_all(waiting.iter().map(|operation| outcomes(network, operation))).await;
-        for (operation, outcomes) in waiting.into_iter().zip(answers) {
-            // An earlier one's receipt may have made it shared.
-            let mut operation = self.store.operation(operation.number)?.unwrap_or(operation);
+        for (mut operation, outcomes) in waiting.into_iter().zip(answers) {
             match outcomes.and_then(|outcomes| self.apply(&mut operation, outcomes)) {
                 Ok(()) if operation.status == Status::Pending => {}
                 Ok(()) => round.ended.push(operation),

@@ -24,13 +24,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Network,
-<<<<<<< HEAD
-    limits::{FAREWELL_MS, ROUTE_PATIENCE_MS},
-||||||| c2d3a44c
-    limits::{FAREWELL_MS, GATEWAYS_MAX},
-=======
-    limits::{AMENDMENTS_PATIENCE_MS, FAREWELL_MS, GATEWAYS_MAX},
->>>>>>> refused
+    limits::{AMENDMENTS_PATIENCE_MS, FAREWELL_MS, ROUTE_PATIENCE_MS},
 };
 
 /// One way to the mint.
@@ -84,17 +78,9 @@ impl Network<Route, HttpReserve> {
     /// they have seen the member's address already. Without an answer the wallet goes on as it was.
     pub async fn follow_amendments(&self, patience: Duration) {
         let (federation, routes) = (self.federation(), self.routes());
-<<<<<<< HEAD
         if self.calls_guardians() {
-            return follow_guardians(federation, &Proxy::default(), patience).await;
-||||||| c2d3a44c
-        if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
-            return follow_guardians(federation, &Proxy::default(), patience).await;
-=======
-        if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
             follow_guardians(federation, &Proxy::default(), patience).await;
             return;
->>>>>>> refused
         }
         let each = patience / routes.len().saturating_sub(1).max(1) as u32;
         for route in routes {

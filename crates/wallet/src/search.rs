@@ -130,7 +130,7 @@ pub(crate) struct Collecting<'a> {
 }
 
 impl Collecting<'_> {
-    /// What is left of `requests`: the `wanted` notes, and the locked tokens that are not claimed.
+    /// What is left of `requests`: the `wanted` notes, and the locked tokens.
     pub async fn collect_all(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -145,25 +145,27 @@ impl Collecting<'_> {
             Some((payee, self.telltale(past, &payee)?))
         };
         let locks: Vec<_> = requests.par_iter().zip(memos).map(lock_of).collect();
-        // An employer has thousands of claimed locks, and a gateway allows no call for each.
         let telltales: Vec<_> = locks.iter().flatten().map(|(_, telltale)| *telltale).collect();
         let claimed = network.spent_of(telltales).await?;
-        let unclaimed = (requests.iter().zip(locks))
-            .filter(|(_, lock)| lock.is_none_or(|(_, telltale)| !claimed.contains(&telltale)))
-            .map(|(past, lock)| self.collect(network, past, lock.map(|(payee, _)| payee), wanted));
-        at_once(unclaimed).await
+        let each = requests.iter().zip(locks).map(|(past, lock)| {
+            let lock = lock.map(|(payee, telltale)| (payee, claimed.contains(&telltale)));
+            self.collect(network, past, lock, wanted)
+        });
+        at_once(each).await
     }
 
-    /// `in_memo` is the payee of a lock that has just been seen unclaimed.
+    /// `in_memo` is the payee of a lock, and whether it has claimed the token.
     async fn collect(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         past: &Past,
-        in_memo: Option<Payee>,
+        in_memo: Option<(Payee, bool)>,
         wanted: &BTreeSet<Serial>,
     ) -> Result<Found, Error> {
-        if let Some(lock) = self.rebuild_lock(past, in_memo.as_slice()).await {
-            return lock.collect(network).await;
+        if let Some((payee, is_claimed)) = in_memo
+            && let Some(lock) = self.rebuild_lock(past, &[payee]).await
+        {
+            return lock.collect(network, is_claimed).await;
         }
         if let Some(notes) = self.collect_notes(network, past, wanted).await? {
             return Ok(Found::Notes(notes));
@@ -172,10 +174,8 @@ impl Collecting<'_> {
             let amounts = past.record.denominations.iter().map(|it| it.amount());
             return Ok(Found::Untraced(amounts.try_sum()?));
         };
-        if !network.spent_of(self.telltale(past, &lock.payee)).await?.is_empty() {
-            return Ok(Found::Claimed);
-        }
-        lock.collect(network).await
+        let is_claimed = !network.spent_of(self.telltale(past, &lock.payee)).await?.is_empty();
+        lock.collect(network, is_claimed).await
     }
 
     /// The `wanted` notes of a request, unless it has locked its notes to a payee.
@@ -189,19 +189,7 @@ impl Collecting<'_> {
         let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
         let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
         let (outputs, secrets) = aside(blind).await;
-<<<<<<< HEAD
-        let Some(summary) = self.summary(past, outputs.into_iter()) else {
-            let amount = denominations.iter().map(|it| it.amount()).try_sum()?;
-            let lock = self.collect_locked(network, past, memo).await?;
-            return Ok(lock.map_or(Found::Untraced(amount), Found::Locked));
-        };
-||||||| c2d3a44c
-        let Some(summary) = self.summary(past, outputs.into_iter()) else {
-            return self.collect_locked(network, past, memo).await;
-        };
-=======
         let Some(summary) = self.summary(past, outputs) else { return Ok(None) };
->>>>>>> refused
         let mut signed: Vec<_> =
             secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
         signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
@@ -211,57 +199,6 @@ impl Collecting<'_> {
         notes.map(Some).ok_or_else(foreign)
     }
 
-<<<<<<< HEAD
-    /// `None` if its payee is not known.
-    pub async fn collect_locked(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        past: &Past,
-        memo: Option<Memo>,
-    ) -> Result<Option<FoundLock>, Error> {
-        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        let in_memo = memo.and_then(|memo| self.keys.read_memo(memo));
-        let rebuild = |payee: &Payee| {
-            let secrets =
-                self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone());
-            Some((*payee, self.summary(past, secrets.iter().map(LockedSecret::output))?, secrets))
-        };
-        let Some((payee, summary, secrets)) = in_memo.iter().chain(self.paid).find_map(rebuild)
-        else {
-            return Ok(None);
-        };
-        // Only the largest is named, since the others would be told from the payee's padding.
-        let is_claimed =
-            !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty();
-        let issued = network.collect(&summary).await?;
-        let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
-        Ok(Some(FoundLock { token, receipt: issued.receipt, is_claimed }))
-||||||| c2d3a44c
-    async fn collect_locked(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        past: &Past,
-        memo: Option<Memo>,
-    ) -> Result<Found, Error> {
-        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        let in_memo = memo.and_then(|memo| self.keys.read_memo(memo));
-        let rebuild = |payee: &Payee| {
-            let secrets =
-                self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone());
-            Some((*payee, self.summary(past, secrets.iter().map(LockedSecret::output))?, secrets))
-        };
-        let Some((payee, summary, secrets)) = in_memo.iter().chain(self.paid).find_map(rebuild)
-        else {
-            return Ok(Found::Untraced(denominations.iter().map(|it| it.amount()).try_sum()?));
-        };
-        // Only the largest is named, since the others would be told from the payee's padding.
-        if !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty() {
-            return Ok(Found::Claimed);
-        }
-        let issued = network.collect(&summary).await?;
-        let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
-        Ok(Found::Locked(token, issued.receipt))
-=======
     /// The request, if it has locked its notes to one of `payees`.
     async fn rebuild_lock(&self, past: &Past, payees: &[Payee]) -> Option<RebuiltLock> {
         for &payee in payees {
@@ -283,7 +220,6 @@ impl Collecting<'_> {
     fn locked_secrets(&self, past: &Past, payee: &Payee) -> Vec<LockedSecret> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
         self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone())
->>>>>>> refused
     }
 
     /// What the request asked for, if that was `outputs`.
@@ -306,10 +242,11 @@ impl RebuiltLock {
     async fn collect(
         self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
+        is_claimed: bool,
     ) -> Result<Found, Error> {
         let Self { payee, summary, secrets } = self;
         let Issued { receipt, signatures, .. } = network.collect(&summary).await?;
         let unblind = move || locked::unblind(payee, &secrets, &summary.terms, &signatures);
-        Ok(Found::Locked(aside(unblind).await?, receipt))
+        Ok(Found::Locked(FoundLock { token: aside(unblind).await?, receipt, is_claimed }))
     }
 }

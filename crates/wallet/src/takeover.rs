@@ -11,8 +11,7 @@ use harbormint_reserve::{Accounts, Reserve};
 use crate::{
     Error, Network, Wallet,
     counters::series_of,
-    network::at_once,
-    search::{Collecting, look_up_outside},
+    search::{Collecting, Found, look_up_outside},
 };
 
 /// How far the last restore has come in that.
@@ -45,7 +44,7 @@ impl Wallet {
     ///
     /// It shows the member's past, so only a restore or the payment of a request may call it.
     pub(crate) async fn finish_takeover(
-        &mut self,
+        &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         // A wallet that has met another device since must be restored again anyway.
@@ -62,15 +61,17 @@ impl Wallet {
             if let Some(payee) = memo.and_then(|memo| self.keys.read_memo(memo))
                 && self.locks_to(&payee, amount)?.is_empty()
             {
-                unlisted.push((past, memo));
+                unlisted.push(past);
             }
         }
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid: &[] };
-        let each =
-            unlisted.iter().map(|(past, memo)| collecting.collect_locked(network, past, *memo));
-        let found = at_once(each.collect::<Vec<_>>()).await?;
+        let found = collecting.collect_all(network, &unlisted, &[].into()).await?;
         self.store.transact(|| {
-            found.into_iter().flatten().try_for_each(|lock| self.add_lock(lock))?;
+            for found in found {
+                if let Found::Locked(lock) = found {
+                    self.add_lock(lock)?;
+                }
+            }
             Ok(self.store.set_takeover(Takeover::Done)?)
         })
     }

@@ -91,6 +91,12 @@ impl Wallet {
                 Reply::Checked(Inputs::Notes(notes), network.check(&serials).await?)
             }
             Kind::Redeem(_, RedeemStep::Delivering) => {
+                for receipt in &operation.receipts {
+                    // Its own next step asks for it again if the ledger has lost it.
+                    if self.is_before_loss(receipt)? {
+                        return Ok(None);
+                    }
+                }
                 at_once(operation.receipts.iter().map(|it| network.deliver(it))).await?;
                 Reply::PaidOut
             }
@@ -108,7 +114,7 @@ impl Wallet {
             Reply::Checked(inputs, spent) => {
                 self.commit(operation, |op| self.release(op, &inputs, &spent))?;
             }
-            Reply::PaidOut => self.end(operation, Status::Done)?,
+            Reply::PaidOut => self.end_paid_out(operation)?,
         }
         if operation.kind == Kind::Receive
             && operation.status == Status::Pending

@@ -1,45 +1,16 @@
 //! The wallet, and all that it can do without a network.
 
-<<<<<<< HEAD
-use std::{collections::BTreeSet, path::Path, sync::Arc};
-||||||| c2d3a44c
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
-=======
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
->>>>>>> refused
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 
-use harbormint_protocol::{
-<<<<<<< HEAD
-    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
-    Rejection, Token, TrySum,
-||||||| c2d3a44c
-    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
-    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
-=======
-    Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TrySum, limits::TOKEN_NOTES_MAX,
->>>>>>> refused
-};
+use harbormint_protocol::{Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TrySum};
 use tokio::sync::Mutex;
 
 use crate::{
     Error, GenuineToken, Keys, Kind, Operation, Seed, Status, WordsError, Written,
     change::{Selection, nearest, select},
     counters::Counters,
-<<<<<<< HEAD
     gather::Fit,
-||||||| c2d3a44c
-=======
     keyed::Purpose,
->>>>>>> refused
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
 };
@@ -180,7 +151,6 @@ impl Wallet {
         Ok(self.store.history(count)?)
     }
 
-<<<<<<< HEAD
     /// The number of the newest operation, or 0.
     pub fn last_number(&self) -> Result<u64, Error> {
         Ok(self.history(1)?.first().map_or(0, |operation| operation.number))
@@ -189,8 +159,8 @@ impl Wallet {
     /// The operations after the one with this number, newest first.
     pub fn since(&self, number: u64) -> Result<Vec<Operation>, Error> {
         self.history(u32::try_from(self.last_number()?.saturating_sub(number)).unwrap_or(u32::MAX))
-||||||| c2d3a44c
-=======
+    }
+
     /// The same, of those that began in this range of Unix time.
     pub fn history_during(&self, time_s: Range<i64>, count: u32) -> Result<Vec<Operation>, Error> {
         Ok(self.store.history_during(time_s, count)?)
@@ -201,7 +171,6 @@ impl Wallet {
     /// `read` must not pay or receive: nothing that it writes is on disk before this returns.
     pub fn reading<T>(&self, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
         self.store.transact(read)
->>>>>>> refused
     }
 
     /// The operation with this number.
@@ -221,49 +190,19 @@ impl Wallet {
 
     /// Puts exactly `amount` in a token, from the notes at hand. See also [`Self::send_fresh`].
     pub fn send(&mut self, amount: Amount) -> Result<Written<(Operation, Token)>, Error> {
-<<<<<<< HEAD
         self.check_outlasts_fees(amount, 1)?;
-        self.put_in_token(&self.notes_for_token(amount, Fit::Token)?, None)
-||||||| c2d3a44c
-        self.send_for(amount, None)
-=======
-        self.send_for(amount, Purpose::None)
->>>>>>> refused
+        self.put_in_token(&self.notes_for_token(amount, Fit::Token)?, Purpose::None)
     }
 
-<<<<<<< HEAD
     pub(crate) fn put_in_token(
-        &mut self,
-        taken: &[Note],
-        request: Option<&PaymentRequest>,
-||||||| c2d3a44c
-    pub(crate) fn send_for(
-        &mut self,
-        amount: Amount,
-        request: Option<&PaymentRequest>,
-=======
-    pub(crate) fn send_for(
         &self,
-        amount: Amount,
+        taken: &[Note],
         purpose: Purpose,
->>>>>>> refused
     ) -> Result<Written<(Operation, Token)>, Error> {
         let amount = worth(taken)?;
         let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
-<<<<<<< HEAD
-            for note in taken {
-                self.store.move_note(note.serial, State::Sent, operation.number)?;
-                self.store.set_payment(note.serial, Some(operation.number))?;
-            }
-||||||| c2d3a44c
-            for note in &taken {
-                self.store.move_note(note.serial, State::Sent, operation.number)?;
-                self.store.set_payment(note.serial, Some(operation.number))?;
-            }
-=======
-            self.hand_out(operation.number, &taken)?;
->>>>>>> refused
+            self.hand_out(operation.number, taken)?;
             token = self.token(operation.number)?;
             self.record(operation.number, purpose)
         })?;
@@ -310,34 +249,6 @@ impl Wallet {
         (fees == Amount::ZERO || amount > fees).then_some(()).ok_or(Error::BelowFee(fees))
     }
 
-<<<<<<< HEAD
-    /// All the notes that are free to spend, if they are worth at least `amount`.
-    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
-        check_amount(amount)?;
-        self.refuse_copy()?;
-        let notes = self.store.notes(State::Held)?;
-        match worth(&notes)? {
-            total if total < amount => Err(Error::InsufficientFunds(total)),
-            _ => Ok(notes),
-        }
-    }
-
-||||||| c2d3a44c
-    /// All the notes that are free to spend, if they are worth at least `amount`.
-    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
-        check_amount(amount)?;
-        if self.is_copy()? {
-            return Err(Error::StaleCopy);
-        }
-        let notes = self.store.notes(State::Held)?;
-        match worth(&notes)? {
-            total if total < amount => Err(Error::InsufficientFunds(total)),
-            _ => Ok(notes),
-        }
-    }
-
-=======
->>>>>>> refused
     /// Writes down a new operation, with all that `prepare` does for it.
     pub(crate) fn begin(
         &self,
@@ -346,26 +257,8 @@ impl Wallet {
         prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
     ) -> Result<Written, Error> {
         let mut prepared = None;
-<<<<<<< HEAD
-        let begun = self.store.transact(|| {
-            self.outdate_backups()?;
-            let mut operation = self.store.add_operation(kind, amount)?;
-            self.commit(&mut operation, prepare)?;
-            prepared = Some(operation.number);
-            Ok(operation)
-||||||| c2d3a44c
-        let begun = self.store.transact(|| {
-            self.part_from_original()?;
-            // A backup from before this operation must not pass for these files.
-            self.store.anchor_anew()?;
-            let mut operation = self.store.add_operation(kind, amount)?;
-            self.commit(&mut operation, prepare)?;
-            prepared = Some(operation.number);
-            Ok(operation)
-=======
         let begun = self.begin_several(|| {
             self.add(kind, amount, prepare).inspect(|operation| prepared = Some(operation.number))
->>>>>>> refused
         });
         match (begun, prepared) {
             (Ok(operation), _) => Ok(Written::Saved(operation)),
@@ -377,34 +270,15 @@ impl Wallet {
         }
     }
 
-<<<<<<< HEAD
-    pub(crate) fn notes_for_token(&self, amount: Amount, fit: Fit) -> Result<Vec<Note>, Error> {
-||||||| c2d3a44c
-    /// If the files prove to be a copy, remembers that, and leaves the address to the original.
-    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
-        if self.store.is_anchored()? {
-            return Ok(());
-        }
-        self.store.transact(|| {
-            self.store.mark_copy(true)?;
-            self.draw_address()
-        })
-    }
-
-    fn notes_for_token(&self, amount: Amount) -> Result<Vec<Note>, Error> {
-=======
     /// The write in which new operations are [added](Self::add).
     pub(crate) fn begin_several<T>(
         &self,
         add: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let write = || {
-            self.part_from_original()?;
-            // A backup from before these operations must not pass for these files.
-            self.store.anchor_anew()?;
+        self.store.transact(|| {
+            self.outdate_backups()?;
             add()
-        };
-        self.store.alone(|| self.store.transact(write).inspect(|_| self.store.remove_old_anchors()))
+        })
     }
 
     pub(crate) fn add(
@@ -417,19 +291,7 @@ impl Wallet {
         self.commit(&mut operation, prepare).map(|()| operation)
     }
 
-    /// If the files prove to be a copy, remembers that, and leaves the address to the original.
-    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
-        if self.store.is_anchored()? {
-            return Ok(());
-        }
-        self.store.transact(|| {
-            self.store.mark_copy(true)?;
-            self.draw_address()
-        })
-    }
-
-    fn notes_for_token(&self, amount: Amount) -> Result<Vec<Note>, Error> {
->>>>>>> refused
+    pub(crate) fn notes_for_token(&self, amount: Amount, fit: Fit) -> Result<Vec<Note>, Error> {
         let held = self.spendable(amount)?;
         let Selection { taken, missing, .. } = select(held.clone(), amount);
         if missing > Amount::ZERO || taken.len() > fit.notes_max() {

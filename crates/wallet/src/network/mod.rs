@@ -197,18 +197,16 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         Ok(at_once(parts).await?.concat())
     }
 
-<<<<<<< HEAD
     pub(crate) async fn has_record(&self, tag: Tag) -> Result<bool, Error> {
         Ok(self.find(&[tag], None).await? != [None])
-||||||| c2d3a44c
-=======
+    }
+
     /// The record under a tag that is known to be taken.
     pub(crate) async fn record(&self, tag: Tag) -> Result<Record, Error> {
         let record = self.mint.ask(self.timeout, |mint| async move {
             self.look_up(mint, &[tag], None).await?.pop().flatten().ok_or_else(behind)
         });
         record.await
->>>>>>> refused
     }
 
     /// The memo of the request that was accepted under each tag, at the position beside it.

@@ -1,5 +1,7 @@
 //! Where the device stands in each of its series.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use rusqlite::{Result, Row};
 
 use super::Store;
@@ -17,29 +19,27 @@ impl Store {
         change: impl FnOnce(&mut Counters) -> T,
     ) -> Result<T> {
         let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
-        let connection = self.connection.lock();
-        let before = match series {
-            Series::Main => {
-                let query = "SELECT next_counter, recorded_counter FROM wallet";
-                connection.prepare_cached(query)?.query_row((), parse)?
-            }
-            Series::Side(number) => {
-                let query =
-                    "SELECT next_counter, recorded_counter FROM side_series WHERE number = ?";
-                connection.prepare_cached(query)?.query_row([number], parse)?
-            }
-        };
-        let mut counters = before;
-        let result = change(&mut counters);
-        match series {
-            _ if counters == before => {}
-            Series::Main => {
+        self.alone(|| {
+            let query = "SELECT next_counter, recorded_counter FROM side_series WHERE number = ?";
+            // The main series stands in for one that the device has just left.
+            let side = match series {
+                Series::Main => None,
+                Series::Side(number) => self.read(query, [number], parse)?.pop(),
+            };
+            let query = "SELECT next_counter, recorded_counter FROM wallet";
+            let main = || self.connection.lock().prepare_cached(query)?.query_row((), parse);
+            let before = side.map_or_else(main, Ok)?;
+            let mut counters = before;
+            let result = change(&mut counters);
+            if counters != before && side.is_some() {
+                self.save_side_series(counters)?;
+            } else if counters != before {
                 let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
                 self.write(query, (counters.next, counters.recorded))?;
+                self.write_checksum()?;
             }
-            Series::Side(_) => self.save_side_series(counters)?,
-        }
-        Ok(result)
+            Ok(result)
+        })
     }
 
     /// [`Self::count_in`] for the side series that has this counter, or else for the main one.
@@ -57,12 +57,37 @@ impl Store {
     }
 
     pub fn save_side_series(&self, Counters { next, recorded }: Counters) -> Result<()> {
-        self.write("REPLACE INTO side_series VALUES (?, ?, ?)", (series_of(next), next, recorded))
+        self.write("REPLACE INTO side_series VALUES (?, ?, ?)", (series_of(next), next, recorded))?;
+        self.write_checksum()
     }
 
     /// Leaves all series for a new main one.
     pub fn count_anew(&self, start: Counters) -> Result<()> {
         self.write("DELETE FROM side_series", ())?;
-        self.count(|counters| *counters = start)
+        self.count(|counters| *counters = start)?;
+        self.write_checksum()
+    }
+
+    /// [`Self::count_anew`], in a random series that is none of the present ones.
+    pub fn leave_series(&self) -> Result<()> {
+        let main = self.count(|counters| series_of(counters.next))?;
+        self.count_anew(Counters::draw(&self.side_series()?.into_iter().chain([main]).collect()))
+    }
+
+    /// The stored checksum, and the one that is due. SQLite keeps none, and with other words or
+    /// counters the wallet would work on, and make notes that its backup does not find.
+    pub(super) fn checksums(&self) -> Result<(Vec<u8>, Vec<u8>)> {
+        let query = "SELECT checksum, CAST(concat_ws(' ', words, next_counter, recorded_counter, (
+                SELECT group_concat(concat_ws(' ', number, next_counter, recorded_counter) ORDER BY number)
+                FROM side_series
+            )) AS BLOB) FROM wallet";
+        self.connection.lock().prepare_cached(query)?.query_row((), |row| {
+            Ok((row.get(0)?, blake3::hash(row.get_ref(1)?.as_blob()?).as_bytes().into()))
+        })
+    }
+
+    pub(super) fn write_checksum(&self) -> Result<()> {
+        debug_assert!(self.is_in_transaction.load(Relaxed), "it changes with what it covers");
+        self.write("UPDATE wallet SET checksum = ?", [self.checksums()?.1])
     }
 }

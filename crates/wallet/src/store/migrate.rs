@@ -8,11 +8,12 @@ use std::io;
 use borsh::BorshDeserialize;
 use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt};
 use harbormint_reserve::{Refusal, SignedTransfer};
+use rusqlite::Row;
 
 use super::{SCHEMA, Store, Suspicion, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
-    counters::Counters, operation::InFlight, takeover::Takeover,
+    operation::InFlight, takeover::Takeover,
 };
 
 const FROM_2_TO_5: &str = "
@@ -43,6 +44,34 @@ const FROM_7_TO_8: &str = "
     CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 ";
 const FROM_8_TO_9: &str = "ALTER TABLE wallet ADD COLUMN takeover BLOB NOT NULL DEFAULT x'00';";
+const TABLES_9: [&str; 13] = [
+    "wallet",
+    "operations",
+    "notes",
+    "locked_tokens",
+    "anchor",
+    "named_payees",
+    "payout_accounts",
+    "own_notices",
+    "own_requests",
+    "answers",
+    "retired_salts",
+    "quotes",
+    "unpaid_requests",
+];
+/// The triggers of the new schema tally the notes as they come.
+const COPY_FROM_9: &str = "
+    INSERT INTO wallet SELECT * FROM old_wallet;
+    INSERT INTO notes SELECT * FROM old_notes ORDER BY rowid;
+    INSERT INTO anchor SELECT * FROM old_anchor;
+    INSERT INTO named_payees SELECT * FROM old_named_payees;
+    INSERT INTO payout_accounts SELECT * FROM old_payout_accounts ORDER BY rowid;
+    INSERT INTO own_notices SELECT * FROM old_own_notices;
+    INSERT INTO own_requests SELECT * FROM old_own_requests ORDER BY rowid;
+    INSERT INTO retired_salts SELECT * FROM old_retired_salts;
+    INSERT INTO quotes SELECT * FROM old_quotes;
+    INSERT INTO unpaid_requests SELECT * FROM old_unpaid_requests;
+";
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
     "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
@@ -96,13 +125,14 @@ impl Store {
         match version {
             6.. => {
                 let steps = [FROM_6_TO_7, FROM_7_TO_8, FROM_8_TO_9];
-                self.connection.execute_batch(&steps[version as usize - 6..].concat())?;
+                self.connection.lock().execute_batch(&steps[version as usize - 6..].concat())?;
+                self.rebuild_from_9()?;
             }
-            _ => self.rebuild(version)?,
+            _ => self.rebuild_from_5(version)?,
         }
         // Release `c2d3a44` left a copy in its original's series.
         if version == 6 && self.is_marked_copy()? {
-            self.count(Counters::leave_series)?;
+            self.leave_series()?;
         }
         let history = self.history(u32::MAX)?;
         let restore = (history.iter())
@@ -110,7 +140,7 @@ impl Store {
         if version < 8 {
             self.recall_other_device(&history, restore)?;
         }
-        if let Some(at) = restore {
+        if let Some(at) = restore.filter(|_| version < 9) {
             let has_filed = !history[at].receipts.is_empty();
             self.set_takeover(if has_filed { Takeover::Announced } else { Takeover::Unannounced })?;
         }
@@ -118,7 +148,7 @@ impl Store {
         if version < 7 {
             self.write_checksum()?;
         }
-        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
     }
 
     /// Works out whether the wallet has met another device since its last restore's search.
@@ -145,27 +175,63 @@ impl Store {
         Ok(())
     }
 
-    fn rebuild(&self, version: u32) -> Result<(), Error> {
+    /// Makes the present tables, has `fill` read the old ones, which it finds as `old_NAME`, and drops those.
+    fn rebuild(
+        &self,
+        tables: &[&str],
+        fill: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let execute = |statements: &str| self.connection.lock().execute_batch(statements);
+        let query = "SELECT name FROM sqlite_schema WHERE type = 'index' AND sql IS NOT NULL";
+        for index in self.read(query, (), |row| row.get::<_, String>(0))? {
+            execute(&format!("DROP INDEX {index}"))?;
+        }
+        tables
+            .iter()
+            .try_for_each(|it| execute(&format!("ALTER TABLE {it} RENAME TO old_{it}")))?;
+        execute(SCHEMA)?;
+        fill()?;
+        let query = "SELECT operation, token FROM old_locked_tokens";
+        for (number, token) in self.read(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))? {
+            self.add_locked_token(number, &token)?;
+        }
+        Ok(tables.iter().try_for_each(|it| execute(&format!("DROP TABLE old_{it}")))?)
+    }
+
+    fn rebuild_from_9(&self) -> Result<(), Error> {
+        self.rebuild(&TABLES_9, || {
+            self.connection.lock().execute_batch(COPY_FROM_9)?;
+            for old in self.read("SELECT operation FROM old_operations", (), |it| decoded(it, 0))? {
+                self.save(&old)?;
+            }
+            let query = "SELECT operation, request, acknowledgement FROM old_answers";
+            let parse = |row: &Row| Ok((row.get(0)?, decoded(row, 1)?, decoded(row, 2)?));
+            for (number, request, evidence) in self.read(query, (), parse)? {
+                self.answer(number, &request)?;
+                if let Some(evidence) = evidence {
+                    self.acknowledge(number, &evidence)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn rebuild_from_5(&self, version: u32) -> Result<(), Error> {
         let is_original = match version {
             // Files that had no anchor cannot be told from a copy.
             2 => self.connection.lock().execute_batch(FROM_2_TO_5).map(|()| true)?,
             5 => self.is_anchored()?,
             _ => return Err(Error::Storage(format!("no release has written version {version}"))),
         };
-        let each_table = |statement: fn(&str) -> String| {
-            self.connection.lock().execute_batch(&TABLES_5.map(statement).concat())
-        };
-        self.connection
-            .lock()
-            .execute_batch("DROP INDEX operations_by_status; DROP INDEX notes_by_state")?;
-        each_table(|table| format!("ALTER TABLE {table} RENAME TO old_{table};"))?;
-        self.connection.lock().execute_batch(SCHEMA)?;
-        self.connection.lock().execute_batch(COPY_FROM_5)?;
-        let query = "SELECT operation, token FROM old_locked_tokens";
-        for (number, token) in self.read(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))? {
-            self.add_locked_token(number, &token)?;
+        self.rebuild(&TABLES_5, || self.fill_from_5())?;
+        if is_original {
+            self.anchor_anew()?;
         }
+        Ok(())
+    }
 
+    fn fill_from_5(&self) -> Result<(), Error> {
+        self.connection.lock().execute_batch(COPY_FROM_5)?;
         // Restores filed no notices. One that found any note of this wallet found the oldest, unless
         // it found those of a request whose answer is still to come.
         let oldest = self.read(OLDEST_NOTE_5, (), |row| decoded(row, 0))?.pop();
@@ -180,18 +246,7 @@ impl Store {
             }
             self.save(&operation)?;
         }
-        self.set_notices_read(0, suspicion)?;
-        each_table(|table| format!("DROP TABLE old_{table};"))?;
-        if is_original {
-            self.anchor_anew()?;
-        }
-<<<<<<< HEAD
-        Ok(())
-||||||| c2d3a44c
-        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
-=======
-        Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)
->>>>>>> refused
+        Ok(self.set_notices_read(0, suspicion)?)
     }
 }
 

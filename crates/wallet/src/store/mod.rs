@@ -1,13 +1,7 @@
 //! How a wallet is kept in SQLite. No rule lives here.
 
-<<<<<<< HEAD
-||||||| c2d3a44c
-mod anchor;
-=======
-mod anchor;
 mod counters;
 mod keys;
->>>>>>> refused
 mod migrate;
 mod notes;
 mod operations;
@@ -25,53 +19,24 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_anchor::Anchor;
 use harbormint_protocol::{
-<<<<<<< HEAD
-    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, RequestId, Salt, Serial,
-    decode, encode,
-||||||| c2d3a44c
-    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
-=======
     Chain, Digest, Federation, NoticeId, Payee, Salt, Serial, decode, encode,
->>>>>>> refused
 };
-<<<<<<< HEAD
-use harbormint_reserve::Refusal;
-pub(crate) use notes::{Exposure, State};
-||||||| c2d3a44c
-pub(crate) use notes::{Exposure, State};
-=======
 pub(crate) use notes::{Exposure, Secret, State};
 use parking_lot::ReentrantMutex;
->>>>>>> refused
 use rusqlite::{
     Connection, Params, Result, Row,
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-<<<<<<< HEAD
-use crate::{
-    Cause, Error, Kind, Operation, Seed, Status, counters::Counters, operation::InFlight,
-    takeover::Takeover,
-};
-||||||| c2d3a44c
-use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
-=======
-use crate::{Error, Seed};
->>>>>>> refused
+use crate::{Error, Seed, takeover::Takeover};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
     connection: ReentrantMutex<Connection>,
     folder: PathBuf,
-<<<<<<< HEAD
-    is_in_transaction: Cell<bool>,
-    /// The transaction that is under way has made one.
-    has_new_anchor: Cell<bool>,
-||||||| c2d3a44c
-    is_in_transaction: Cell<bool>,
-=======
     is_in_transaction: AtomicBool,
->>>>>>> refused
+    /// The transaction that is under way has made one.
+    has_new_anchor: AtomicBool,
     _lock: File,
 }
 
@@ -95,7 +60,7 @@ pub(crate) enum Suspicion {
 
 const FILE: &str = "wallet.sqlite";
 const LOCK: &str = "lock";
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 const SCHEMA: &str = include_str!("schema.sql");
 const DAMAGED: &str = "they are damaged. Keep them, and restore your 12 words into a new folder";
 
@@ -126,14 +91,8 @@ impl Store {
         let store = Self {
             connection: ReentrantMutex::new(connection),
             folder: folder.into(),
-<<<<<<< HEAD
-            is_in_transaction: Cell::new(false),
-            has_new_anchor: Cell::new(false),
-||||||| c2d3a44c
-            is_in_transaction: Cell::new(false),
-=======
             is_in_transaction: AtomicBool::new(false),
->>>>>>> refused
+            has_new_anchor: AtomicBool::new(false),
             _lock: lock,
         };
         match store.version()? {
@@ -150,39 +109,23 @@ impl Store {
 
     /// Makes all of `changes` durable, or none. Inside another transaction they are part of that.
     pub fn transact<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-<<<<<<< HEAD
-        if self.is_in_transaction.replace(true) {
-            return changes();
-        }
-        let result = self.transact_anew(changes);
-        self.is_in_transaction.set(false);
-        if self.has_new_anchor.take() && result.is_ok() {
-            self.remove_old_anchors();
-        }
-        result
-||||||| c2d3a44c
-        if self.is_in_transaction.replace(true) {
-            return changes();
-        }
-        let result = self.transact_anew(changes);
-        self.is_in_transaction.set(false);
-        result
-=======
         self.alone(|| {
             if self.is_in_transaction.swap(true, Relaxed) {
                 return changes();
             }
             let result = self.transact_anew(changes);
             self.is_in_transaction.store(false, Relaxed);
+            if self.has_new_anchor.swap(false, Relaxed) && result.is_ok() {
+                self.remove_old_anchors();
+            }
             result
         })
     }
 
     /// Keeps other threads out while `work` runs.
-    pub fn alone<T>(&self, work: impl FnOnce() -> T) -> T {
+    fn alone<T>(&self, work: impl FnOnce() -> T) -> T {
         let _connection = self.connection.lock();
         work()
->>>>>>> refused
     }
 
     fn transact_anew<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
@@ -205,17 +148,11 @@ impl Store {
             0 => Ok(None),
             VERSION => {
                 let query = "SELECT words, federation, gateways FROM wallet";
-<<<<<<< HEAD
                 let (stored, computed) = self.checksums()?;
                 if stored != computed {
                     return Err(Error::Storage(DAMAGED.into()));
                 }
-                Ok(Some(self.connection.query_row(query, (), parse)?))
-||||||| c2d3a44c
-                Ok(Some(self.connection.query_row(query, (), parse)?))
-=======
                 Ok(Some(self.connection.lock().query_row(query, (), parse)?))
->>>>>>> refused
             }
             _ => Err(Error::Storage("they are from a newer version of this program".into())),
         }
@@ -260,7 +197,7 @@ impl Store {
 
     /// How many of the mint's accepted losses the wallet has dealt with.
     pub fn leaps(&self) -> Result<u64> {
-        self.connection.query_row("SELECT leaps FROM wallet", (), |row| row.get(0))
+        self.connection.lock().query_row("SELECT leaps FROM wallet", (), |row| row.get(0))
     }
 
     pub fn set_leaps(&self, leaps: u64) -> Result<()> {
@@ -269,7 +206,9 @@ impl Store {
 
     pub fn others_notice(&self) -> Result<Option<NoticeId>> {
         let query = "SELECT others_notice FROM wallet";
-        self.connection.query_row(query, (), |row| Ok(row.get::<_, Option<_>>(0)?.map(NoticeId)))
+        self.connection
+            .lock()
+            .query_row(query, (), |row| Ok(row.get::<_, Option<_>>(0)?.map(NoticeId)))
     }
 
     pub fn set_others_notice(&self, id: NoticeId) -> Result<()> {
@@ -277,7 +216,9 @@ impl Store {
     }
 
     pub fn has_met_other_device(&self) -> Result<bool> {
-        self.connection.query_row("SELECT met_other_device FROM wallet", (), |row| row.get(0))
+        self.connection
+            .lock()
+            .query_row("SELECT met_other_device FROM wallet", (), |row| row.get(0))
     }
 
     pub fn set_met_other_device(&self, has_met: bool) -> Result<()> {
@@ -285,7 +226,7 @@ impl Store {
     }
 
     pub fn takeover(&self) -> Result<Takeover> {
-        self.connection.query_row("SELECT takeover FROM wallet", (), |row| decoded(row, 0))
+        self.connection.lock().query_row("SELECT takeover FROM wallet", (), |row| decoded(row, 0))
     }
 
     pub fn set_takeover(&self, takeover: Takeover) -> Result<()> {
@@ -336,7 +277,7 @@ impl Store {
 
     /// Once this transaction is over, no earlier copy of the files passes for these.
     pub fn anchor_anew(&self) -> Result<(), Error> {
-        if self.has_new_anchor.replace(true) {
+        if self.has_new_anchor.swap(true, Relaxed) {
             return Ok(());
         }
         let anchor = Anchor::create(&self.folder, LOCK)?;
@@ -374,180 +315,6 @@ impl Store {
         self.write("UPDATE wallet SET federation = ?, gateways = ?", (file, encode(gateways)))
     }
 
-<<<<<<< HEAD
-    /// Reads the counters, and writes what `change` leaves of them.
-    pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
-        let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
-        let query = "SELECT next_counter, recorded_counter FROM wallet";
-        let mut counters = self.connection.query_row(query, (), parse)?;
-        let before = counters;
-        let result = change(&mut counters);
-        if counters != before {
-            debug_assert!(self.is_in_transaction.get(), "they must change with their checksum");
-            let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
-            self.write(query, (counters.next, counters.recorded))?;
-            self.write_checksum()?;
-        }
-        Ok(result)
-    }
-
-    pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
-        let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
-        let number = self.connection.query_row(query, (), |row| row.get(0))?;
-        let operation = Operation::new(number, kind, amount);
-        self.save(&operation)?;
-        Ok(operation)
-    }
-
-    pub fn save(&self, operation: &Operation) -> Result<()> {
-        let values = (operation.number, encode(&operation.status), encode(operation));
-        self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
-    }
-
-    pub fn operation(&self, number: u64) -> Result<Option<Operation>> {
-        let query = "SELECT operation FROM operations WHERE number = ?";
-        Ok(self.read(query, [number.cast_signed()], |row| decoded(row, 0))?.pop())
-    }
-
-    /// Oldest first.
-    pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
-        self.read(query, [encode(&status)], |row| decoded(row, 0))
-    }
-
-    /// Those that hold `part`, such as a payee or a transfer, oldest first. It may also match by chance.
-    pub fn operations_with(&self, part: &impl BorshSerialize) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations WHERE instr(operation, ?) ORDER BY number";
-        self.read(query, [encode(part)], |row| decoded(row, 0))
-    }
-
-    /// Those that the reserve has refused, for whatever reason.
-    pub fn refused_by_reserve(&self) -> Result<Vec<Operation>> {
-        let any = encode(&Status::Failed(Cause::Reserve(Refusal::NoAmount)));
-        let query = "SELECT operation FROM operations WHERE substr(status, 1, 2) = substr(?, 1, 2)";
-        self.read(query, [any], |row| decoded(row, 0))
-    }
-
-    /// Newest first.
-    pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
-        self.read(query, [count], |row| decoded(row, 0))
-    }
-
-    pub fn keep_unpaid_request(&self, id: RequestId, sent: &InFlight) -> Result<()> {
-        self.write("REPLACE INTO unpaid_requests VALUES (?, ?)", (id.0, encode(sent)))
-    }
-
-    pub fn unpaid_request(&self, id: RequestId) -> Result<Option<InFlight>> {
-        let query = "SELECT request FROM unpaid_requests WHERE id = ?";
-        Ok(self.read(query, [id.0], |row| decoded(row, 0))?.pop())
-    }
-
-    pub fn forget_unpaid_request(&self, id: RequestId) -> Result<()> {
-        self.write("DELETE FROM unpaid_requests WHERE id = ?", [id.0])
-    }
-
-    pub fn add_quote(&self, operation: u64, fee: Amount) -> Result<()> {
-        self.write("INSERT INTO quotes VALUES (?, ?)", (operation, fee.0))
-    }
-
-    pub fn quote(&self, operation: u64) -> Result<Option<Amount>> {
-        let query = "SELECT fee FROM quotes WHERE operation = ?";
-        Ok(self.read(query, [operation], |row| row.get(0).map(Amount))?.pop())
-    }
-
-    /// The locked payments that have a token, claimed or not.
-    pub fn locks(&self) -> Result<Vec<Operation>> {
-        let query = "SELECT operations.operation FROM locked_tokens
-            JOIN operations ON number = locked_tokens.operation";
-        self.read(query, (), |row| decoded(row, 0))
-    }
-
-    /// The token that `operation` locked to a payee.
-    pub fn locked_token(&self, operation: u64) -> Result<Option<LockedToken>> {
-        let query = "SELECT token FROM locked_tokens WHERE operation = ?";
-        Ok(self.read(query, [operation.cast_signed()], |row| decoded(row, 0))?.pop())
-    }
-
-    pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
-        self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
-    }
-
-    /// The stored checksum, and the one that is due. SQLite keeps none, and with other words or
-    /// counters the wallet would work on, and make notes that its backup does not find.
-    fn checksums(&self) -> Result<(Vec<u8>, Vec<u8>)> {
-        let query = "SELECT checksum,
-            CAST(concat_ws(' ', words, next_counter, recorded_counter) AS BLOB) FROM wallet";
-        self.connection.query_row(query, (), |row| {
-            Ok((row.get(0)?, blake3::hash(row.get_ref(1)?.as_blob()?).as_bytes().into()))
-        })
-    }
-
-    fn write_checksum(&self) -> Result<()> {
-        self.write("UPDATE wallet SET checksum = ?", [self.checksums()?.1])
-    }
-
-||||||| c2d3a44c
-    /// Reads the counters, and writes what `change` leaves of them.
-    pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
-        let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
-        let query = "SELECT next_counter, recorded_counter FROM wallet";
-        let mut counters = self.connection.query_row(query, (), parse)?;
-        let result = change(&mut counters);
-        let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
-        self.write(query, (counters.next, counters.recorded))?;
-        Ok(result)
-    }
-
-    pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
-        let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
-        let number = self.connection.query_row(query, (), |row| row.get(0))?;
-        let operation = Operation::new(number, kind, amount);
-        self.save(&operation)?;
-        Ok(operation)
-    }
-
-    pub fn save(&self, operation: &Operation) -> Result<()> {
-        let values = (operation.number, encode(&operation.status), encode(operation));
-        self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
-    }
-
-    pub fn operation(&self, number: u64) -> Result<Option<Operation>> {
-        let query = "SELECT operation FROM operations WHERE number = ?";
-        Ok(self.read(query, [number.cast_signed()], |row| decoded(row, 0))?.pop())
-    }
-
-    /// Oldest first.
-    pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
-        self.read(query, [encode(&status)], |row| decoded(row, 0))
-    }
-
-    /// Newest first.
-    pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
-        let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
-        self.read(query, [count], |row| decoded(row, 0))
-    }
-
-    /// The locked payments that have a token, claimed or not.
-    pub fn locks(&self) -> Result<Vec<Operation>> {
-        let query = "SELECT operations.operation FROM locked_tokens
-            JOIN operations ON number = locked_tokens.operation";
-        self.read(query, (), |row| decoded(row, 0))
-    }
-
-    /// The token that `operation` locked to a payee.
-    pub fn locked_token(&self, operation: u64) -> Result<Option<LockedToken>> {
-        let query = "SELECT token FROM locked_tokens WHERE operation = ?";
-        Ok(self.read(query, [operation.cast_signed()], |row| decoded(row, 0))?.pop())
-    }
-
-    pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
-        self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
-    }
-
-=======
->>>>>>> refused
     fn version(&self) -> Result<u32> {
         self.connection.lock().pragma_query_value(None, "user_version", |row| row.get(0))
     }

@@ -2,12 +2,17 @@
 
 use std::ops::Range;
 
-use harbormint_protocol::{Amount, LockedToken, Serial, decode, encode};
+use borsh::BorshSerialize;
+use harbormint_protocol::{Amount, LockedToken, RequestId, Serial, decode, encode};
+use harbormint_reserve::Refusal;
 use rayon::prelude::*;
 use rusqlite::{Params, Result};
 
 use super::{Damaged, State, Store, decoded};
-use crate::{Kind, Operation, Status, check::telltale, limits::THREAD_OPERATIONS_MIN};
+use crate::{
+    Cause, Kind, Operation, Status, check::telltale, limits::THREAD_OPERATIONS_MIN,
+    operation::InFlight,
+};
 
 impl Store {
     pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
@@ -41,6 +46,41 @@ impl Store {
     pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
         let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
         self.read(query, [encode(&status)], |row| decoded(row, 0))
+    }
+
+    /// Those that hold `part`, such as a payee or a transfer, oldest first. It may also match by chance.
+    pub fn operations_with(&self, part: &impl BorshSerialize) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations WHERE instr(operation, ?) ORDER BY number";
+        self.read(query, [encode(part)], |row| decoded(row, 0))
+    }
+
+    /// Those that the reserve has refused, for whatever reason.
+    pub fn refused_by_reserve(&self) -> Result<Vec<Operation>> {
+        let any = encode(&Status::Failed(Cause::Reserve(Refusal::NoAmount)));
+        let query = "SELECT operation FROM operations WHERE substr(status, 1, 2) = substr(?, 1, 2)";
+        self.read(query, [any], |row| decoded(row, 0))
+    }
+
+    pub fn keep_unpaid_request(&self, id: RequestId, sent: &InFlight) -> Result<()> {
+        self.write("REPLACE INTO unpaid_requests VALUES (?, ?)", (id.0, encode(sent)))
+    }
+
+    pub fn unpaid_request(&self, id: RequestId) -> Result<Option<InFlight>> {
+        let query = "SELECT request FROM unpaid_requests WHERE id = ?";
+        Ok(self.read(query, [id.0], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn forget_unpaid_request(&self, id: RequestId) -> Result<()> {
+        self.write("DELETE FROM unpaid_requests WHERE id = ?", [id.0])
+    }
+
+    pub fn add_quote(&self, operation: u64, fee: Amount) -> Result<()> {
+        self.write("INSERT INTO quotes VALUES (?, ?)", (operation, fee.0))
+    }
+
+    pub fn quote(&self, operation: u64) -> Result<Option<Amount>> {
+        let query = "SELECT fee FROM quotes WHERE operation = ?";
+        Ok(self.read(query, [operation], |row| row.get(0).map(Amount))?.pop())
     }
 
     /// Newest first.

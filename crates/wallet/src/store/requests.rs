@@ -4,7 +4,7 @@ use harbormint_protocol::{Digest, PaymentEvidence, PaymentRequest, Salt, encode}
 use rusqlite::Result;
 
 use super::{Store, decoded};
-use crate::Operation;
+use crate::{Operation, Status};
 
 impl Store {
     pub fn add_request(&self, request: &PaymentRequest) -> Result<()> {
@@ -21,7 +21,6 @@ impl Store {
         self.write("DELETE FROM own_requests", ())
     }
 
-<<<<<<< HEAD
     /// Retires the salts of this device's address and requests.
     pub fn retire_salts(&self) -> Result<()> {
         let query = "INSERT OR IGNORE INTO retired_salts
@@ -31,6 +30,7 @@ impl Store {
 
     pub fn is_retired_salt(&self, salt: Salt) -> Result<bool> {
         self.connection
+            .lock()
             .prepare_cached("SELECT 1 FROM retired_salts WHERE salt = ?")?
             .exists([salt.0])
     }
@@ -39,25 +39,12 @@ impl Store {
         self.write("DELETE FROM retired_salts", ())
     }
 
-    /// Notes that `operation` answers `request`, if there is one.
-    pub fn answer(&self, operation: u64, request: Option<&PaymentRequest>) -> Result<()> {
-        let Some(request) = request else { return Ok(()) };
-        let query = "INSERT INTO answers (operation, digest, request) VALUES (?, ?, ?)";
-        self.write(query, (operation, request.digest().0, encode(request)))
-||||||| c2d3a44c
-    /// Notes that `operation` answers `request`, if there is one.
-    pub fn answer(&self, operation: u64, request: Option<&PaymentRequest>) -> Result<()> {
-        let Some(request) = request else { return Ok(()) };
-        let query = "INSERT INTO answers (operation, digest, request) VALUES (?, ?, ?)";
-        self.write(query, (operation, request.digest().0, encode(request)))
-=======
     /// Notes that `operation` answers `request`.
     pub fn answer(&self, operation: u64, request: &PaymentRequest) -> Result<()> {
         let query =
             "INSERT INTO answers (operation, digest, request, is_for_a_shop) VALUES (?, ?, ?, ?)";
         let is_for_a_shop = request.terms().deliver_to.is_some();
         self.write(query, (operation, request.digest().0, encode(request), is_for_a_shop))
->>>>>>> refused
     }
 
     pub fn acknowledge(&self, operation: u64, evidence: &PaymentEvidence) -> Result<()> {
@@ -81,16 +68,6 @@ impl Store {
             JOIN operations ON number = answers.operation WHERE digest = ? ORDER BY number";
         self.read(query, [digest.0], |row| decoded(row, 0))
     }
-<<<<<<< HEAD
-||||||| c2d3a44c
-
-    /// The numbers of the operations with this status that answer a request, with no word from a shop.
-    pub fn unacknowledged(&self, status: Status) -> Result<Vec<u64>> {
-        let query = "SELECT number FROM operations JOIN answers ON number = answers.operation
-            WHERE status = ? AND acknowledgement = x'00' ORDER BY number";
-        self.read(query, [encode(&status)], |row| row.get(0))
-    }
-=======
 
     /// The numbers of the operations with this status that pay a shop, and have no word from it.
     pub fn unacknowledged(&self, status: Status) -> Result<Vec<u64>> {
@@ -99,5 +76,4 @@ impl Store {
             WHERE is_for_a_shop AND acknowledgement = x'00' AND status = ? ORDER BY answers.operation";
         self.read(query, [encode(&status)], |row| row.get(0))
     }
->>>>>>> refused
 }

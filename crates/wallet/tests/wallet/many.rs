@@ -109,7 +109,7 @@ async fn a_key_pays_once_and_serves_no_other_payment() {
             let Progress::Done(paid) = paid else { panic!("{paid}") };
             numbers.push(paid.number);
         }
-        assert_eq!(alice.pay_once(&network, &payment(key, *to, 11)).await.unwrap_err().code(), 736);
+        assert_eq!(alice.pay_once(&network, &payment(key, *to, 11)).await.unwrap_err().code(), 738);
     }
     assert_eq!(alice.holds().spendable, Amount(970));
     alice.take_back(&network, numbers[0]).await.unwrap();

@@ -33,12 +33,9 @@ impl Member {
             UPDATE notes SET is_exposed = exposure = x'01';
             ALTER TABLE notes DROP COLUMN exposure;
             DROP TABLE named_payees; DROP TABLE payout_accounts; DROP TABLE own_notices;
-            DROP TABLE own_requests; DROP TABLE answers; DROP TABLE labels; DROP TABLE whole_tokens;
-            DROP TRIGGER note_added; DROP TRIGGER note_moved; DROP TRIGGER note_removed;
-            DROP TABLE tallies; DROP INDEX held_notes; DROP INDEX operations_by_time;
-            DROP INDEX locked_tokens_by_telltale; DROP TABLE side_series;
+            DROP TABLE own_requests; DROP TABLE answers;
             PRAGMA user_version = 5;";
-        file.execute_batch(&[TO_8, TO_7, columns].concat()).unwrap();
+        file.execute_batch(&[TO_9, TO_8, TO_7, columns].concat()).unwrap();
     }
 }
 
@@ -89,8 +86,8 @@ async fn a_migrated_wallet_asks_about_one_note_once_and_finds_a_restore_that_fil
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wallet_of_version_6_to_8_opens_whole_and_is_no_copy() {
-    for steps in [&[TO_8][..], &[TO_8, TO_7], &[TO_8, TO_7, TO_6]] {
+async fn a_wallet_of_version_6_to_9_opens_whole_and_is_no_copy() {
+    for steps in [&[TO_9][..], &[TO_9, TO_8], &[TO_9, TO_8, TO_7], &[TO_9, TO_8, TO_7, TO_6]] {
         let world = World::new(1);
         let alice = Member::funded(&world, 100).await;
         alice.file().execute_batch(&steps.concat()).unwrap();
@@ -104,7 +101,7 @@ async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
     let mut alice = Member::funded(&world, 100).await;
     let copy = alice.copy();
     copy.file()
-        .execute_batch(&["UPDATE wallet SET is_copy = 1;", TO_8, TO_7, TO_6].concat())
+        .execute_batch(&["UPDATE wallet SET is_copy = 1;", TO_9, TO_8, TO_7, TO_6].concat())
         .unwrap();
     copy.restart().receive(&world.honest(), &crate::token(&world, &[3])).await.unwrap();
     alice.look_for_copy(&world.honest()).await.unwrap();
@@ -113,7 +110,7 @@ async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
 
 /// Opens the files anew, after they were put as release `c2d3a44` had them.
 pub fn upgraded(member: Member) -> Member {
-    member.file().execute_batch(&[TO_8, TO_7, TO_6].concat()).unwrap();
+    member.file().execute_batch(&[TO_9, TO_8, TO_7, TO_6].concat()).unwrap();
     member.restart()
 }
 
@@ -160,6 +157,13 @@ async fn a_wallet_that_was_restored_before_its_upgrade_pays_requests_and_names_n
 
 const TO_6: &str = "ALTER TABLE wallet DROP COLUMN leaps; ALTER TABLE wallet DROP COLUMN checksum;
     ALTER TABLE wallet DROP COLUMN others_notice; PRAGMA user_version = 6;";
+const TO_9: &str = "DROP TABLE labels; DROP TABLE whole_tokens; DROP TABLE side_series;
+    DROP TRIGGER note_added; DROP TRIGGER note_moved; DROP TRIGGER note_removed; DROP TABLE tallies;
+    DROP INDEX held_notes; DROP INDEX operations_by_time; DROP INDEX locked_tokens_by_telltale;
+    DROP INDEX unacknowledged; ALTER TABLE answers DROP COLUMN is_for_a_shop;
+    ALTER TABLE operations DROP COLUMN began_at_s; ALTER TABLE locked_tokens DROP COLUMN telltale;
+    ALTER TABLE notes DROP COLUMN keyset; ALTER TABLE notes DROP COLUMN denomination;
+    ALTER TABLE notes DROP COLUMN counts_as; PRAGMA user_version = 9;";
 const TO_8: &str = "ALTER TABLE wallet DROP COLUMN takeover; PRAGMA user_version = 8;";
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
     DROP TABLE quotes; DROP TABLE unpaid_requests; PRAGMA user_version = 7;";
