@@ -184,14 +184,8 @@ pub const TLS_HANDSHAKE_BYTES: usize = 64 << 10;
 /// What TLS holds for a client that does not read.
 pub const TLS_UNSENT_BYTES_MAX: usize = 16 << 10;
 
-<<<<<<< HEAD
 /// How often a server looks whether its certificate has been renewed.
 pub const TLS_READ_INTERVAL: Duration = Duration::from_secs(1);
-||||||| c2d3a44c
-=======
-/// How often a server looks for a renewed certificate.
-pub const TLS_READ_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A port that serves only metrics has few callers.
 pub const METRICS_CONNECTIONS_MAX: usize = 16;
->>>>>>> refused

@@ -6,32 +6,16 @@
 //! A session sends no pings. The real network closes one that has been silent for a minute.
 
 use bytes::Bytes;
-<<<<<<< HEAD
-||||||| c2d3a44c
-use commonware_macros::select;
-use commonware_p2p::Ingress;
-=======
 use commonware_cryptography::ChaCha20Poly1305;
-use commonware_macros::select;
-use commonware_p2p::Ingress;
->>>>>>> refused
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
 use commonware_stream::{Upgrader, cups, sake, utils::codec::Error as FrameError};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_runtime::{Link, Trust};
 use rand_core::CryptoRng;
 
-<<<<<<< HEAD
-use crate::handshake::{Cipher, before, handshake};
+use crate::handshake::{before, handshake};
 use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
 use crate::race::race;
-||||||| c2d3a44c
-use crate::handshake::{Cipher, before, handshake};
-use crate::limits::{ADDRESS_HEAD_START, ADDRESSES_RACED_MAX, DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
-=======
-use crate::handshake::{before, handshake};
-use crate::limits::{ADDRESS_HEAD_START, ADDRESSES_RACED_MAX, DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
->>>>>>> refused
 use crate::version::{self, Greeted, Verdict};
 use crate::{Error, address, keys};
 

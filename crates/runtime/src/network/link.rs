@@ -102,34 +102,6 @@ impl Link {
         };
         let shared = self.0.clone();
         self.0.runtime.spawn(async move {
-<<<<<<< HEAD
-            let carry = async {
-                let connection = shared.connect(ticket, trust).await;
-                *shared.quic.lock() = Some(connection.quinn().clone());
-                let began = Instant::now();
-                let share = |tcp: TcpInfo| f64::from(tcp.resent) / f64::from(tcp.sent.max(1));
-                let tcp_loss = shared.tcp_info().map_or(0.0, share);
-                let has_failed = connection.carry(to_sink, to_stream, tcp_loss).await;
-                if let Side::Dialler(backoff) = &shared.side
-                    && has_failed
-                {
-                    backoff.note_failure(shared.remote, began.elapsed());
-                }
-            };
-||||||| c2d3a44c
-            let carry = async {
-                let connection = shared.connect(ticket, trust).await;
-                *shared.quic.lock() = Some(connection.quinn().clone());
-                let began = Instant::now();
-                let fell_silent = connection.carry(to_sink, to_stream).await;
-                if let Side::Dialler(backoff) = &shared.side
-                    && fell_silent
-                {
-                    backoff.note_silence(shared.remote, began.elapsed());
-                }
-            };
-=======
->>>>>>> refused
             tokio::select! {
                 biased;
                 () = shared.steer(ticket, trust, &handover) => {}
@@ -238,16 +210,18 @@ impl Shared {
             let connection = self.connect(ticket, trust).await;
             let (quinn, began) = (connection.quinn().clone(), Instant::now());
             *self.quic.lock() = Some(quinn.clone());
+            let share = |tcp: TcpInfo| f64::from(tcp.resent) / f64::from(tcp.sent.max(1));
+            let tcp_loss = self.tcp_info().map_or(0.0, share);
             let (verdicts, mut verdict) = watch::channel(false);
             let calm = async { _ = verdict.wait_for(|is_calm| *is_calm).await };
             let end = tokio::select! {
-                end = connection.carry(handover, calm) => end,
+                end = connection.carry(handover, tcp_loss, calm) => end,
                 never = self.judge(quinn, verdicts) => match never {},
             };
             match (end, &self.side) {
                 (End::Returned, _) => {}
-                (End::Silent, Side::Dialler(backoff)) => {
-                    return backoff.note_silence(self.remote, began.elapsed());
+                (End::Blocked, Side::Dialler(backoff)) => {
+                    return backoff.note_failure(self.remote, began.elapsed());
                 }
                 _ => return,
             }

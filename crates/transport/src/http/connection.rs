@@ -181,10 +181,10 @@ impl Connection {
                 if prepaid > 0 {
                     drop(allowance.pay(price::bytes(prepaid)).await);
                 }
-                let Ok(response) = match expired {
-                    Some(why) => Ok((StatusCode::SERVICE_UNAVAILABLE, why + "\n").into_response()),
-                    None => response.await,
-                };
+                let Ok(mut response) = response.await;
+                if let Some(why) = expired.filter(|_| response.status().is_success()) {
+                    response = (StatusCode::SERVICE_UNAVAILABLE, why + "\n").into_response();
+                }
                 let (response, length) = leaving(response, &memory, &allowance).await?;
                 allowance.charge(price::bytes(length.saturating_sub(prepaid)));
                 page.inspect(|(pages, uri)| pages.note(uri.path(), length));

@@ -1,6 +1,6 @@
-//! Every server's `/metrics`, in Prometheus's text format and with its conventions for names.
+//! Every server's `/metrics`, in Prometheus's text format.
 
-use std::{borrow::Cow, sync::Arc};
+use std::sync::Arc;
 
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
@@ -25,8 +25,7 @@ pub(super) fn page(encode: Option<Encode>, tls: Option<Tls>) -> Router {
     Router::new().route("/metrics", get(metrics))
 }
 
-/// OpenMetrics describes a counter without its `_total`. And the runtime's gauges are whole numbers,
-/// so they count milliseconds where Prometheus expects seconds.
+/// OpenMetrics describes a counter without its `_total`.
 fn conform(open_metrics: &str) -> String {
     let mut text = String::with_capacity(open_metrics.len() * 9 / 8);
     let mut lines = open_metrics.lines().filter(|line| *line != "# EOF").peekable();
@@ -40,33 +39,20 @@ fn conform(open_metrics: &str) -> String {
             None if lead.is_some() && kind.ends_with(" counter") => (name, "_total"),
             None => (name, ""),
         };
-        let (name, unit, rest) = match name.strip_suffix("_ms") {
-            Some(stem) if lead.is_none() => (stem, "_seconds", thousandth(rest)),
-            Some(stem) => (stem, "_seconds", rest.into()),
-            None => (name, "", rest.into()),
-        };
-        text.extend([lead.unwrap_or_default(), name, unit, total, &rest, "\n"]);
+        text.extend([lead.unwrap_or_default(), name, total, rest, "\n"]);
     }
     text
-}
-
-/// Divides the value at the end of a sample.
-fn thousandth(sample: &str) -> Cow<'_, str> {
-    let parts = sample.rsplit_once(' ').and_then(|(labels, it)| Some((labels, it.parse().ok()?)));
-    parts.map_or(sample.into(), |(labels, value): (_, f64)| {
-        format!("{labels} {}", value / 1e3).into()
-    })
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
-    fn counters_are_described_by_their_names_and_times_are_in_seconds() {
+    fn counters_are_described_by_their_names() {
         let given = "# HELP calls Of a counter.\n# TYPE calls counter\ncalls_total{to=\"a_ms\"} 7\n\
             # HELP lag_ms Up to 5\n# TYPE lag_ms gauge\nlag_ms{peer=\"a b\"} 1500\n# EOF\n";
         let expected = "# HELP calls_total Of a counter.\n# TYPE calls_total counter\n\
             calls_total{to=\"a_ms\"} 7\n\
-            # HELP lag_seconds Up to 5\n# TYPE lag_seconds gauge\nlag_seconds{peer=\"a b\"} 1.5\n";
+            # HELP lag_ms Up to 5\n# TYPE lag_ms gauge\nlag_ms{peer=\"a b\"} 1500\n";
         assert_eq!(super::conform(given), expected);
     }
 }

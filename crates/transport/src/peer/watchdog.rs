@@ -115,32 +115,20 @@ impl<E: Clock> Upgrader for Watchdog<E> {
     }
 }
 
-type Receiver<I> = cups::Receiver<Cipher, Piecewise<Greeted<I>>>;
+type Receiver<I> = cups::Receiver<Aes256Gcm, Piecewise<Greeted<I>>>;
 
 /// A receiver that fails when nothing comes in time, and slows a peer that sends too much.
 pub struct Watched<E, I> {
     clock: Arc<E>,
-<<<<<<< HEAD
     receiver: Receiver<I>,
     progress: Arc<Notify>,
-||||||| c2d3a44c
-    receiver: cups::Receiver<Cipher, Greeted<I>>,
-=======
-    receiver: cups::Receiver<Aes256Gcm, Greeted<I>>,
->>>>>>> refused
     patience: Duration,
     /// When all that has been read would have been, at [`PEER_READ_BYTES_PER_S`].
     read_until: SystemTime,
 }
 
 impl<E: Clock, I: Stream> Watched<E, I> {
-<<<<<<< HEAD
     fn new(clock: Arc<E>, receiver: Receiver<I>, progress: Arc<Notify>) -> Self {
-||||||| c2d3a44c
-    fn new(clock: Arc<E>, receiver: cups::Receiver<Cipher, Greeted<I>>) -> Self {
-=======
-    fn new(clock: Arc<E>, receiver: cups::Receiver<Aes256Gcm, Greeted<I>>) -> Self {
->>>>>>> refused
         // The first ping is a round trip late, since the listener finishes its handshake last.
         let patience = HANDSHAKE_TIMEOUT;
         Self { clock, receiver, progress, patience, read_until: SystemTime::UNIX_EPOCH }

@@ -9,7 +9,6 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
-<<<<<<< HEAD
 use rustls::{
     ServerConfig,
     crypto::aws_lc_rs,
@@ -46,7 +45,7 @@ impl Tls {
     }
 
     /// When the certificate in use expires.
-    fn expiry(&self) -> ASN1Time {
+    pub(crate) fn expiry(&self) -> ASN1Time {
         self.current.lock().expiry
     }
 
@@ -59,7 +58,7 @@ impl Tls {
 
     /// Takes up each renewed certificate. Files that cannot be used, as when only one of the two
     /// has been replaced yet, leave the last one in use.
-    pub async fn follow_files(self) -> Infallible {
+    pub(crate) async fn follow_files(&self) -> Infallible {
         tracing::info!(expires = %self.expiry(), "serving a TLS certificate");
         let mut reported = [None, None];
         loop {
@@ -87,94 +86,6 @@ impl Tls {
         if found.chain != self.current.lock().chain {
             *self.current.lock() = found;
             tracing::info!(expires = %self.expiry(), "serving a renewed TLS certificate");
-||||||| c2d3a44c
-=======
-use futures::future::OptionFuture;
-use rustls::{
-    ServerConfig,
-    crypto::aws_lc_rs,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-};
-use tokio::{
-    signal::unix::{Signal, SignalKind, signal},
-    task::spawn_blocking,
-    time::sleep,
-};
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
-use x509_parser::{parse_x509_certificate, time::ASN1Time};
-
-use crate::{
-    http::metered::Metered,
-    limits::{TLS_READ_INTERVAL, TLS_UNSENT_BYTES_MAX},
-};
-
-/// A server's certificate and key. Clones share them.
-#[derive(Clone)]
-pub struct Tls {
-    /// Of the chain and of the key.
-    files: Arc<[PathBuf; 2]>,
-    current: Arc<Mutex<Loaded>>,
-}
-
-struct Loaded {
-    acceptor: TlsAcceptor,
-    chain: Vec<CertificateDer<'static>>,
-    expiry: ASN1Time,
-}
-
-impl Tls {
-    /// Reads two PEM files. The first holds the server's certificate, and then the rest of its chain.
-    pub fn read(certificates: &Path, key: &Path) -> io::Result<Self> {
-        let files = Arc::new([certificates, key].map(PathBuf::from));
-        Ok(Self { current: Arc::new(Mutex::new(Loaded::read(&files)?)), files })
-    }
-
-    /// When the certificate in use expires.
-    pub(crate) fn expiry(&self) -> ASN1Time {
-        self.current.lock().expiry
-    }
-
-    /// Fails once clients would refuse the certificate for its age.
-    pub(crate) fn check_expiry(&self) -> Result<(), String> {
-        let expiry = self.expiry();
-        let is_valid = ASN1Time::now() <= expiry;
-        is_valid.then_some(()).ok_or_else(|| format!("the TLS certificate expired on {expiry}"))
-    }
-
-    /// Takes up each renewed certificate: soon by itself, and at once on SIGHUP. Files that cannot be
-    /// used, as when only one of the two has been replaced yet, leave the last one in use.
-    pub(crate) async fn follow_files(&self) -> Infallible {
-        tracing::info!(expires = %self.expiry(), "serving a TLS certificate");
-        let (mut hangups, mut reported) = (signal(SignalKind::hangup()).ok(), [None, None]);
-        loop {
-            let unusable = self.renew().await.err().map(|it| format!("{it}. The last one stays"));
-            for (trouble, last) in
-                [unusable, self.check_expiry().err()].into_iter().zip(&mut reported)
-            {
-                if let Some(news) = trouble.as_ref().filter(|_| trouble != *last) {
-                    tracing::error!("{news}");
-                }
-                *last = trouble;
-            }
-            tokio::select! {
-                () = sleep(TLS_READ_INTERVAL) => {}
-                Some(Some(())) = OptionFuture::from(hangups.as_mut().map(Signal::recv)) => {}
-            }
-        }
-    }
-
-    pub(crate) async fn accept(&self, stream: Metered) -> io::Result<TlsStream<Metered>> {
-        let acceptor = self.current.lock().acceptor.clone();
-        acceptor.accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES_MAX))).await
-    }
-
-    async fn renew(&self) -> io::Result<()> {
-        let files = self.files.clone();
-        let found = spawn_blocking(move || Loaded::read(&files)).await??;
-        if found.chain != self.current.lock().chain {
-            tracing::info!(expires = %found.expiry, "serving a renewed TLS certificate");
-            *self.current.lock() = found;
->>>>>>> refused
         }
         Ok(())
     }

@@ -75,7 +75,8 @@ pub struct Incoming {
 pub enum End {
     /// The link goes on over TCP.
     Returned,
-    Silent,
+    /// UDP has fallen silent, or is throttled.
+    Blocked,
     Failed,
 }
 
@@ -155,34 +156,16 @@ impl Connection {
         &self.quinn
     }
 
-<<<<<<< HEAD
-    /// Hands its streams to the halves, and waits for its end. Returns whether UDP has failed it.
-    ///
-    /// `tcp_loss` is the share of this end's packets that were lost before the move.
-    pub async fn carry(
-        self,
-        to_sink: oneshot::Sender<Outgoing>,
-        to_stream: oneshot::Sender<Incoming>,
-        tcp_loss: f64,
-    ) -> bool {
-        let (quinn, window) = (self.quinn.clone(), self.window.clone());
-        _ = to_sink.send(Outgoing { quinn, stream: None, window, buffer_bytes: 0 });
-        let incoming = async {
-||||||| c2d3a44c
-    /// Hands its streams to the halves, and waits for its end. Returns whether it fell silent.
-    pub async fn carry(
-        self,
-        to_sink: oneshot::Sender<Outgoing>,
-        to_stream: oneshot::Sender<Incoming>,
-    ) -> bool {
-        let (quinn, window) = (self.quinn.clone(), self.window.clone());
-        _ = to_sink.send(Outgoing { quinn, stream: None, window, buffer_bytes: 0 });
-        let incoming = async {
-=======
     /// Hands its streams to the halves, and waits for its end.
     ///
     /// The link goes back to TCP once `calm` has returned at the caller, and then at the other end.
-    pub async fn carry(self, handover: &Handover, calm: impl Future<Output = ()>) -> End {
+    /// `tcp_loss` is the share of this end's packets that were lost before the move.
+    pub async fn carry(
+        self,
+        handover: &Handover,
+        tcp_loss: f64,
+        calm: impl Future<Output = ()>,
+    ) -> End {
         let is_recalled = Arc::<AtomicBool>::default();
         _ = handover.to_sink.send(Outgoing {
             quinn: self.quinn.clone(),
@@ -192,7 +175,6 @@ impl Connection {
             is_recalled: is_recalled.clone(),
         });
         let carried = async {
->>>>>>> refused
             let mut stream = self.quinn.accept_uni().await.ok()?;
             let (tcp_bytes, (drained, is_drained)) =
                 (stream.read_u64_le().await.ok()?, oneshot::channel());
@@ -209,40 +191,24 @@ impl Connection {
                 Some(())
             }
         };
-<<<<<<< HEAD
-        let end = async {
-            let Some(incoming) = incoming.await else { return self.quinn.close_reason() };
-            _ = to_stream.send(incoming);
-            Some(self.quinn.closed().await)
-||||||| c2d3a44c
-        let Some(incoming) = incoming.await else {
-            return self.quinn.close_reason() == Some(ConnectionError::TimedOut);
-=======
         let carried = tokio::select! {
             biased;
             carried = carried => carried,
             _ = self.quinn.closed() => None,
->>>>>>> refused
-        };
-<<<<<<< HEAD
-        tokio::select! {
-            reason = end => match reason {
-                Some(ConnectionError::ApplicationClosed(close)) => close.error_code == THROTTLED,
-                reason => reason == Some(ConnectionError::TimedOut),
-            },
             () = throttling::notice(&self.quinn, tcp_loss) => {
                 tracing::info!(to = %self.quinn.remote_address(), "UDP loses too much: back to TCP");
                 self.quinn.close(THROTTLED, &[]);
-                true
+                return End::Blocked;
             }
-        }
-||||||| c2d3a44c
-        _ = to_stream.send(incoming);
-        self.quinn.closed().await == ConnectionError::TimedOut
-=======
+        };
         match (carried, self.quinn.close_reason()) {
             (Some(()), _) => End::Returned,
-            (None, Some(ConnectionError::TimedOut)) => End::Silent,
+            (None, Some(ConnectionError::TimedOut)) => End::Blocked,
+            (None, Some(ConnectionError::ApplicationClosed(close)))
+                if close.error_code == THROTTLED =>
+            {
+                End::Blocked
+            }
             (None, _) => End::Failed,
         }
     }
@@ -257,7 +223,6 @@ impl Connection {
         say.write_all(&[0]).await.ok()?;
         hear.read_u8().await.ok()?;
         Some((say, hear))
->>>>>>> refused
     }
 }
 
