@@ -37,9 +37,10 @@ pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result
 }
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.
-<<<<<<< HEAD
-pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) {
-    follow_quorum(federation, proxy, patience, None).await;
+///
+/// Returns whether t have shown all that they have.
+pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
+    follow_quorum(federation, proxy, patience, None).await == Heard::Quorum
 }
 
 /// How the guardians have answered.
@@ -71,20 +72,8 @@ async fn follow_quorum(
         Err(failure) => is_behind(&failure).then_some((guardian, false)),
     };
     // A round may run out of patience in the middle of a long chain.
-||||||| c2d3a44c
-pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) {
-    let ask = async |it: Guardian| timeout(patience, follow(federation, &it.url, proxy)).await;
-    // One round may learn where the guardians are that did not answer.
-=======
-///
-/// Returns whether t did.
-pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: Duration) -> bool {
-    let ask = async |it: Guardian| timeout(patience, follow(federation, &it.url, proxy)).await;
-    // One round may learn where the guardians are that did not answer.
->>>>>>> refused
     loop {
         let known = federation.amendments().0.len();
-<<<<<<< HEAD
         let (mut asked, mut answered, mut current) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let mut calls = FuturesUnordered::new();
@@ -112,19 +101,6 @@ pub async fn follow_guardians(federation: &Federation, proxy: &Proxy, patience: 
         }
         if federation.amendments().0.len() == known {
             return Heard::Few;
-||||||| c2d3a44c
-        let calls: FuturesUnordered<_> = federation.roster().into_iter().map(ask).collect();
-        let answers = calls.filter(|it| ready(matches!(it, Ok(Ok(())))));
-        let is_quorum = answers.take(federation.t()).count().await == federation.t();
-        if is_quorum || federation.amendments().0.len() == known {
-            return;
-=======
-        let calls: FuturesUnordered<_> = federation.roster().into_iter().map(ask).collect();
-        let answers = calls.filter(|it| ready(matches!(it, Ok(Ok(())))));
-        let is_quorum = answers.take(federation.t()).count().await == federation.t();
-        if is_quorum || federation.amendments().0.len() == known {
-            return is_quorum;
->>>>>>> refused
         }
     }
 }

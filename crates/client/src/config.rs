@@ -56,8 +56,7 @@ impl Config {
             addresses: BTreeMap::new(),
             identity: None,
             workers: NonZeroUsize::MIN,
-            // At 12,500 a second, a gateway has 13,000 under way by the end of a leader's death.
-            calls_max: 32_768,
+            calls_max: 16_384,
             // Long enough for a handshake and an ordering in which every message takes 5 s.
             timeout: Duration::from_secs(90),
             hold: Duration::ZERO,

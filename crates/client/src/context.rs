@@ -11,9 +11,9 @@ use tracing::warn;
 use crate::{
     Conviction,
     backlog::Backlog,
-    balance::Balance,
     doubt::Doubt,
     evidence::Evidence,
+    limits::BACKLOG_DELAY_TOLERATED,
     metrics::Metrics,
     owed::Owed,
     pace::Pace,
@@ -35,13 +35,8 @@ pub struct Context {
     pub linger: Duration,
     pub sessions: Sessions,
     pub pace: Pace,
-<<<<<<< HEAD
     pub service: Service,
     pub owed: Owed,
-||||||| c2d3a44c
-=======
-    pub balance: Balance,
->>>>>>> refused
     pub signers: Signers,
     pub evidence: Evidence,
     pub receipts: Receipts,
@@ -57,39 +52,16 @@ impl Context {
         self.sessions.reachable().len() >= self.federation.t()
     }
 
-    /// Whether f+1 guardians turn requests away. While fewer do, the other lanes take their part.
-    pub fn is_busy(&self) -> bool {
-        self.federation.committee().includes_honest(self.pace.resting(self.now).len())
-    }
-
-    /// How long work queues at the guardians, or for our own workers if that is longer.
-    pub fn queue_delay(&self) -> Duration {
-        let own = self.combinations.delay(self.now).max(self.cross_checks.delay(self.now));
-        own.max(self.quorum_queue_delay())
-    }
-
-    /// How long work queues in the least loaded quorum that can sign. f guardians cannot raise it.
-    fn quorum_queue_delay(&self) -> Duration {
-        let (connected, t) = (self.sessions.connected(), self.federation.t());
-        let sound = connected.without(self.banned());
-        let signers = if sound.len() >= t { sound } else { connected };
-        let mut delays =
-            Vec::from_iter(signers.iter().map(|it| self.sessions.queue_delay(it, self.now)));
-        delays.sort_unstable();
-        delays.get(t - 1).copied().unwrap_or_default()
-    }
-
-    /// Adapts the choice of signers and lanes to what has been measured in the time `elapsed`.
-    pub fn review(&mut self, elapsed: Duration) {
-        self.pace.review(self.quorum_queue_delay());
-        let (connected, banned) = (self.sessions.connected(), self.banned());
-        self.signers.review(elapsed, self.queue_delay(), connected.without(banned));
-        let signers = |author| {
-            let asked = self.signers.top_up(Set::from_iter([author]), author, connected, banned);
-            asked.unwrap_or(connected)
-        };
-        let queue_delay = |guardian| self.sessions.queue_delay(guardian, self.now);
-        self.balance.review(elapsed, connected.without(self.signers.late()), queue_delay, signers);
+    /// Whether more calls would only wait. f guardians cannot make it so.
+    pub fn is_strained(&self) -> bool {
+        // Every quorum then has a busy guardian in it.
+        let free = self.sessions.connected().without(self.pace.resting(self.now));
+        let free = free.without(self.sessions.congested(self.now));
+        let backlog_delay =
+            self.combinations.delay(self.now).max(self.cross_checks.delay(self.now));
+        let t = self.federation.t();
+        (self.sessions.connected().len() >= t && free.len() < t)
+            || backlog_delay > BACKLOG_DELAY_TOLERATED
     }
 
     pub fn banned(&self) -> Set {

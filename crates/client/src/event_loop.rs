@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use commonware_macros::select;
@@ -19,7 +19,6 @@ use tracing::debug;
 use crate::{
     Config, Conviction, Error, Runtime,
     backlog::Backlog,
-    balance::Balance,
     caller::{Caller, tell_all},
     context::Context,
     doubt::{Doubt, resolve},
@@ -28,20 +27,13 @@ use crate::{
     evidence::{Evidence, Said},
     heads::Heads,
     limits::{
-        BATCH_GAP, BUSY_QUEUE_DELAY, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX,
-        EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP,
-        WRITE_QUERIES_MAX,
+        BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
+        RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
     link::{Link, News},
     metrics::Metrics,
-<<<<<<< HEAD
     owed::Owed,
     pace::Pace,
-||||||| c2d3a44c
-    pace::Pace,
-=======
-    pace::{Pace, since},
->>>>>>> refused
     pending_requests::PendingRequests,
     poll::{self, Poll},
     readiness::{Ready, Service},
@@ -74,7 +66,6 @@ struct EventLoop<E> {
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
     is_gateway: bool,
-    swept_at: SystemTime,
     sweep_at: SystemTime,
     events: mpsc::UnboundedSender<Event>,
     connected: watch::Sender<usize>,
@@ -83,16 +74,8 @@ struct EventLoop<E> {
 pub fn start(runtime: impl Runtime, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
-<<<<<<< HEAD
     let throttle = Arc::new(Mutex::new(Throttle::new(runtime.current())));
     let ready = watch::Sender::new(Ready::default());
-||||||| c2d3a44c
-    let throttle = Arc::new(Mutex::new(Throttle::new(runtime.current())));
-    let ready = watch::Sender::new(Set::default());
-=======
-    let throttle = Arc::new(Mutex::new(Throttle::default()));
-    let ready = watch::Sender::new(Set::default());
->>>>>>> refused
     let started = Started {
         events: events.clone(),
         connected: connected.subscribe(),
@@ -136,16 +119,9 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             hold,
             linger: LINGER,
             sessions: Sessions::new(n),
-<<<<<<< HEAD
             owed: Owed::new(n),
             pace: Pace::new(n, runtime.next_u32() as usize),
             service: Service::new(ready),
-||||||| c2d3a44c
-            pace: Pace::new(n, runtime.next_u32() as usize),
-=======
-            pace: Pace::new(n),
-            balance: Balance::new(n, runtime.next_u32() as usize),
->>>>>>> refused
             signers: Signers::new(n, t),
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::new(shown.map(|shown| *shown)),
@@ -165,7 +141,6 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             finishers: Vec::new(),
             lingering_max: calls_max,
             is_gateway: !hold.is_zero(),
-            swept_at: now,
             sweep_at: now,
             events,
             connected,
@@ -322,15 +297,10 @@ impl<E: Runtime> EventLoop<E> {
             } else if let Statement::Open(open) = *said.statement() {
                 self.eras.hear(open, said.attested.attestation, &mut self.context);
             } else if let Some(key) = poll::key_of(said.statement()) {
-<<<<<<< HEAD
                 if let Statement::Deposited(deposit) = said.statement() {
                     self.context.owed.hear(said.guardian(), deposit.transfer);
                 }
                 self.context.sessions.measured(said.guardian(), said.statement(), at);
-||||||| c2d3a44c
-                self.context.sessions.measured(said.guardian(), said.statement(), at);
-=======
->>>>>>> refused
                 self.update_poll(key, |poll, context| poll.hear(said, context));
             }
         }
@@ -362,18 +332,9 @@ impl<E: Runtime> EventLoop<E> {
             }
             Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
             // Polls are renewed in any case, and to hurry would add to the guardian's load.
-<<<<<<< HEAD
             Notice::AskAgain(Topic::Read(_)) => {}
             Notice::AskAgain(Topic::Deposit(transfer)) => {
                 self.context.owed.hear(guardian, transfer);
-||||||| c2d3a44c
-            Notice::AskAgain(Topic::Read(_) | Topic::Deposit(_)) => {}
-=======
-            Notice::AskAgain(Topic::Read(_) | Topic::Deposit(_)) => {}
-            Notice::Load { wait_ms } => {
-                let wait = Duration::from_millis(wait_ms.into());
-                self.context.sessions.measured(guardian, wait, self.context.now);
->>>>>>> refused
             }
             // The link has noted it.
             Notice::Ready(_) | Notice::OnlySigns => {}
@@ -435,7 +396,7 @@ impl<E: Runtime> EventLoop<E> {
     fn sweep(&mut self) {
         let context = &mut self.context;
         self.sweep_at = context.now + SWEEP_INTERVAL;
-        context.review(since(std::mem::replace(&mut self.swept_at, context.now), context.now));
+        context.signers.review();
         let mut lingering = self.requests.sweep(context);
         self.polls.retain(|_, poll| {
             let goes_on = poll.advance(context);
@@ -451,15 +412,11 @@ impl<E: Runtime> EventLoop<E> {
         if self.is_gateway && waiting > 0 {
             context.sessions.measure(context.now);
         }
-        let (queue_delay, mut throttle) = (context.queue_delay(), self.throttle.lock());
-        match waiting {
-            0 => throttle.forget_if_stale(context.now),
-            _ if context.is_busy() => throttle.observe(context.now, BUSY_QUEUE_DELAY),
-            _ => throttle.observe(context.now, queue_delay),
-        }
+        let mut throttle = self.throttle.lock();
+        throttle.expect(context.pace.latency());
+        throttle.observe(context.now, context.is_strained(), waiting);
         let metrics = &context.metrics;
         let _ = metrics.limit.try_set(throttle.limit().unwrap_or(0));
-        let _ = metrics.queue_delay_ms.try_set(queue_delay.as_millis());
         let _ = metrics.connected.try_set(connected);
         let _ = metrics.banned.try_set(context.banned().len());
         let _ = metrics.waiting.try_set(waiting);

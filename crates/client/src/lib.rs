@@ -5,8 +5,7 @@
 //! difference who fetched it: see [`Answer::verify`] and [`Readings`].
 //!
 //! Behind a `Quorum` is one task, the `event_loop`, with a `link` to each guardian. It follows
-//! each `pending` request and each read's `poll`, picks a lane by `balance` and with it the `signers`,
-//! leaves the curve arithmetic of `shares`
+//! each `pending` request and each read's `poll`, picks the `signers`, leaves the curve arithmetic of `shares`
 //! to other threads, and keeps the `evidence` against those who lie. A gateway asks the `throttle`
 //! before it makes a call.
 //!
@@ -15,7 +14,6 @@
 pub mod amendments;
 mod answer;
 mod backlog;
-mod balance;
 mod caller;
 mod config;
 mod context;
@@ -29,7 +27,6 @@ pub mod gateway;
 mod heads;
 mod limits;
 mod link;
-mod load;
 mod metrics;
 mod mint;
 mod owed;
@@ -38,6 +35,7 @@ mod pending;
 mod pending_requests;
 mod poll;
 mod price;
+mod queue_delay;
 mod quorum;
 mod readiness;
 mod readings;

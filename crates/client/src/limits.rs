@@ -5,8 +5,6 @@ use std::time::Duration;
 use harbormint_protocol::limits::WATCH_LIFE_MS;
 use harbormint_transport::fair::Size;
 
-use crate::throttle::Allowed;
-
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -82,9 +80,6 @@ pub const PATIENCE_MIN: Duration = ms(250);
 /// and the most. When every message takes 5 s, a request takes about 30.
 pub const PATIENCE_MAX: Duration = ms(60_000);
 
-/// It gets this many times as long again as work queues in every quorum.
-pub const PATIENCE_QUEUE_TIMES: u32 = 4;
-
 /// How long a request for one particular guardian waits for the session with it.
 pub const SESSION_WAIT: Duration = ms(2_000);
 
@@ -126,47 +121,11 @@ pub const ASK_ALL_INTERVAL: Duration = ms(20);
 pub const ASK_ALL_BURST: u32 = 16;
 
 /// The spares are asked this long after f+1 guardians have accepted a request, and later if shares
-/// usually take a while or work queues in every quorum,
+/// usually take a while,
 pub const GRACE_MIN: Duration = ms(50);
 
 /// but no later than this.
 pub const GRACE_MAX: Duration = ms(400);
-
-/// How late a guardian's shares usually are is judged over about this many sweeps in which any came.
-pub const LAG_MEMORY_REVIEWS: u32 = 8;
-
-/// A guardian that is late again this soon after its return is left out for longer each time,
-pub const RELAPSE_TIME: Duration = ms(2_000);
-
-/// up to this.
-pub const SIGNER_REST_MAX: Duration = ms(20_000);
-
-/// That time passes once more as fast for each so much queue in every quorum.
-pub const SIGNER_REST_QUEUE_DELAY: Duration = ms(1);
-
-// Choosing lanes.
-
-/// Work waits this long at an idle guardian too, for its job to fill.
-pub const IDLE_QUEUE_DELAY: Duration = ms(20);
-
-/// A queue so much longer makes a price of one, which divides the weights of that guardian's lanes by e.
-/// With less than half of this, queues swing: a weight acts on all that is under way.
-pub const PRICE_DELAY: Duration = ms(400);
-
-/// While the queue lasts, the price rises by as much again in this time,
-pub const PRICE_RISE_TIME: Duration = ms(500);
-
-/// by this much at most,
-pub const PRICE_MAX: f64 = 3.0;
-
-/// and that part fades in about this time.
-pub const PRICE_LIFE: Duration = ms(10_000);
-
-/// No lane gets more than this many times an even share, since its author's link carries it n−1 times.
-pub const LANE_SHARE_TIMES_MAX: f64 = 2.0;
-
-/// A caller has the guardian that it prefers while that has at most so many more requests than another.
-pub const PREFERRED_EXCESS_MAX: f64 = 8.0;
 
 // Curve arithmetic.
 
@@ -180,7 +139,7 @@ pub const BATCH_GAP: Duration = ms(10);
 pub const BATCH_GAP_PER_OUTPUT: Duration = Duration::from_micros(100);
 
 /// up to this.
-pub const BATCH_GAP_GROWTH_MAX: Duration = ms(8);
+pub const BATCH_GAP_GROWTH_MAX: Duration = ms(30);
 
 /// Nobody waits for a cross-check, so those are further apart.
 pub const CROSS_CHECK_GAP: Duration = ms(40);
@@ -193,45 +152,49 @@ pub const DOUBTS_MAX: usize = 256;
 
 // Overload.
 
-/// Calls are limited once work queues this long, for our own workers or in every quorum.
-pub const QUEUE_DELAY_TOLERATED: Duration = ms(100);
+/// Our own workers are strained while shares wait this long for them.
+pub const BACKLOG_DELAY_TOLERATED: Duration = ms(150);
 
-/// A session's round trip may be this much over its least for a lost packet. The rest is a queue.
-pub const RETRANSMISSION_ALLOWED: Duration = ms(300);
+/// A session is strained while its round trip is this much over its least. A lost packet costs less.
+pub const QUEUE_DELAY_TOLERATED: Duration = ms(400);
 
-/// A gateway with calls in flight asks each guardian for its load this often,
-pub const LOAD_INTERVAL: Duration = ms(100);
+/// A gateway with calls in flight measures that this often,
+pub const ROUND_TRIP_INTERVAL: Duration = ms(200);
 
-/// and takes the least of so many round trips, so that a route which has become longer is soon taken for that.
-pub const ROUND_TRIPS_KEPT: usize = 64;
+/// and takes the least of so many, so that a route which has become longer is soon taken for that.
+pub const ROUND_TRIPS_KEPT: usize = 32;
 
-/// While f+1 guardians turn requests away, work counts as queueing for this long.
-pub const BUSY_QUEUE_DELAY: Duration = ms(1_000);
+/// How often the limit on calls in flight is adjusted: about as long as a change takes to show.
+pub const THROTTLE_PERIOD: Duration = ms(400);
 
-/// The limit on calls in flight follows means over this time. Work comes in waves, and to cut for
-/// each crest would leave the cores idle in the troughs.
-pub const THROTTLE_WINDOW: Duration = ms(1_000);
+/// A limit is lifted once it has turned nobody away for this many periods.
+pub const CALM_PERIODS: usize = 5;
 
-/// The mint's best rate counts for this long, and a limit stays this long after it was last needed.
-pub const THROTTLE_MEMORY: Duration = ms(2_000);
+/// A new limit is what the mint serves in this time, which leaves room for a leader's death.
+pub const LIMIT_WORK_AT_FIRST: Duration = ms(1_200);
 
-/// A member who is turned away loses about a second, so a shorter wait is no reason to do that.
-/// This also leaves room for a leader's death.
-pub const FIRST_TRIES: Allowed = Allowed { queue: ms(250), latency: ms(1_200) };
+/// It falls by this much in each period with strain,
+pub const LIMIT_CUT_PERCENT: usize = 12;
 
-/// While some are turned away all the same, a long queue serves nobody.
-pub const FIRST_TRIES_IN_OVERLOAD: Allowed = Allowed { queue: ms(110), latency: ms(700) };
+/// but not below what the mint serves in this time, or in a little more than a request took before the limit,
+pub const LIMIT_WORK_MIN: Duration = ms(500);
 
-/// Later tries may fill idle cores, but not the queues.
-pub const LATER_TRIES: Allowed = Allowed { queue: ms(55), latency: ms(500) };
-
-/// No limit is lower.
+/// nor below this.
 pub const LIMIT_CALLS_MIN: usize = 64;
+
+/// The limit for later tries, as a part of that for first ones.
+pub const LATER_PERCENT: usize = 60;
 
 /// After this many first tries, a later one is let in whatever the limit.
 pub const FIRSTS_PER_LATER: usize = 32;
 
-/// The longest hint that an overloaded gateway gives with "try later".
+/// The hint given with "try later" is this many times as long as the overload has lasted,
+pub const OVERLOAD_HINT_TIMES: u32 = 4;
+
+/// at least this,
+pub const OVERLOAD_HINT_MIN: Duration = ms(500);
+
+/// and at most this.
 pub const OVERLOAD_HINT_MAX: Duration = ms(10_000);
 
 // Catching liars.

@@ -10,7 +10,6 @@ pub struct Metrics {
     pub banned: Gauge,
     pub waiting: Gauge,
     pub backlog_delay_ms: Gauge,
-    pub queue_delay_ms: Gauge,
     pub limit: Gauge,
     pub handed_on: Counter,
     pub spares_asked: Counter,
@@ -29,8 +28,6 @@ impl Metrics {
             waiting: registry.gauge("waiting", "Requests and reads without an answer"),
             backlog_delay_ms: registry
                 .gauge("backlog_delay_ms", "How long shares wait for a worker"),
-            queue_delay_ms: registry
-                .gauge("queue_delay_ms", "How long work queues, here or in every quorum"),
             limit: registry.gauge("limit", "Requests that may be in flight, or 0 for no limit"),
             handed_on: registry.counter("handed_on", "Requests handed to a further guardian"),
             spares_asked: registry.counter("spares_asked", "Requests whose shares were late"),

@@ -37,8 +37,6 @@ pub struct PendingRequest {
     signers: Option<Set>,
     /// When f+1 guardians had stated its acceptance.
     decided_at: Option<SystemTime>,
-    /// The grace has run out. Those who missed it are noted, and the spares are late by no fault of theirs.
-    is_overdue: bool,
     /// When each guardian is next asked for the outcome, if it has not answered by then.
     ask_at: Vec<SystemTime>,
     /// Guardians that say the request was accepted before.
@@ -75,7 +73,6 @@ impl PendingRequest {
             stage: Stage::Asking,
             signers: (!context.signers.asks_all(context.now)).then(Set::default),
             decided_at: None,
-            is_overdue: false,
             ask_at: vec![context.now; context.federation.n()],
             known_to: Set::default(),
             inquiring: false,
@@ -193,10 +190,10 @@ impl PendingRequest {
         self.tally.record(said, &self.summary, context);
         if self.tally.offers.len() > offers {
             self.unchecked_since.get_or_insert(context.now);
-            if !self.is_overdue {
-                let lag = self.decided_at.map_or(Duration::ZERO, |at| since(at, context.now));
-                context.signers.timed(guardian, lag);
-            }
+            context.signers.timed(
+                guardian,
+                self.decided_at.map_or(Duration::ZERO, |at| since(at, context.now)),
+            );
         }
         if context.federation.committee().includes_honest(self.tally.accepted_by.len()) {
             self.decided_at.get_or_insert(context.now);
@@ -353,7 +350,7 @@ impl PendingRequest {
         if self.grace_ends(context).is_some_and(|end| context.now >= end) {
             self.awaited(context).iter().for_each(|late| context.signers.missed(late));
             context.metrics.spares_asked.inc();
-            (self.signers, self.is_overdue) = (None, true);
+            self.signers = None;
         } else if !matches!(self.stage, Stage::Combining(_)) {
             let first =
                 self.submissions.iter().find_map(Submission::holder).unwrap_or(GuardianId(0));

@@ -39,20 +39,8 @@ pub fn answer(query: &Query) -> Duration {
             bytes(ANSWER_BYTES + RECORD_BYTES * tags.len())
         }
         Query::List { .. } => bytes(ANSWER_BYTES + NOTICE_BYTES * PAGE_NOTICES),
-<<<<<<< HEAD
         Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready | Query::Era(_) => {
             bytes(ANSWER_BYTES)
-||||||| c2d3a44c
-        Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready => bytes(ANSWER_BYTES),
-        Query::Accuse(_) | Query::Show(_) | Query::ExplainPauses | Query::DivideShares => {
-            Duration::ZERO
-=======
-        Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready | Query::Load => {
-            bytes(ANSWER_BYTES)
-        }
-        Query::Accuse(_) | Query::Show(_) | Query::ExplainPauses | Query::DivideShares => {
-            Duration::ZERO
->>>>>>> refused
         }
         Query::Accuse(_)
         | Query::Show(_)

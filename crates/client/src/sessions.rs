@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use harbormint_protocol::{GuardianId, Query};
+use harbormint_protocol::{GuardianId, Query, Statement};
 
-use crate::{link::Session, load::Load, price};
+use crate::{link::Session, price, queue_delay::QueueDelay};
 
 pub struct Sessions {
     states: Vec<State>,
-    loads: Vec<Load>,
+    delays: Vec<QueueDelay>,
     connected: Set,
     reachable: Set,
 }
@@ -28,13 +28,13 @@ impl Sessions {
     pub fn new(n: usize) -> Self {
         let states = (0..n).map(|_| State::Dialling).collect();
         let reachable = (0..).map(GuardianId).take(n).collect();
-        let loads = (0..n).map(|_| Load::default()).collect();
-        Self { states, loads, connected: Set::default(), reachable }
+        let delays = (0..n).map(|_| QueueDelay::default()).collect();
+        Self { states, delays, connected: Set::default(), reachable }
     }
 
     pub fn set(&mut self, guardian: GuardianId, state: State) {
         self.states[guardian.index()] = state;
-        self.loads[guardian.index()] = Load::default();
+        self.delays[guardian.index()] = QueueDelay::default();
         self.connected = self.those(|state| matches!(state, State::Connected(_)));
         self.reachable = self.those(|state| !matches!(state, State::Unreachable));
     }
@@ -52,22 +52,23 @@ impl Sessions {
         }
     }
 
-    /// Keeps measuring each guardian's [`Load`].
+    /// Keeps measuring each session's [`QueueDelay`].
     pub fn measure(&mut self, now: SystemTime) {
         for guardian in self.connected.iter() {
-            if let Some(query) = self.loads[guardian.index()].ask(now) {
-                self.send(guardian, query);
+            if let Some(read) = self.delays[guardian.index()].ask(now) {
+                self.send(guardian, read);
             }
         }
     }
 
-    pub fn measured(&mut self, guardian: GuardianId, wait: Duration, now: SystemTime) {
-        self.loads[guardian.index()].hear(wait, now);
+    /// Takes the answer to such a measurement, and ignores any other statement.
+    pub fn measured(&mut self, guardian: GuardianId, statement: &Statement, now: SystemTime) {
+        self.delays[guardian.index()].hear(statement, now);
     }
 
-    /// How long work queues at `guardian`, and on the way there.
-    pub fn queue_delay(&self, guardian: GuardianId, now: SystemTime) -> Duration {
-        self.loads[guardian.index()].queue_delay(now)
+    /// Those that are connected by a link with a long queue.
+    pub fn congested(&self, now: SystemTime) -> Set {
+        self.connected.iter().filter(|it| self.delays[it.index()].is_too_long(now)).collect()
     }
 
     pub fn connected(&self) -> Set {

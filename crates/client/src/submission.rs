@@ -13,7 +13,6 @@ use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
 
 use crate::{
     Answer, Error, Route,
-    balance::UnderWay,
     caller::Caller,
     context::Context,
     doubt::Doubt,
@@ -30,7 +29,6 @@ pub struct Submission {
     route: Route,
     /// The guardian that was last handed the request, unless it has dropped it.
     holder: Option<GuardianId>,
-    under_way: Option<UnderWay>,
     handed_at: SystemTime,
     /// Until then it waits for busy guardians, rather than being handed to them or given up.
     held_until: SystemTime,
@@ -71,7 +69,6 @@ impl Submission {
             caller,
             route,
             holder: None,
-            under_way: None,
             handed_at: context.now,
             held_until: context.now + context.hold,
             held_at: None,
@@ -94,7 +91,6 @@ impl Submission {
         if context.federation.committee().includes_honest(self.paused.len()) {
             return Some(Error::Paused);
         }
-<<<<<<< HEAD
         // One lane may be full while the next is not, so all are tried. Only t need answer.
         if self.is_at_last_lanes(context) && !self.may_yet_find_room(context) {
             // A guardian looks at its room first, so one that is busy has some.
@@ -103,17 +99,6 @@ impl Submission {
             } else {
                 Error::Busy { retry_after: self.retry_after }
             });
-||||||| c2d3a44c
-        // One lane may be full while the next is not, so all are tried that can be counted on.
-        if self.full.len() >= context.federation.t() {
-            return Some(Error::PayoutsBacklogged);
-=======
-        // One lane may be full while the next is not, so all are tried that answer in time.
-        let may_have_room = context.sessions.connected().without(self.tried);
-        let is_trying = self.timeouts == 0 && (self.holder.is_some() || !may_have_room.is_empty());
-        if self.full.len() >= context.federation.t() && !is_trying {
-            return Some(Error::PayoutsBacklogged);
->>>>>>> refused
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
         let is_put_off =
@@ -124,7 +109,7 @@ impl Submission {
             }
         } else if is_put_off {
             return Some(Error::Busy { retry_after: self.retry_after });
-        } else if self.is_held() && self.timeouts == 0 {
+        } else if self.is_held() {
             return Some(Error::Busy { retry_after: RETRY_AFTER });
         }
         self.caller.lost_hope(context)
@@ -179,7 +164,6 @@ impl Submission {
         }
         self.tried.insert(guardian);
         (self.holder, self.handed_at) = (Some(guardian), context.now);
-        self.under_way = Some(context.balance.enter(guardian));
         context.sessions.send(guardian, Query::Submit(self.request.clone()));
         Some(guardian)
     }
@@ -187,7 +171,6 @@ impl Submission {
     /// `guardian` will not have the request ordered. Returns whether it was expected to.
     pub fn dropped_by(&mut self, guardian: GuardianId) -> bool {
         self.timed.take_if(|(first, _)| *first == guardian);
-        self.under_way.take_if(|_| self.holder == Some(guardian));
         self.holder.take_if(|holder| *holder == guardian).is_some()
     }
 
@@ -293,17 +276,10 @@ impl Submission {
         if warm.len() >= context.federation.t() {
             candidates = candidates.narrowed(warm);
         }
-        // Each lane has its own room for payouts, so all must fill alike.
-        if self.request.terms.payout.is_some() {
-            return context.balance.next_in_turn(candidates);
-        }
         // Whoever takes a request also verifies and signs it, and its whole lane waits for that.
         candidates = candidates.narrowed(candidates.without(context.signers.late()));
         let candidates = signers.map_or(candidates, |signers| candidates.narrowed(signers));
-        let candidates = candidates.narrowed(context.pace.fit(context.now));
-        let chosen = context.balance.choose(candidates, preferred)?;
-        context.pace.tried(chosen, context.now);
-        Some(chosen)
+        context.pace.choose(candidates, preferred, context.now)
     }
 
     /// Held requests leave oldest first, and not all at once.

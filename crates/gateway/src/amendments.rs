@@ -6,41 +6,17 @@ use std::{
     sync::Arc,
 };
 
-<<<<<<< HEAD
-use harbormint_client::amendments::{follow, follow_mint};
-||||||| c2d3a44c
-use harbormint_client::amendments::follow;
-=======
-use harbormint_client::{
-    Error,
-    amendments::{follow, follow_guardians},
-};
->>>>>>> refused
+use harbormint_client::{Error, amendments::{follow, follow_guardians, follow_mint}};
 use harbormint_protocol::{Chain, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{
-<<<<<<< HEAD
-    task::{JoinError, spawn_blocking},
-    time::{interval, sleep, timeout},
-||||||| c2d3a44c
-    task::spawn_blocking,
-    time::{interval, timeout},
-=======
     sync::{Notify, watch},
-    task::spawn_blocking,
-    time::{Instant, interval, sleep_until, timeout},
->>>>>>> refused
+    task::{JoinError, spawn_blocking},
+    time::{Instant, interval, sleep, sleep_until, timeout},
 };
 
 use crate::{
-<<<<<<< HEAD
-    limits::{AMENDMENTS_INTERVAL, RECEIPT_SAVE_GAP},
-    receipt_file,
-};
-||||||| c2d3a44c
-use crate::{limits::AMENDMENTS_INTERVAL, receipt_file};
-=======
-    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_PATIENCE},
+    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_PATIENCE, RECEIPT_SAVE_GAP},
     receipt_file,
 };
 
@@ -87,7 +63,6 @@ impl CatchUp {
         (had_quorum || are_known()).then_some(()).ok_or_else(|| Error::Unknown(why.into()))
     }
 }
->>>>>>> refused
 
 /// Asks the guardians in turn, for ever. Those that an earlier run saw move are asked where they are now.
 pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>) {
@@ -99,39 +74,12 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
     for guardian in (0..federation.n()).cycle() {
         turns.tick().await;
         let (url, proxy) = (federation.roster().swap_remove(guardian).url, Proxy::default());
-<<<<<<< HEAD
         let answer = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
         // All guardians may have moved, or be in reach only at the addresses that it was given.
         let hears = matches!(answer, Ok(Ok(())))
             || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
         if mem::replace(&mut heard, hears) && !hears {
             tracing::warn!("cannot ask for amendments, at the guardians' pages or at the reserve");
-||||||| c2d3a44c
-        // Another guardian is asked next, so no failure matters.
-        let _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
-        let chain = federation.amendments();
-        if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
-            saved = chain.0.len();
-            spawn_blocking(move || {
-                if let Err(error) = receipt_file::replace(&file, &encode(&*chain)) {
-                    tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
-                }
-            });
-=======
-        // Another guardian is asked next, also if this one hangs, so no failure matters.
-        let follower = federation.clone();
-        tokio::spawn(async move {
-            _ = timeout(AMENDMENTS_INTERVAL * 5, follow(&follower, &url, &proxy)).await;
-        });
-        let chain = federation.amendments();
-        if let Some(file) = file.clone().filter(|_| chain.0.len() > saved) {
-            saved = chain.0.len();
-            spawn_blocking(move || {
-                if let Err(error) = receipt_file::replace(&file, &encode(&*chain)) {
-                    tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
-                }
-            });
->>>>>>> refused
         }
     }
 }

@@ -56,59 +56,9 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_GATEWAY_RATE_BURST", value_name = "CALLS", default_value_t = RATE_BURST_CALLS)]
     pub rate_burst: NonZeroU32,
 
-<<<<<<< HEAD
-    /// Serve HTTPS only, with this certificate chain in PEM. It is read again each second.
-    // Gain: the network cannot read members' calls, and a web wallet served over HTTPS can call at
-    // all. That gain has no figure. Off, since it needs a certificate, and a connection takes more
-    // memory: a gateway holds about 3,000 in HTTP/2 over TLS, and 16,384 in plain HTTP/1.1. Turn it
-    // on for any public gateway that has no proxy with TLS. See journal/bug-46-http2-burst.md.
-    #[arg(
-        long,
-        env = "HARBORMINT_GATEWAY_TLS_CERTIFICATE",
-        value_name = "FILE",
-        requires = "tls_key"
-    )]
-    #[serde(default)]
-    pub tls_certificate: Option<PathBuf>,
-
-    /// The certificate's private key, in PEM.
-    #[arg(
-        long,
-        env = "HARBORMINT_GATEWAY_TLS_KEY",
-        value_name = "FILE",
-        requires = "tls_certificate"
-    )]
-    #[serde(default)]
-    pub tls_key: Option<PathBuf>,
-||||||| c2d3a44c
-    /// Serve HTTPS only, with this certificate chain in PEM. It is read once, at the start.
-    // Gain: the network cannot read members' calls, and a web wallet served over HTTPS can call at
-    // all. That gain has no figure. Off, since it needs a certificate, and a connection takes more
-    // memory: a gateway holds about 3,000 in HTTP/2 over TLS, and 16,384 in plain HTTP/1.1. Turn it
-    // on for any public gateway that has no proxy with TLS. See journal/bug-46-http2-burst.md.
-    #[arg(
-        long,
-        env = "HARBORMINT_GATEWAY_TLS_CERTIFICATE",
-        value_name = "FILE",
-        requires = "tls_key"
-    )]
-    #[serde(default)]
-    pub tls_certificate: Option<PathBuf>,
-
-    /// The certificate's private key, in PEM.
-    #[arg(
-        long,
-        env = "HARBORMINT_GATEWAY_TLS_KEY",
-        value_name = "FILE",
-        requires = "tls_certificate"
-    )]
-    #[serde(default)]
-    pub tls_key: Option<PathBuf>,
-=======
     /// TLS, proxies and metrics.
     #[command(flatten)]
     pub http: http::Options,
->>>>>>> refused
 }
 
 /// Where one guardian is reached.

@@ -83,7 +83,7 @@ pub fn site(
     tls: Option<Tls>,
 ) -> io::Result<Site> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
-    let desk = Desk {
+    let desk = Arc::new(Desk {
         catch_up: CatchUp::start(quorum.federation().clone()),
         quorum,
         screen,
@@ -98,25 +98,11 @@ pub fn site(
             "From a request's headers to its answer",
             LATENCY_BUCKETS_S,
         ),
-    };
-<<<<<<< HEAD
+    });
     let is_ready = registry.gauge("mint_ready", "1 while /ready answers 200");
-    let (registry, is_ready) = (Arc::new(registry), Arc::new(is_ready));
-    let metrics = async move |State(desk): State<Arc<Desk>>| {
-        is_ready.set(desk.check_ready().is_ok().into());
-||||||| c2d3a44c
-    let is_ready =
-        registry.gauge("mint_ready", "1 while a quorum of guardians says that it is ready");
-    let (registry, is_ready) = (Arc::new(registry), Arc::new(is_ready));
-    let metrics = async move |State(desk): State<Arc<Desk>>| {
-        is_ready.set((desk.quorum.ready() >= desk.quorum.federation().t()).into());
-=======
-    let is_ready =
-        registry.gauge("mint_ready", "1 while a quorum of guardians says that it is ready");
-    let quorum = desk.quorum.clone();
+    let shown = desk.clone();
     let metrics = move || {
-        is_ready.set((quorum.ready() >= quorum.federation().t()).into());
->>>>>>> refused
+        is_ready.set(shown.check_ready().is_ok().into());
         registry.encode()
     };
     let mut router = Router::new()
@@ -134,7 +120,7 @@ pub fn site(
         router = router.route(endpoint.path(), post(handler));
     }
     // Nothing here depends on who asks, so any web page may.
-    let router = router.layer(CorsLayer::permissive().vary([])).with_state(Arc::new(desk));
+    let router = router.layer(CorsLayer::permissive().vary([])).with_state(desk);
     Ok(Site::new(router, turned_out).with_metrics(metrics))
 }
 

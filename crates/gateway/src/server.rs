@@ -93,19 +93,8 @@ async fn run(
     }
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
-<<<<<<< HEAD
-    if let Some(tls) = entrance.tls.clone() {
-        tokio::spawn(tls.follow_files());
-    }
     let site = routes::site(context, quorum, screen, rate.map(Limiter::new), entrance.tls.clone())?;
-    match http::serve(entrance, site, capacity, |address, http| {
-||||||| c2d3a44c
-    let site = routes::site(context, quorum, screen, rate.map(Limiter::new))?;
-    match http::serve(entrance, site, capacity, |address, http| {
-=======
-    let site = routes::site(context, quorum, screen, rate.map(Limiter::new))?;
     match http::serve(entrance, site, capacity, move |address, http| {
->>>>>>> refused
         Arc::new(budgets.payer(address, http))
     })
     .await {}

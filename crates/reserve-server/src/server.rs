@@ -87,19 +87,10 @@ pub async fn serve_on(
     mints: Vec<Federation>,
     terms: Terms,
 ) -> io::Result<()> {
-<<<<<<< HEAD
-    let identity = folder::identity(&folder)?;
-    let (mut book, anchorage, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
-||||||| c2d3a44c
-    let identity = folder::identity(&folder)?;
-    let (mut book, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
-=======
     let (entrance, identity) = (entrance.into(), folder::identity(&folder)?);
-    let (mut book, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
->>>>>>> refused
+    let (mut book, anchorage, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
-<<<<<<< HEAD
-    tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
+    tracing::info!(address = %entrance.listener.local_addr()?, identity = %identity.public(), "reserve ready");
     if book.tables.is_copy().map_err(io::Error::other)? {
         tracing::error!(
             "{} is a copy or a backup, and may lack what the original has answered. {COPY_ADVICE}",
@@ -109,11 +100,6 @@ pub async fn serve_on(
     if book.is_in_arrears().map_err(io::Error::other)? {
         tracing::error!("{}: see \"Its folder\" in docs/reserve.md", Rejection::Arrears);
     }
-||||||| c2d3a44c
-    tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
-=======
-    tracing::info!(address = %entrance.listener.local_addr()?, identity = %identity.public(), "reserve ready");
->>>>>>> refused
 
     let mints = Vec::from_iter(book.federations().cloned());
     let asked = mints.iter().map(|it| Asked::new(&book, it.id()));
@@ -127,24 +113,10 @@ pub async fn serve_on(
     };
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-<<<<<<< HEAD
-        keep(book, &anchorage, watermark, waiting)
-||||||| c2d3a44c
-        keep(book, watermark, waiting)
-=======
-        keep(book, watermark, waiting, &commits)
->>>>>>> refused
+        keep(book, &anchorage, watermark, waiting, &commits)
     });
-<<<<<<< HEAD
-    let run = Nonce(rand::random());
-    let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
-||||||| c2d3a44c
-    let run = Nonce(rand::random());
-    let desk = Arc::new(Desk { identity, run, mints, calls, known: Known::default() });
-=======
     let (run, key) = (Nonce(rand::random()), identity.public());
-    let desk = Arc::new(Desk { identity, run, mints, calls, known: Known::default() });
->>>>>>> refused
+    let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
@@ -231,17 +203,9 @@ fn keep(
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
-<<<<<<< HEAD
+        let began = Instant::now();
         let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
         let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
-||||||| c2d3a44c
-        let tells = book.transact(|book| calls.drain(..).map(|call| call(book)).collect());
-        let tells: Vec<_> = tells.map_err(io::Error::other)?;
-=======
-        let began = Instant::now();
-        let tells = book.transact(|book| calls.drain(..).map(|call| call(book)).collect());
-        let tells: Vec<_> = tells.map_err(io::Error::other)?;
->>>>>>> refused
         watermark.raise(book.commits().map_err(io::Error::other)?)?;
         metrics.count_commit(began.elapsed());
         tells.into_iter().for_each(|tell| tell());

@@ -81,8 +81,6 @@ pub struct State {
     pub open_era: [Option<u32>; 7],
     /// How long each guardian's replies take.
     pub delay: [Duration; 7],
-    /// How long each guardian says that work waits for its cores.
-    pub wait_ms: [u32; 7],
     /// From a guardian's taking a request to the block that holds it.
     pub ordering: Duration,
     pub stalled: bool,
@@ -110,7 +108,6 @@ impl Fakes {
             era: [0; 7],
             open_era: [Some(0); 7],
             delay: [Duration::from_millis(40); 7],
-            wait_ms: [0; 7],
             ordering: Duration::from_millis(190),
             stalled: false,
             queries: Vec::new(),
@@ -212,13 +209,7 @@ impl State {
         if !is_ping
             && !matches!(
                 query,
-<<<<<<< HEAD
                 Query::Ready | Query::ExplainPauses | Query::DivideShares | Query::ExplainReadiness
-||||||| c2d3a44c
-        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses | Query::DivideShares) {
-=======
-                Query::Ready | Query::Load | Query::ExplainPauses | Query::DivideShares
->>>>>>> refused
             )
         {
             self.queries.push((me, query.clone()));
@@ -268,7 +259,6 @@ impl State {
             | Query::DivideShares
             | Query::ExplainReadiness
             | Query::Recall { .. } => {}
-<<<<<<< HEAD
             Query::Era(nonce) => {
                 self.say(
                     me,
@@ -276,10 +266,6 @@ impl State {
                 );
             }
             Query::Ready if conduct == Conduct::OnlySigns => self.notify(me, Notice::OnlySigns),
-||||||| c2d3a44c
-=======
-            Query::Load => self.notify(me, Notice::Load { wait_ms: self.wait_ms[me] }),
->>>>>>> refused
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }

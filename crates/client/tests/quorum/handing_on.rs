@@ -125,40 +125,6 @@ fn two_guardians_that_claim_to_be_busy_cannot_set_a_limit_and_three_can() {
 }
 
 #[test]
-fn guardians_with_long_queues_get_less_work_and_only_three_set_a_limit() {
-    for loaded in [2, 3] {
-        simulate_with(
-            |config| config.hold = ms(1_000),
-            async |scene| {
-                scene.fakes.state().wait_ms[..loaded].fill(200);
-                scene.load(0..300, 4).await;
-                assert_eq!(scene.metric("quorum_limit") > 0, loaded == 3);
-                scene.fakes.state().queries.clear();
-                scene.load(300..500, 1).await;
-                let signed = scene.fakes.asked(|_| true).into_iter().filter(|it| *it == 1).count();
-                assert!(signed < 125, "an even share is 150, and it has had {signed}");
-            },
-        );
-    }
-}
-
-#[test]
-fn one_long_queue_sets_a_limit_once_a_death_and_a_ban_leave_no_quorum_without_it() {
-    for conduct in [Conduct::Honest, Conduct::WrongShares(1)] {
-        simulate_with(
-            |config| config.hold = ms(1_000),
-            async |scene| {
-                scene.fakes.set(1, Conduct::Dead);
-                scene.fakes.set(3, conduct);
-                scene.fakes.state().wait_ms[2] = 200;
-                scene.load(0..300, 8).await;
-                assert_eq!(scene.metric("quorum_limit") > 0, conduct != Conduct::Honest);
-            },
-        );
-    }
-}
-
-#[test]
 fn three_full_links_set_a_limit_but_not_two_nor_links_that_are_only_long() {
     for (full, usual_ms) in [(2, 40), (3, 40), (0, 900)] {
         simulate_with(
