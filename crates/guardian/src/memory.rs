@@ -42,12 +42,6 @@ impl Memory {
         Ok(Self { index_bytes: bytes - rest_bytes, rest_bytes })
     }
 
-    /// How much of it this process has yet to take.
-    pub fn spare_bytes(&self) -> u64 {
-        let used = field_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
-        (self.index_bytes + self.rest_bytes).saturating_sub(used)
-    }
-
     /// The bound of a queue that may have one part in `parts` of the rest, and has no use for more than `most`.
     pub fn part(&self, parts: u64, most: usize) -> usize {
         (self.rest_bytes / parts).min(most as u64) as usize
