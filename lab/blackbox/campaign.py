@@ -35,18 +35,10 @@ class Plan(NamedTuple):
     mishap: Callable | None = None
     # Beyond f, the bench's own verdict is left aside.
     is_beyond_f: bool = False
-<<<<<<< HEAD
     # Then no new member can be served at the end.
     closes_keyset: bool = False
     excused_rule: str | None = None
-||||||| c2d3a44c
-    # Then the mint must halt, and the rules named below do not hold.
-    loses_history: bool = False
-=======
-    # Then the mint must stay closed, and the rules named below do not hold.
-    loses_history: bool = False
     outages: tuple[Outage, ...] = ()
->>>>>>> refused
 
 
 # Each power cut waits for the workload's next kill of all guardians.
@@ -79,44 +71,13 @@ PLANS = {
     "window": Plan(),
     "overdraft": Plan(partial(mishaps.leak_keys, at_s=10), is_beyond_f=True, closes_keyset=True),
     "lost_history": Plan(
-<<<<<<< HEAD
         partial(mishaps.return_true_folders, from_s=10, until_s=60),
         is_beyond_f=True,
         # No peer is left who knows better. The guardians say that they wait instead.
         excused_rule="a guardian says that it has lost its disk if that was emptied or rolled back",
-||||||| c2d3a44c
-        partial(mishaps.expect_halt, from_s=10), is_beyond_f=True, loses_history=True
-=======
-        partial(mishaps.expect_closed, from_s=10), is_beyond_f=True, loses_history=True
->>>>>>> refused
     ),
 }
 
-<<<<<<< HEAD
-||||||| c2d3a44c
-EXCUSED_BY_LOST_HISTORY = (
-    "no guardian halts for lost history",
-    "every valid request ends in a receipt or a final refusal",
-    # Nobody is left who knows better, until a receipt from the lost time turns up.
-    "a guardian says that it has lost its disk if that was emptied or rolled back",
-    "nor does a guardian whose disk was emptied or rolled back",
-    # The last receipts may die with the guardians, and a halted mint does not give them again.
-    "the signed heads follow from the receipts, position by position",
-    "the ledger has no change but the members' requests, and one acknowledgement for each payout",
-)
-
-=======
-EXCUSED_BY_LOST_HISTORY = (
-    "no guardian halts for lost history",
-    "every valid request ends in a receipt or a final refusal",
-    # No peer is left who knows better.
-    "a guardian says that it has lost its disk if that was emptied or rolled back",
-    # The last receipts may die with the guardians, and a closed mint does not give them again.
-    "the signed heads follow from the receipts, position by position",
-    "the ledger has no change but the members' requests, and one acknowledgement for each payout",
-)
-
->>>>>>> refused
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)

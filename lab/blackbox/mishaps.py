@@ -19,15 +19,8 @@ from outside.member import Member
 from outside.record import Kind, Writer, now_us
 from outside.wire import U64
 
-<<<<<<< HEAD
 NOTICE_S_MAX = 40
 LOST_BLOCKS = b"which its ledger has not reached"
-||||||| c2d3a44c
-HALT_S_MAX = 40
-=======
-EXPLAINED_S_MAX = 40
-CLOSED_PHASES = "waiting", "recovering", "halted"
->>>>>>> refused
 DISK_FAULTS = "wipe_disk", "stale_disk", "rot", "behind"
 
 
@@ -55,7 +48,6 @@ def leak_keys(ended: Event, bench: Bench, at_s: int):
         Member(federation, Client(writer, client.gateways(part))).overdraw(mint_key)
 
 
-<<<<<<< HEAD
 def expect_closed_keyset(bench: Bench) -> None:
     """Every server must fail `/ready`, for the closed keyset and for nothing else."""
     guardians = bench.part.federation.urls
@@ -70,17 +62,7 @@ def expect_closed_keyset(bench: Bench) -> None:
 def return_true_folders(ended: Event, bench: Bench, from_s: int, until_s: int) -> None:
     """All guardians must wait, say why, and answer nobody, until their true folders are back."""
     urls, deadline = bench.part.federation.urls, time.monotonic() + until_s
-||||||| c2d3a44c
-def expect_halt(ended: Event, bench: Bench, from_s: int):
-    """All guardians must halt, say so, and answer nobody for the rest of the run."""
-    urls = bench.part.federation.urls
-=======
-def expect_closed(ended: Event, bench: Bench, from_s: int):
-    """No guardian may answer anybody from this second on, and each must soon say why."""
-    urls = bench.part.federation.urls
->>>>>>> refused
     ended.wait(from_s)
-<<<<<<< HEAD
     for waited_s in range(NOTICE_S_MAX):
         if all(_waits_for_lost_blocks(url) for url in urls):
             print(f"all were waiting {waited_s} s after second {from_s}")
@@ -90,21 +72,7 @@ def expect_closed(ended: Event, bench: Bench, from_s: int):
         raise AssertionError(f"not all guardians were waiting within {NOTICE_S_MAX} s")
     while not ended.wait(0.2) and time.monotonic() < deadline:
         assert any(LOST_BLOCKS in client.call(f"{url}/ready")[1] for url in urls), "no gate holds"
-||||||| c2d3a44c
-    for waited_s in range(HALT_S_MAX):
-        if all(_is_halted(url) for url in urls):
-            print(f"all had halted {waited_s} s after second {from_s}")
-            break
-        ended.wait(1)
-    else:
-        raise AssertionError(f"not all guardians halted within {HALT_S_MAX} s")
-    while not ended.wait(0.2):
-=======
-    deadline, unexplained = time.monotonic() + EXPLAINED_S_MAX, urls
-    while not ended.wait(0.2):
->>>>>>> refused
         for url in urls:
-<<<<<<< HEAD
             assert _waits_for_lost_blocks(url), f"{url} no longer waits"
             status, _ = client.call(f"{url}/report/{'0' * 64}")
             assert status != 200, f"{url} reports from an old folder"
@@ -113,18 +81,6 @@ def expect_closed(ended: Event, bench: Bench, from_s: int):
             data = true.parent / f"data/guardian-{true.name.rpartition('-')[2]}"
             shutil.rmtree(data)
             true.rename(data)
-||||||| c2d3a44c
-            assert client.call(f"{url}/ready")[0] != 200, f"{url} is ready after a halt"
-            status, report = client.call(f"{url}/report/{'0' * 64}")
-            assert status != 200 or report[-65] == 1, f"{url} does not report its halt"
-=======
-            assert client.call(f"{url}/ready")[0] != 200, f"{url} is ready on an old folder"
-            status, report = client.call(f"{url}/report/{'0' * 64}")
-            assert status != 200 or report[-65] == 1, f"{url} reports, and not a halt"
-        unexplained = [url for url in unexplained if not _says_why_closed(url)]
-        assert not unexplained or time.monotonic() < deadline, f"{unexplained} do not say why"
-    assert not unexplained, f"{unexplained} do not say why"
->>>>>>> refused
 
 
 def note_harmed_disks(ended: Event, bench: Bench, workload: Path):
@@ -151,7 +107,6 @@ def weigh_logs(ended: Event, bench: Bench):
     print(f"largest ordering log: {largest / 1e6:.0f} MB")
 
 
-<<<<<<< HEAD
 def _is_closed_guardian(url: str) -> bool:
     status, answer = client.call(f"{url}/ready")
     readiness = json.loads(client.demand(f"{url}/status"))["readiness"]
@@ -169,15 +124,6 @@ def _waits_for_lost_blocks(url: str) -> bool:
     # The folders are not copied at one instant, so a peer's may hold a vote that its own lacks.
     reasons = LOST_BLOCKS, b"the data folder was empty or old"
     return status == 503 and any(reason in answer for reason in reasons)
-||||||| c2d3a44c
-def _is_halted(url: str) -> bool:
-    status, answer = client.call(f"{url}/status", timeout_s=1)
-    return status == 200 and "halted" in json.loads(answer)["phase"]
-=======
-def _says_why_closed(url: str) -> bool:
-    status, answer = client.call(f"{url}/status", timeout_s=1)
-    return status == 200 and any(it in json.loads(answer)["phase"] for it in CLOSED_PHASES)
->>>>>>> refused
 
 
 def _secret(key_file: bytes, public: str) -> Scalar:

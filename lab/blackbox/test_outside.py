@@ -310,21 +310,9 @@ class DoctoredRecord(unittest.TestCase):
             self.forger.add_fetched(url, None, json.dumps(status).encode(), ".watch")
         return self.breaches("only if that was harmed")
 
-<<<<<<< HEAD
-        rule = "only if that was harmed"
-        raise_alarm()
-        self.assertEqual(self.breaches(rule), 1)
+    def plan_harm(self) -> None:
         calls = (it for it in self.forger.events if it.kind == Kind.CALL)
         late_us = min(it.time_us for it in calls if it.fields[1].endswith("/submit"))
-||||||| c2d3a44c
-        rule = "only if that was harmed"
-        raise_alarm()
-        self.assertEqual(self.breaches(rule), 1)
-        late_us = min(it.time_us for it in self.forger.events if it.kind == Kind.SENT)
-=======
-    def plan_harm(self) -> None:
-        late_us = min(it.time_us for it in self.forger.events if it.kind == Kind.SENT)
->>>>>>> refused
         self.forger.add(Kind.HARMED_DISK, bytes([HONEST]) + U64(now_us() - late_us) * 2, ".watch")
 
     def serve(self) -> None:

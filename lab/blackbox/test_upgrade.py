@@ -6,33 +6,31 @@ import shutil
 import tarfile
 import tempfile
 import unittest
+import urllib.request
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from upgrade.make import FATES, FORMER_GATEWAY, FUNDS
-from upgrade.mint import GATEWAY, GUARDIANS, RESERVE, Mint, together, until
-<<<<<<< HEAD
-from upgrade.wallets import FIXTURES, WEB_STORES, Wallet, bundle, make_original
-||||||| c2d3a44c
-from upgrade.wallets import FIXTURES, Wallet, bundle
-=======
-from upgrade.wallets import FIXTURES, SPENT, Wallet, bundle, finish, redeem_all
->>>>>>> refused
+from upgrade.make import FATES, FORMER_GATEWAY, FUNDS, OPEN_PRICE, PAID_PRICE
+from upgrade.mint import GATEWAY, GUARDIANS, HTTP, PATIENCE_S, RESERVE, SHOP, Mint, together, until
+from upgrade.wallets import (
+    FIXTURES,
+    SPENT,
+    WEB_STORES,
+    Wallet,
+    bundle,
+    finish,
+    make_original,
+    redeem_all,
+)
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = Path(os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint"))
 # What each member has gained once every payment has arrived, by the first word of its name.
 GAINS = {"payer": -19, "payee": 31, "lock": -8, "receive": 1, "accept": 1}
-<<<<<<< HEAD
 LOCKERS = [f"lock-{fate}" for fate in FATES]
-SPENT = 201
-||||||| c2d3a44c
-SPENT = 201
-=======
->>>>>>> refused
 
 
 class Upgrade(unittest.TestCase):
@@ -46,46 +44,26 @@ class Upgrade(unittest.TestCase):
         return mint
 
     def test_a_mint_of_977a911_pays_every_member_exactly_once(self) -> None:
-<<<<<<< HEAD
-        self.pay_every_member(self.unpack("977a911"), web_stores=["purses"], are_copies=True)
+        self.pay_every_member(self.unpack("977a911"), start_five, ["purses"], are_copies=True)
+
+    def test_a_converted_mint_of_4fccf01_pays_every_member_exactly_once(self) -> None:
+        self.pay_every_member(self.unpack("4fccf01"), convert_and_restart, [], are_copies=True)
 
     def test_a_mint_of_c2d3a44_pays_every_member_exactly_once(self) -> None:
-        mint = self.unpack("c2d3a44")
+        self.pay_the_originals(self.unpack("c2d3a44"))
+
+    def test_a_mint_of_1de76c81_pays_every_member_exactly_once(self) -> None:
+        mint = self.unpack("1de76c81")
+        mint.confirm_copies()
+        self.pay_the_originals(mint)
+
+    def pay_the_originals(self, mint: Mint) -> None:
         for name in members(mint, "wallets"):
             make_original(mint.folder / "wallets" / name)
-        self.pay_every_member(mint, web_stores=list(WEB_STORES), are_copies=False)
+        self.pay_every_member(mint, start_five, list(WEB_STORES), are_copies=False)
         links = {mint.page(number, "/amendments/1") for number in GUARDIANS}
         self.assertEqual(links, {mint.get(GATEWAY, "/amendments/1")})
         self.assertIn(FORMER_GATEWAY.encode(), links.pop() or b"")
-
-    def pay_every_member(self, mint: Mint, web_stores: list[str], are_copies: bool) -> None:
-        tokens = json.loads((mint.folder / "tokens.json").read_text())
-||||||| c2d3a44c
-        mint = self.unpack("977a911")
-        tokens = json.loads((mint.folder / "tokens.json").read_text())
-=======
-        mint = self.unpack("977a911")
->>>>>>> refused
-        library = bundle(ROOT / "web", mint.folder)
-<<<<<<< HEAD
-        wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
-        stores = {
-            kind: {name: Wallet.web(mint, name, library, kind) for name in members(mint, kind)}
-            for kind in web_stores
-        }
-        every_purse = [purse for purses in stores.values() for purse in purses.values()]
-        self.assertEqual((len(wallets), len(every_purse)), (19, 14 * len(web_stores)))
-||||||| c2d3a44c
-        wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
-        purses = {name: Wallet.web(mint, name, library) for name in members(mint, "purses")}
-        self.assertEqual((len(wallets), len(purses)), (19, 14))
-=======
-        purses = {name: Wallet.web(mint, name, library) for name in members(mint, "purses")}
-        self.assertEqual(len(purses), 14)
-        self.pay_every_member(mint, purses, start_five)
-
-    def test_a_converted_mint_of_4fccf01_pays_every_member_exactly_once(self) -> None:
-        self.pay_every_member(self.unpack("4fccf01"), {}, convert_and_restart)
 
     def test_a_conversion_bears_damage_and_refuses_what_could_lose_receipts(self) -> None:
         mint = self.unpack("4fccf01")
@@ -116,12 +94,17 @@ class Upgrade(unittest.TestCase):
             convert(mint, 1, old)
 
     def pay_every_member(
-        self, mint: Mint, purses: dict[str, Wallet], reopen: Callable[[Mint], None]
+        self, mint: Mint, reopen: Callable[[Mint], None], web_stores: list[str], are_copies: bool
     ) -> None:
         tokens = json.loads((mint.folder / "tokens.json").read_text())
+        library = bundle(ROOT / "web", mint.folder)
         wallets = {name: Wallet.command_line(mint, name) for name in members(mint, "wallets")}
-        self.assertEqual(len(wallets), 19)
->>>>>>> refused
+        stores = {
+            kind: {name: Wallet.web(mint, name, library, kind) for name in members(mint, kind)}
+            for kind in web_stores
+        }
+        every_purse = [purse for purses in stores.values() for purse in purses.values()]
+        self.assertEqual((len(wallets), len(every_purse)), (19, 14 * len(web_stores)))
         shutil.copytree(mint.folder / "wallets/busy-0", mint.folder / "wallets/backup")
 
         mint.start_reserve()
@@ -147,34 +130,21 @@ class Upgrade(unittest.TestCase):
         mint.await_ready(GUARDIANS)
         mint.kill("guardian-0", "guardian-1")
 
+        gains = GAINS
+        if "payment" in tokens["wallets"]:
+            prices = OPEN_PRICE + PAID_PRICE
+            gains = GAINS | {"payer": GAINS["payer"] - prices, "payee": GAINS["payee"] + prices}
+            for kind, some in {"wallets": wallets, **stores}.items():
+                self.settle_requests(some["payer"], some["payee"], tokens[kind], kind in stores)
         wallets["payee"]("receive", tokens["wallets"]["unclaimed"])
         wallets["payee"]("recover", tokens["wallets"]["locked"])
-<<<<<<< HEAD
         for payer in LOCKERS:
-||||||| c2d3a44c
-        for kind in ("unclaimed", "locked"):
-            purses["payee"]("receive", tokens["purses"][kind])
-        for payer in (f"lock-{fate}" for fate in FATES):
-=======
-        lockers = [f"lock-{fate}" for fate in FATES]
-        for payer in lockers:
->>>>>>> refused
             number = the_lock(wallets[payer]("history"))["number"]
             wallets["payee"]("recover", wallets[payer]("token", number)["token"])
-<<<<<<< HEAD
         for kind, purses in stores.items():
             for token in ("unclaimed", "locked"):
                 purses["payee"]("receive", tokens[kind][token])
             for payer in LOCKERS:
-||||||| c2d3a44c
-            purses["payee"]("receive", the_lock(purses[payer]("overview"))["token"])
-        finish_in_web(purses["payee"])
-=======
-        if purses:
-            for kind in ("unclaimed", "locked"):
-                purses["payee"]("receive", tokens["purses"][kind])
-            for payer in lockers:
->>>>>>> refused
                 purses["payee"]("receive", the_lock(purses[payer]("overview"))["token"])
             finish_in_web(purses["payee"])
         for busy in (wallets[f"busy-{number}"] for number in range(4)):
@@ -186,7 +156,7 @@ class Upgrade(unittest.TestCase):
         in_web = [(purses, redeem_all_in_web) for purses in stores.values()]
         for some, redeem in [(wallets, redeem_all), *in_web]:
             paid = together(partial(redeem, wallet) for wallet in some.values())
-            owed = {name: FUNDS + GAINS.get(name.split("-")[0], 0) for name in some}
+            owed = {name: FUNDS + gains.get(name.split("-")[0], 0) for name in some}
             self.assertEqual(dict(zip(some, paid, strict=True)), owed)
 
         backup = Wallet.command_line(mint, "backup")
@@ -202,6 +172,27 @@ class Upgrade(unittest.TestCase):
         self.assertIn("fully backed", mint.run("audit", "--timeout=120", invite))
         proofs = [mint.get(GATEWAY, "/proofs"), *(mint.page(it, "/proofs") for it in GUARDIANS)]
         self.assertEqual(set(proofs), {b"[]"})
+
+    def test_the_keys_reserve_and_wallets_of_4fccf01_open(self) -> None:
+        mint = self.unpack("4fccf01")
+        mint.start_reserve()
+        for number in GUARDIANS:
+            shutil.rmtree(mint.folder / f"data/guardian-{number}")
+            mint.start_guardian(number)
+        until("all serve", lambda: all(mint.page(it, "/federation") for it in GUARDIANS))
+        invite = mint.invite(mint.first_port + GATEWAY)
+
+        for name, spendable, at_reserve in [("payer", 31, 50), ("payee", 51, 52)]:
+            wallet = Wallet.command_line(mint, name)
+            balance = wallet("balance", "--offline")["balance"]
+            self.assertEqual(balance["spendable"], spendable)
+            wallet("--direct", "join", invite)
+            self.assertEqual(wallet("account")["amount"], at_reserve)
+        for name in members(mint, "wallets"):
+            if name.endswith(tuple(FATES)):
+                unfinished = Wallet.command_line(mint, name)("balance", "--offline")["unfinished"]
+                kind = name.split("-")[0].replace("accept", "receive")
+                self.assertEqual([operation["kind"] for operation in unfinished], [kind], name)
 
     def test_a_mint_of_977a911_rotates_and_moves_its_reserve(self) -> None:
         mint = self.unpack("977a911")
@@ -234,10 +225,79 @@ class Upgrade(unittest.TestCase):
         self.assertEqual((found, had > 0), (had, True))
         self.assertIn("fully backed", mint.run("audit", "--timeout=120", invite))
 
+    def test_a_mint_of_1de76c81_rotates_and_serves_a_shop_and_a_payroll(self) -> None:
+        mint = self.unpack("1de76c81")
+        mint.confirm_copies()
+        mint.start_reserve()
+        for number in GUARDIANS:
+            mint.start_guardian(number)
+        mint.await_ready(GUARDIANS)
+        mint.start_gateway()
+        invite = mint.invite(mint.first_port + GATEWAY)
+        payer, payee, stranger = (Wallet.command_line(mint, it) for it in ("payer", "payee", "new"))
+        for name in "payer", "payee":
+            make_original(mint.folder / "wallets" / name)
+        together(partial(wallet, "join", invite) for wallet in (payer, payee, stranger))
+        had = [wallet("balance")["balance"]["spendable"] for wallet in (payer, payee)]
+
+        mint.amend(range(5), "--rotate-keys", "--notice=0s", "--overlap=0s")
+        until("the first keys are retired", lambda: mint.get(GATEWAY, "/amendments/5"))
+
+        shop = open_shop(mint, invite)
+        payer("pay", shop("orders", {"id": "A", "amount": 9})["request"])
+        self.assertEqual(shop("orders/A?wait=60")["status"], "paid")
+        shop("orders/A/refunds", {"amount": 2})
+        (refund,) = until("it is refunded", lambda: done(shop("orders/A/refunds")))
+        payer("receive", refund["token"])
+
+        wages = mint.folder / "wages.csv"
+        wages.write_text(f"payee,amount\n{payee('address')['address']},8\n")
+        first, again = (payer("pay-many", wages, "--key=January")["rows"] for _ in range(2))
+        self.assertEqual(first[0]["token"], again[0]["token"])
+        payee("receive", first[0]["token"])
+
+        before = json.loads((mint.folder / "tokens.json").read_text())["wallets"]
+        payee("receive", before["unclaimed"])
+        self.assert_spent(stranger, [before["spent"], before["unclaimed"], refund["token"]])
+        has = [wallet("balance")["balance"]["spendable"] for wallet in (payer, payee)]
+        self.assertEqual(has, [had[0] - 9 + 2 - 8, had[1] + 8 + 5])
+        self.assertIn("fully backed", mint.run("audit", "--timeout=120", invite))
+
+    def settle_requests(self, payer: Wallet, payee: Wallet, made: Any, is_web: bool) -> None:
+        """One request is still open, and the payment of another has not been taken."""
+        for request, token in [
+            (made["paid request"], made["payment"]),
+            (made["open request"], payer("pay", made["open request"])["token"]),
+        ]:
+            payee("receive", token, *([request] if is_web else []))
+            self.assertNotEqual(payer.attempt("pay", request)[0], 0)
+
     def assert_spent(self, wallet: Wallet, tokens: list[str]) -> None:
         for token in tokens:
             status, printed = wallet.attempt("receive", token)
             self.assertEqual((status, printed.get("error", {}).get("code")), (1, SPENT), printed)
+
+
+def open_shop(mint: Mint, invite: str) -> Callable[..., Any]:
+    """Returns a call of its API."""
+    key = mint.run("shop", "--data=shop", "key", "add", "test")
+    headers = {"Authorization": f"Bearer {key}", "Idempotency-Key": "once"}
+    mint.start(
+        "shop", "shop", "--data=shop", f"--invite={invite}", f"--listen={mint.address(SHOP)}"
+    )
+    until("the shop is ready", lambda: mint.get(SHOP, "/ready") is not None)
+
+    def call(path: str, body: object = None) -> Any:
+        url, data = f"http://{mint.address(SHOP)}/v1/{path}", json.dumps(body).encode()
+        request = urllib.request.Request(url, data if body else None, headers)
+        with HTTP.open(request, timeout=PATIENCE_S) as answer:
+            return json.load(answer)
+
+    return call
+
+
+def done(refunds: Any) -> list[Any]:
+    return [refund for refund in refunds["refunds"] if refund["status"] == "done"]
 
 
 def start_five(mint: Mint) -> None:

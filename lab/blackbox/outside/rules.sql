@@ -319,31 +319,17 @@ WHERE guardian IN (SELECT guardian FROM lost_disks) GROUP BY guardian;
 -- restarts: an honest guardian says that it has lost its disk only if that was harmed since it last served
 -- It goes on saying so until it restarts, so only each new alarm counts. That was raised after the status before it.
 -- Where a record has no times for a guardian's faults, any lost disk excuses it.
-<<<<<<< HEAD
 -- Faults are noted as if the load began with the record. It begins with the first call, about a second later.
-WITH harms AS (
-||||||| c2d3a44c
--- Faults are noted as if the load began with the record. It begins with the first request, about a second later.
-WITH harms AS (
-=======
--- Faults are noted as if the load began with the record. It begins with the first request, about a second later.
 -- A fault may also come late. If its guardian was serving when it was due, it lasts at least until that one is seen to stop.
 WITH planned AS (
->>>>>>> refused
     SELECT guardian, from_us + late_us AS from_us, until_us + late_us AS until_us
-<<<<<<< HEAD
     FROM harmed_disks, (SELECT min(called_us) AS late_us FROM calls WHERE clock = 0)),
-||||||| c2d3a44c
-    FROM harmed_disks, (SELECT min(us) AS late_us FROM sent WHERE clock = 0)),
-=======
-    FROM harmed_disks, (SELECT min(us) AS late_us FROM sent WHERE clock = 0)),
 stops AS (SELECT guardian, us FROM absences WHERE clock = -1),
 watched AS (SELECT guardian, us, true AS serves FROM books WHERE clock = -1 UNION ALL SELECT *, false FROM stops),
 harms AS (
     SELECT p.guardian, from_us, if(serves, greatest(until_us, s.us), until_us) AS until_us
     FROM planned p ASOF LEFT JOIN watched w ON p.guardian = w.guardian AND from_us >= w.us
     ASOF LEFT JOIN stops s ON p.guardian = s.guardian AND from_us < s.us),
->>>>>>> refused
 looks AS (
     SELECT guardian, us, lag(us, 1, 0) OVER own AS before_us,
            lost_disk AND (NOT lag(lost_disk, 1, false) OVER own OR height < lag(height) OVER own) AS is_alarm

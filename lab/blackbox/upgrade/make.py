@@ -22,6 +22,8 @@ from .wallets import WEB_STORES, Wallet, bundle
 # Each member takes this much from the faucet, and deposits half.
 FUNDS = 100
 OPERATIONS = ["deposit", "redeem", "lock", "receive", "accept", "restore"]
+# The payee asks for these in person. The payer has paid the second, whose token is not taken yet.
+OPEN_PRICE, PAID_PRICE = 4, 6
 FATES = ["unsent", "accepted"]
 SHORT_EPOCHS = {"blocks_max": 8, "segment_entries_min": 64}
 LAST_TO_DIE = range(5)
@@ -118,6 +120,11 @@ def populate(mint: Mint, named: Callable[[str], Wallet], *, is_web: bool) -> dic
     def to(payee: Wallet) -> list[str]:
         return [payee("overview")["address"]] if is_web else ["--to", payee("address")["address"]]
 
+    def request(price: int) -> str:
+        if is_web:
+            return str(payee("request", json.dumps({"amount": {"$bigint": str(price)}})))
+        return str(payee("request", price)["request"])
+
     def leave_in_flight(operation: str, fate: str) -> None:
         wallet = named(name := f"{operation}-{fate}")
         trap = enrol(mint, wallet)
@@ -149,6 +156,8 @@ def populate(mint: Mint, named: Callable[[str], Wallet], *, is_web: bool) -> dic
     }
     payee("receive", tokens["spent"])
     payee("redeem", 2)
+    tokens |= {"open request": request(OPEN_PRICE), "paid request": request(PAID_PRICE)}
+    tokens["payment"] = payer("pay", tokens["paid request"])["token"]
     together(partial(leave_in_flight, *pair) for pair in product(OPERATIONS, FATES))
     return tokens
 

@@ -11,13 +11,9 @@ from typing import Any
 from .mint import PATIENCE_S, Mint, until
 
 FIXTURES = Path(__file__).parents[2] / "fixtures"
-<<<<<<< HEAD
 # The folders of the web wallet's data, and how a member's name ends in each.
 WEB_STORES = {"purses": ".json", "stores": ""}
-||||||| c2d3a44c
-=======
 SPENT = 201
->>>>>>> refused
 
 
 @dataclass
