@@ -135,7 +135,9 @@ impl Gathered {
     }
 
     fn keyset<'a>(&self, federation: &'a Federation) -> &'a Keyset {
-        federation.once_known_keyset(self.summary.terms.keyset).expect("checked when the call was made")
+        federation
+            .once_known_keyset(self.summary.terms.keyset)
+            .expect("checked when the call was made")
     }
 }
 

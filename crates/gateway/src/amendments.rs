@@ -6,7 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use harbormint_client::{Error, amendments::{follow, follow_guardians, follow_mint}};
+use harbormint_client::{
+    Error,
+    amendments::{follow, follow_guardians, follow_mint},
+};
 use harbormint_protocol::{Chain, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{

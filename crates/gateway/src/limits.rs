@@ -33,7 +33,7 @@ pub const QUESTIONS_BUDGET: Size =
 /// for something that does not exist, which costs the guardians nothing.
 pub const QUESTION_WORK_MAX: Duration = Duration::from_millis(400);
 
-/// Questions of one kind that may wait for the guardians. The client has 8,192 slots, and is slow to
+/// Questions of one kind that may wait for the guardians. The client has 4,096 slots, and is slow to
 /// free one whose caller has left.
 pub const QUESTIONS_WAITING_MAX: usize = 3_072;
 
