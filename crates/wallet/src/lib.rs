@@ -67,7 +67,7 @@ pub use delivery::ShopRefusal;
 pub use error::{Error, Party};
 pub use genuine::GenuineToken;
 pub use join::{fetch_federation, fetch_federation_at, fetch_federation_via};
-pub use json::add_exact_numbers;
+pub use json::quote_large_numbers;
 pub use keyed::{Label, Payment, Recipient};
 pub use network::Network;
 pub use operation::{
