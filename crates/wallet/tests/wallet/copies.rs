@@ -98,11 +98,10 @@ async fn copies_agree_on_the_first_redemption_to_meet_a_closed_keyset() {
     let address = alice.address();
     world.state().closed_with = Some(Amount(100));
     world.state().moments_left = Some(0);
-    let (said, mut backup) =
-        tokio::join!(alice.wallet.redeem(&network, Amount(7), address), async {
-            world.crashed.notified().await;
-            Member::copied_from(&alice.folder)
-        });
+    let (said, backup) = tokio::join!(alice.wallet.redeem(&network, Amount(7), address), async {
+        world.crashed.notified().await;
+        Member::copied_from(&alice.folder)
+    });
     let is_made = backup.resume(&network).await.unwrap()[0].failure().is_none();
     assert_eq!((said.is_ok(), alice.at_reserve(&world).await == 7), (is_made, is_made));
 }
@@ -184,7 +183,7 @@ async fn a_locked_token_that_a_copy_has_reissued_is_not_called_failed() {
     let (_, paid) = payer.lock(&network, Amount(8), till.payee().unwrap()).await.unwrap();
     let two_ways = world.network(&[Honest, Honest], Honest);
     world.state().moments_left = Some(0);
-    let (said, mut backup) = tokio::join!(till.wallet.accept(&two_ways, &paid), async {
+    let (said, backup) = tokio::join!(till.wallet.accept(&two_ways, &paid), async {
         world.crashed.notified().await;
         let backup = Member::copied_from(&till.folder);
         backup.copy().resume(&network).await.unwrap();

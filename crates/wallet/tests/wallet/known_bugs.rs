@@ -43,7 +43,7 @@ async fn an_overtaken_device_doubts_no_token_that_was_claimed_before() {
 async fn a_disk_image_does_not_show_what_its_original_has_paid_offline() {
     let world = World::new(1);
     let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
-    let mut image = alice.copy();
+    let image = alice.copy();
     Member::new(&world).receive(&network, &alice.send(Amount(8)).unwrap().1).await.unwrap();
     image.read_notices(&network).await.unwrap();
     image.look_for_copy(&network).await.unwrap();
@@ -53,7 +53,7 @@ async fn a_disk_image_does_not_show_what_its_original_has_paid_offline() {
 #[tokio::test(start_paused = true)]
 async fn an_overtaken_device_knows_the_accounts_that_the_other_has_redeemed_to() {
     let world = World::new(1);
-    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (network, alice) = (world.honest(), Member::funded(&world, 100).await);
     let mut heir = restored(&world, alice.seed(), None).await;
     heir.redeem(&network, Amount(8), alice.address()).await.unwrap();
     alice.read_notices(&network).await.unwrap();

@@ -47,7 +47,7 @@ async fn with_only_liars_the_notes_stay_locked_until_the_truth_is_known() {
         // Whatever it said, the liar has the request and can have it ordered at any time.
         let kept = world.state().seen.last().unwrap().clone();
         world.order(kept).unwrap();
-        let mut alice = alice.restart();
+        let alice = alice.restart();
         alice.resume(&world.honest()).await.unwrap();
         assert_eq!(alice.at_reserve(&world).await, 5);
         alice.prove(&world, 4).await;

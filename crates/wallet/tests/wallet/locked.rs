@@ -38,7 +38,7 @@ async fn a_locked_payment_is_accepted_offline_and_spent_later() {
     assert_eq!(bob.send(Amount(1)).unwrap_err().code(), 712);
     assert!(alice.check_sent(&world.honest()).await.unwrap().is_empty());
 
-    let mut bob = bob.restart();
+    let bob = bob.restart();
     bob.resume(&world.honest()).await.unwrap();
     assert_eq!(alice.check_sent(&world.honest()).await.unwrap()[0].status, Status::Done);
     alice.prove(&world, 63).await;

@@ -147,7 +147,7 @@ async fn a_redemption_that_was_lost_unpaid_is_made_again_or_fails() {
         if is_restored {
             restored(&world, alice.seed(), None).await;
         }
-        let mut alice = alice.restart();
+        let alice = alice.restart();
         alice.read_notices(&network).await.unwrap();
         let (ended, paid) =
             (alice.operation(number).unwrap().unwrap(), alice.at_reserve(&world).await);

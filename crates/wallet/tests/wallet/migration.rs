@@ -98,7 +98,7 @@ async fn a_wallet_of_version_6_to_9_opens_whole_and_is_no_copy() {
 #[tokio::test(start_paused = true)]
 async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
     let world = World::new(1);
-    let mut alice = Member::funded(&world, 100).await;
+    let alice = Member::funded(&world, 100).await;
     let copy = alice.copy();
     copy.file()
         .execute_batch(&["UPDATE wallet SET is_copy = 1;", TO_9, TO_8, TO_7, TO_6].concat())

@@ -99,7 +99,7 @@ async fn a_payout_that_a_copy_has_made_is_not_called_failed() {
         assert_eq!(pay(&mut alice).await.code(), 722);
         world.state().stuck.clear();
 
-        let mut backup = alice.copy();
+        let backup = alice.copy();
         let made = alice.resume(&network).await.unwrap()[0].status;
         assert_eq!(made, if locks { Status::Unclaimed } else { Status::Done });
         assert_eq!(alice.at_reserve(&world).await, if locks { 0 } else { 30 });
