@@ -110,13 +110,7 @@ function storyOf(operation: Operation): Story {
     case "overtaken": {
       const explanation = operation.isByRestore
         ? `Your 12 words were entered on another device, and ${amount} has moved there. Use that device from now on.`
-<<<<<<< HEAD
-        : `Another device with your 12 words, or a copy of this one, has taken ${amount}. Any change is on that device. If you no longer have it, restore this wallet under "Backup and settings".`;
-||||||| c2d3a44c
-        : `Another device with your 12 words, or a copy of this one, has taken ${amount}. Any change is on that device.`;
-=======
         : `Another device with your 12 words, or a copy of this one, has taken ${amount}. Any change is on that device. If you no longer have it, or have put back this browser's data, restore under "Backup and settings": that brings back the change.`;
->>>>>>> refused
       const theft = "If that was not you, someone else has your words: put no more money here.";
       return { badge: "Moved", tone: "bad", explanation: `${explanation} ${theft}` };
     }

@@ -11,12 +11,7 @@ import { serveWallet, type Site } from "./site.ts";
 
 /** It is there to end a hang, not to judge speed. */
 export const PATIENCE_MS = 300_000;
-<<<<<<< HEAD
-||||||| c2d3a44c
-const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
-=======
 const LINKS_PER_ROTATION = 4;
->>>>>>> refused
 export const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
 
 export class LocalFederation {
@@ -93,13 +88,7 @@ export class LocalFederation {
       const keys = join(this.folder, this.#name, "keys", `guardian-${guardian}`);
       return this.run("amend", "--keys", keys, ...command);
     };
-<<<<<<< HEAD
     const id = /amend approve (\w+)$/m.exec(await as(0, "propose", ...options))![1]!;
-||||||| c2d3a44c
-    const id = /[0-9a-f]{8,}/.exec(await as(0, "propose", ...options))![0];
-=======
-    const id = /amend approve (\w+)/.exec(await as(0, "propose", ...options))![1]!;
->>>>>>> refused
     for (const guardian of [1, 2]) await as(guardian, "approve", id);
   }
 

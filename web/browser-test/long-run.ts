@@ -44,7 +44,11 @@ test("a long run of both wallets conserves money, and all that they say is true"
   await mint.start();
   const [store, options] = [new MemoryStore(), { patienceMs: PATIENCE_MS }];
   const stall = await Wallet.join(store, mint.invite, options);
-  const town = new Town(mint, stall, contextOf(store, await new Vault(store).read(), options));
+  const town = new Town(
+    mint,
+    stall,
+    contextOf(store, await new Vault(store).read(), stall.mint, options),
+  );
   for (const Kind of [WebDevice, CommandLineDevice, WebDevice]) await town.admit(new Kind(mint));
   for (let step = 0; step < STEPS; step++) await town.step();
   t.diagnostic(await town.audit());
@@ -205,8 +209,8 @@ class Town {
     if (said.word !== "open") assert.equal(own.length > 0, said.word === "done", `send ${amount}`);
     assert((this.#takers.get(amount)?.size ?? 0) <= 1, `the token of ${amount} has paid two`);
     if (!said.token) return;
-    const { mint, secrets, gateways } = this.truth;
-    const { notes } = openToken(mint, secrets, said.token);
+    const { gateways } = this.truth;
+    const { notes } = await openToken(this.truth, said.token);
     const spent = await gateways.spent(notes.map(({ serial }) => serial));
     const received = [...lines.values()]
       .flat()

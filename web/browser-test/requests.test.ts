@@ -131,7 +131,6 @@ test("payment requests", async (suite) => {
     await ada.page.reload();
     await ada.sees(notice);
     await photograph(ada.page, "closing");
-<<<<<<< HEAD
     assert.equal(await ada.page.getByRole("link", { name: "Deposit", exact: true }).count(), 0);
     await ada.go("Reserve");
     await ada.read("Your account");
@@ -139,19 +138,6 @@ test("payment requests", async (suite) => {
     const library = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
     await until(async () => (await library.checkOvertaken(), (await library.overview()).windDown));
     await assert.rejects(library.deposit(1n), /This mint is closing, and takes no more deposits/);
-||||||| c2d3a44c
-    await ada.go("Deposit");
-    await ada.type("Amount", "1");
-    await ada.press("Deposit");
-    await ada.sees(/^This mint is closing, and takes no more deposits/);
-=======
-    await ada.go("Deposit");
-    // This comes late, and moves the button below it.
-    await ada.sees(/of play money$/);
-    await ada.type("Amount", "1");
-    await ada.press("Deposit");
-    await ada.sees(/^This mint is closing, and takes no more deposits/);
->>>>>>> refused
     await photograph(ada.page, "closing-deposit");
   });
 

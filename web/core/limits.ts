@@ -69,15 +69,11 @@ export const OPERATIONS_AT_ONCE_MAX = 8;
 /** This long before its request expires, a delivery stops waiting for a turn. A rush has held timers up for 20 s. */
 export const EXPIRY_MARGIN_MS = 30_000;
 export const CREW_WORKERS_MAX = 16;
-<<<<<<< HEAD
 /** How long a job waits for its worker's script, whose download may stall. */
 export const CREW_START_MS = 3000;
-||||||| c2d3a44c
-=======
 /** More would only wait for the thread that keeps the purse. */
 export const NODE_WORKERS_MAX = 8;
 export const SOUND_KEYS_MAX = 4096;
->>>>>>> refused
 /** Fewer are not worth a job of their own. */
 export const PART_NOTES_MIN = 8;
 export const PART_KEYS_MIN = 200;

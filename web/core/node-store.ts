@@ -1,6 +1,7 @@
 // A wallet's records in a folder, for Node. See "The web wallet's records" in `docs/formats.md`.
 
 import { resolve } from "node:path";
+import { setImmediate } from "node:timers/promises";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
 import { orStorageError, prepareFolder, reading, whileOpen, withPages } from "./node-folder.ts";
@@ -10,18 +11,8 @@ import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from 
 
 /** It is an LMDB database, so any number of processes may share it. Keep it on a local disk. */
 export class NodeStore implements RecordStore {
-<<<<<<< HEAD
   readonly #folder: string;
-||||||| c2d3a44c
-  readonly #database: RootDatabase<Buffer, string>;
-  readonly #get: Get = (keys) =>
-    keys.map((key) => this.#database.get(key)).map((bytes) => bytes && deserialize(bytes));
-=======
-  readonly #database: RootDatabase<Buffer, string>;
-  readonly #queue: Write[] = [];
-  readonly #get: Get = (keys) =>
-    keys.map((key) => this.#database.get(key)).map((bytes) => bytes && deserialize(bytes));
->>>>>>> refused
+  #batch: Batch | undefined;
 
   /** Makes the folder if it must. Only its owner can then read it. */
   constructor(folder: string) {
@@ -33,91 +24,64 @@ export class NodeStore implements RecordStore {
     return withPages(this.#folder, (pages) => work(getIn(pages)));
   }
 
-<<<<<<< HEAD
-  async transact(work: (get: Get) => Changes): Promise<void> {
-    await withPages(this.#folder, (pages) => commit(this.#folder, pages, work));
-||||||| c2d3a44c
-  async transact(work: (get: Get) => Changes): Promise<void> {
-    const database = this.#database;
-    let isCommitting = false;
-    try {
-      database.transactionSync(() => {
-        const { replacesAll, records } = work(this.#get);
-        if (replacesAll) for (const key of Array.from(database.getKeys())) database.removeSync(key);
-        for (const [key, value] of records) database.putSync(key, serialize(value));
-        isCommitting = true;
-      });
-    } catch (error) {
-      throw isCommitting ? maybeWritten() : error;
-    }
-=======
   /** Transactions that are asked for in one turn of the event loop share one flush to disk. */
-  transact(work: (get: Get) => Changes): Promise<void> {
-    return new Promise((resolve, reject) => {
-      if (this.#queue.push({ work, resolve, reject }) === 1) setImmediate(() => this.#commit());
-    });
->>>>>>> refused
+  async transact(work: Work): Promise<void> {
+    const batch = (this.#batch ??= this.#nextBatch());
+    const place = batch.works.push(work) - 1;
+    // A transaction's own error may follow from an earlier one that is then lost, so the commit's comes first.
+    const errors = await batch.committed;
+    if (errors.has(place)) throw errors.get(place);
   }
 
-<<<<<<< HEAD
   /** It need not be called, since no file is open between two calls. */
-  async close(): Promise<void> {}
-||||||| c2d3a44c
-  close(): Promise<void> {
-    return this.#database.close();
-  }
-=======
-  close(): Promise<void> {
-    this.#commit();
-    return this.#database.close();
+  async close(): Promise<void> {
+    await this.#batch?.committed.catch(() => {});
   }
 
-  #commit(): void {
-    const [database, writes] = [this.#database, this.#queue.splice(0)];
-    if (writes.length === 0) return;
-    const errors = new Map<Write, unknown>();
-    let isCommitting = false;
+  #nextBatch(): Batch {
+    const [works, errors]: [Work[], Errors] = [[], new Map()];
+    const committed = setImmediate().then(async () => {
+      this.#batch = undefined;
+      const work = (get: Get) => inSequence(works, get, errors);
+      await withPages(this.#folder, (pages) => commit(this.#folder, pages, work));
+      return errors;
+    });
+    return { works, committed };
+  }
+}
+
+type Work = (get: Get) => Changes;
+/** What transactions have thrown, by their places in the batch. */
+type Errors = Map<number, unknown>;
+
+interface Batch {
+  works: Work[];
+  committed: Promise<Errors>;
+}
+
+/** The changes of several transactions, each of which sees those before it. One that throws is left out. */
+function inSequence(works: Work[], stored: Get, errors: Errors): Changes {
+  let all: Changes = { replacesAll: false, records: new Map() };
+  const getOne = (key: string) => {
+    if (all.records.has(key)) return structuredClone(all.records.get(key));
+    return all.replacesAll ? undefined : stored([key])[0];
+  };
+  errors.clear();
+  for (const [place, work] of works.entries()) {
     try {
-      database.transactionSync(() => {
-        for (const write of writes) {
-          let changes;
-          try {
-            changes = write.work(this.#get);
-          } catch (error) {
-            errors.set(write, error);
-            continue;
-          }
-          this.#put(changes);
-        }
-        isCommitting = true;
-      });
+      const changes = work((keys) => keys.map(getOne));
+      if (changes.replacesAll) all = changes;
+      else for (const [key, value] of changes.records) all.records.set(key, value);
     } catch (error) {
-      // A transaction's own error may follow from an earlier one that is now lost, so it is not given.
-      for (const { reject } of writes) reject(isCommitting ? maybeWritten() : error);
-      return;
-    }
-    for (const write of writes) {
-      if (errors.has(write)) write.reject(errors.get(write));
-      else write.resolve();
+      errors.set(place, error);
     }
   }
-
-  #put({ replacesAll, records }: Changes): void {
-    const database = this.#database;
-    if (replacesAll) for (const key of Array.from(database.getKeys())) database.removeSync(key);
-    for (const [key, value] of records) database.putSync(key, serialize(value));
-  }
+  return all;
 }
 
-interface Write {
-  work: (get: Get) => Changes;
-  resolve: () => void;
-  reject: (error: unknown) => void;
->>>>>>> refused
-}
-
-function commit(folder: string, pages: Pages, work: (get: Get) => Changes): void {
+function commit(folder: string, pages: Pages, work: Work): void {
   const planned = plan(pages, work);
+  if (planned.removed.length + planned.put.length === 0) return;
   let isCommitting = false;
   try {
     whileOpen(folder, (database) =>
@@ -137,7 +101,7 @@ function commit(folder: string, pages: Pages, work: (get: Get) => Changes): void
 }
 
 /** It reads every page that the write will touch, since LMDB would trust a damaged one. */
-function plan(pages: Pages, work: (get: Get) => Changes): { removed: Entry[]; put: Entry[] } {
+function plan(pages: Pages, work: Work): { removed: Entry[]; put: Entry[] } {
   const { replacesAll, records } = work(getIn(pages));
   const values = [...records].map(([key, value]): Entry => [key, serialize(value)]);
   const earlier = orStorageError("read", () => {

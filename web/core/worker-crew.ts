@@ -7,8 +7,8 @@ export type Order = { job: Job; values: unknown[] };
 export type Reply = { result: unknown } | { code: number; message: string };
 
 export interface Thread {
-  /** It is given one order at a time. */
-  send(order: Order): Promise<Reply>;
+  /** It is given one order at a time. There is no reply from one that is late to start. */
+  send(order: Order): Promise<Reply | undefined>;
   stop(): void;
 }
 

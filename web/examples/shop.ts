@@ -8,27 +8,16 @@ import { once } from "node:events";
 import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
-<<<<<<< HEAD
 import { join } from "node:path";
 import { Wallet, type Operation } from "harbormint-web";
-import { NodeStore } from "harbormint-web/node";
-||||||| c2d3a44c
-import { json } from "node:stream/consumers";
-import { Wallet } from "harbormint-web";
-import { NodeStore } from "harbormint-web/node";
-=======
-import { json } from "node:stream/consumers";
-import { Wallet } from "harbormint-web";
 import { NodeCrew, NodeStore } from "harbormint-web/node";
->>>>>>> refused
 
 const BODY_BYTES_MAX = 64 * 1024;
 const PAGE = 100;
 
 const [folder, invite, port] = process.argv.slice(2);
-<<<<<<< HEAD
-const store = new NodeStore(folder);
-const wallet = (await Wallet.open(store)) ?? (await Wallet.join(store, invite));
+const [store, options] = [new NodeStore(folder), { crew: new NodeCrew() }];
+const wallet = (await Wallet.open(store, options)) ?? (await Wallet.join(store, invite, options));
 const [orders, toCheck] = [join(folder, "orders"), join(folder, "to-check")];
 for (const it of [orders, toCheck]) mkdirSync(it, { recursive: true });
 /** The operations before this one have ended, and their goods are handed over. */
@@ -37,15 +26,6 @@ setInterval(() => {
   wallet.resume().catch(console.error);
   handOverAll().catch(console.error);
 }, 3000);
-||||||| c2d3a44c
-const store = new NodeStore(folder);
-const wallet = (await Wallet.open(store)) ?? (await Wallet.join(store, invite));
-setInterval(() => wallet.resume().catch(console.error), 3000);
-=======
-const [store, options] = [new NodeStore(folder), { crew: new NodeCrew() }];
-const wallet = (await Wallet.open(store, options)) ?? (await Wallet.join(store, invite, options));
-setInterval(() => wallet.resume().catch(console.error), 3000);
->>>>>>> refused
 
 const server = createServer((request, response) => {
   response.setHeader("Access-Control-Allow-Origin", "*");

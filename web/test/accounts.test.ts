@@ -132,7 +132,7 @@ test("a page under HTTPS says why it cannot call a reserve that has none", async
   await assert.rejects(call("http://reserve.example"), /reserve is not answering/);
   Object.assign(globalThis, { location: new URL("https://wallet.example") });
   t.after(() => Reflect.deleteProperty(globalThis, "location"));
-  await assert.rejects(call("http://reserve.example"), /reserve has no https:/);
+  await assert.rejects(call("http://reserve.example"), /reserve.example is not encrypted/);
   await assert.rejects(call("http://127.0.0.1"), /reserve is not answering/);
 });
 

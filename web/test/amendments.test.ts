@@ -2,28 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-<<<<<<< HEAD
 import { InviteText, Wallet } from "../core/index.ts";
-import { amendmentId, endorsed, Link, type Amendment } from "../core/protocol/amendments.ts";
-import { sign } from "../core/protocol/signing.ts";
-||||||| c2d3a44c
-import { InviteText } from "../core/index.ts";
-import { amendmentId, endorsed, Link, type Amendment } from "../core/protocol/amendments.ts";
-import { sign } from "../core/protocol/signing.ts";
-=======
-import { InviteText } from "../core/index.ts";
 import { amendmentId, type Amendment } from "../core/protocol/amendments.ts";
->>>>>>> refused
 import { repeated } from "./example.ts";
-<<<<<<< HEAD
-import { GUARDIAN_SECRETS } from "./memory-mint.ts";
 import { Device, SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
-||||||| c2d3a44c
-import { GUARDIAN_SECRETS } from "./memory-mint.ts";
-import { SILENCE, Simulation, SOUND } from "./simulation.ts";
-=======
-import { SILENCE, Simulation, SOUND } from "./simulation.ts";
->>>>>>> refused
 
 test("it turns to new addresses, in every tab and in its backup", async (t) => {
   const world = new Simulation(t);
@@ -78,7 +60,6 @@ test("it takes no link that is short of signers, forged or of another chain", as
   assert.equal((await phone.wallet.overview()).windDown?.notice, "Goodbye");
 });
 
-<<<<<<< HEAD
 test("each call to a reserve that has moved finds it", async (t) => {
   const world = new Simulation(t);
   const member = await world.member(100n);
@@ -91,14 +72,14 @@ test("each call to a reserve that has moved finds it", async (t) => {
   ];
   const devices = await Promise.all(calls.map(() => world.copyOf(member)));
   const changes = [{ kind: "moveReserve", value: "https://vault" } as const];
-  world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+  world.mint.links.push(world.mint.link({ previous: world.mint.federation.id, changes }));
   const moved: Network = async ({ url, body }) =>
     url.startsWith("reserve") ? SILENCE : world.mint.answer(url.replace("vault", "reserve"), body);
   for (const [i, device] of devices.entries()) {
     device.network = moved;
     await world.run(calls[i]!(device.wallet));
   }
-  assert.equal((await (await world.device(words)).purse()).amendments?.length, 1);
+  assert.equal((await (await world.device(words)).purse()).links?.length, 1);
 });
 
 test("it reaches a fifth gateway when four are dead", async (t) => {
@@ -106,7 +87,7 @@ test("it reaches a fifth gateway when four are dead", async (t) => {
   const phone = await world.member(100n);
   const added = ["third", "fourth", "fifth"].map((name) => `https://${name}`);
   const changes = added.map((value) => ({ kind: "addGateway", value }) as const);
-  world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+  world.mint.links.push(world.mint.link({ previous: world.mint.federation.id, changes }));
   await world.run(phone.wallet.checkOvertaken());
   phone.network = without(/^(first|second|third|fourth)/);
   assert.equal((await world.run(phone.wallet.redeem(10n))).status, "done");
@@ -117,7 +98,7 @@ for (const look of ["checkOvertaken", "resume"] as const)
     const world = new Simulation(t);
     const phone = await world.member();
     const changes = [{ kind: "windDown", value: { notice: "Goodbye", successor: null } } as const];
-    world.mint.links.push(link(world, { previous: world.mint.federation.id, changes }));
+    world.mint.links.push(world.mint.link({ previous: world.mint.federation.id, changes }));
     phone.network = without(/./);
     await world.run(phone.wallet.resume());
     phone.network = async (call) =>
@@ -140,15 +121,6 @@ test("the other gateways are asked once an hour, and by no payment", async (t) =
   }
 });
 
-function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): Uint8Array {
-  const digest = endorsed(mint.federation, amendment);
-  const endorsements = signers.map((guardian) => ({
-    guardian,
-    signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
-  }));
-  return Link.write({ amendment, endorsements });
-}
-
 test("a backup's invite says that the file overrides a move by amendment", async (t) => {
   const world = new Simulation(t);
   const { charter } = world.mint.federation;
@@ -167,16 +139,8 @@ test("a backup's invite says that the file overrides a move by amendment", async
 
   const earlier = (await world.member()).wallet;
   assert.deepEqual([await wallet.uses(invite), await earlier.uses(invite)], [true, false]);
-||||||| c2d3a44c
-function link({ mint }: Simulation, amendment: Amendment, signers = [0, 1, 3]): Uint8Array {
-  const digest = endorsed(mint.federation, amendment);
-  const endorsements = signers.map((guardian) => ({
-    guardian,
-    signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
-  }));
-  return Link.write({ amendment, endorsements });
-}
-=======
+});
+
 test("a page on HTTPS says that its browser blocks a reserve without it", async (t) => {
   const world = new Simulation(t);
   Object.assign(globalThis, { location: new URL("https://wallet.example") });
@@ -190,5 +154,4 @@ test("a page on HTTPS says that its browser blocks a reserve without it", async 
   assert.match((await phone.wallet.overview()).blocked!, message);
   phone.network = () => SILENCE;
   await assert.rejects(world.run(phone.wallet.reserveBalance()), { code: 721, message });
->>>>>>> refused
 });

@@ -148,21 +148,13 @@ export class Auditor {
       isTrue((operation.seenSpent ?? 0n) <= ours + others && lost <= others);
       if (status === "takenBack") isTrue(ours === amount - lost);
     } else if (kind !== "overtaken" && status !== "pending" && this.#inputs.get(name)!.length > 0) {
-<<<<<<< HEAD
-      const isRefused = this.mint.isClosed && [203, 204].includes(operation.problem?.code ?? 0);
-      // What another device has taken from under a change is in a line of its own.
-      const isSpent = kind === "change" ? lost === 0n && others > 0n : lost > 0n;
-      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (isSpent || isRefused));
-||||||| c2d3a44c
-      const isRefused = this.mint.isClosed && [203, 204].includes(operation.problem?.code ?? 0);
-      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (lost > 0n || isRefused));
-=======
       const code = operation.problem?.code ?? 0;
       const isRefused = this.mint.isClosed
         ? [203, 204].includes(code)
         : this.mint.federation.hasRotated && kind === "change" && code === 205;
-      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (lost > 0n || isRefused));
->>>>>>> refused
+      // What another device has taken from under a change is in a line of its own.
+      const isSpent = kind === "change" ? lost === 0n && others > 0n : lost > 0n;
+      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (isSpent || isRefused));
       isTrue(lost <= others);
     }
   }

@@ -66,7 +66,6 @@ test("a copy that receives its original's token does not count that money twice"
   assert.equal(sum, balance.spendable);
 });
 
-<<<<<<< HEAD
 for (const isClosed of [false, true])
   test(`a copy hands out no spent note online, ${isClosed ? "at a closed keyset" : "if it cannot pay the fee"}`, async (t) => {
     const world = new Simulation(t, { noteFee: 2n });
@@ -78,17 +77,13 @@ for (const isClosed of [false, true])
     await assert.rejects(world.run(copy.wallet.send(await copy.spendable())), { code: 712 });
     assert.equal(await copy.spendable(), 0n);
   });
-||||||| c2d3a44c
-=======
 test("a wallet that was put back says that a restore brings back its change, and one does", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(1000n);
   const backup = await world.copyOf(phone);
   await world.run(phone.wallet.redeem(300n));
-  await world.run(backup.wallet.redeem(300n));
-  const failed = (await backup.wallet.history()).at(-1)!;
+  const failed = await world.run(backup.wallet.redeem(300n));
   assert.match(failed.problem!.message, /restore brings back the change/);
   await world.run(backup.wallet.restore());
   assert.equal(await backup.spendable(), 700n);
 });
->>>>>>> refused

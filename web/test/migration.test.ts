@@ -36,7 +36,7 @@ for (const [name, old] of Object.entries(RELEASED)) {
     await phone.disk.write(() => old.purse);
     const { balance, address } = await (await phone.start()).wallet.overview();
     assert.deepEqual([balance, address], [old.balance, old.address]);
-    assert.equal((await phone.purse()).version, 1);
+    assert.equal((await phone.purse()).version, 4);
     const hasLock = old.purse.operations.some(({ kind }) => kind === "lock");
     assert.equal((await phone.wallet.backup()).payees.length, Number(hasLock));
 
@@ -64,7 +64,7 @@ for (const [name, old] of Object.entries(RELEASED)) {
 
 test("a purse of a later version is refused, and left as it is", async (t) => {
   const phone = await new Simulation(t).member();
-  await phone.disk.write((purse) => ({ ...purse!, version: 2 as never }));
+  await phone.disk.write((purse) => ({ ...purse!, version: 5 as never }));
   const before = await phone.purse();
   await assert.rejects(Wallet.open(phone.disk), { code: 153 });
   await assert.rejects(phone.wallet.confirmBackup(), { code: 153 });

@@ -66,6 +66,19 @@ test("decimals follow either mark, and thousands only the locale's", () => {
   }
 });
 
+test("zeros beyond the decimals are dropped, unless they may be thousands", () => {
+  for (const locale of ["en", "de", "fr"]) {
+    for (const typed of ["1250.5000", "1250,500", "1,250.500", "1 250,5000"])
+      assert.equal(parseAmount(typed, EUR, locale), 125_050n, typed);
+    assert.equal(parseAmount("1250.00", undefined, locale), 1250n);
+    for (const typed of ["1.000", "1,000", "1 250,000", "1250.5001"])
+      assert.throws(() => parseAmount(typed, EUR, locale), { code: 711 }, typed);
+  }
+  assert.equal(parseAmount("1,000", undefined, "en"), 1000n);
+  assert.equal(parseAmount("1.000", undefined, "de"), 1000n);
+  assert.throws(() => parseAmount("1.000", undefined, "en"), { code: 711 });
+});
+
 test("a price is taken as it is written on a tag, but in no other currency", () => {
   const [USD, DKK] = ["USD", "DKK"].map((code) => ({ code, decimals: 2 }));
   for (const [locale, unit, texts, amount] of [

@@ -151,7 +151,6 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
   );
 }
 
-<<<<<<< HEAD
 /** Where the member's own money went. Each request pays an account of its own. */
 function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
   const payouts = receipts.flatMap(({ fact }) => fact.payout ?? []);
@@ -165,8 +164,9 @@ function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
         </div>
       ))}
     </section>
-||||||| c2d3a44c
-=======
+  );
+}
+
 /** It is long, so it is made only when it is asked for. */
 function MintUpdate({ wallet }: { wallet: Wallet }) {
   const [text, setText] = useState<string>();
@@ -183,7 +183,6 @@ function MintUpdate({ wallet }: { wallet: Wallet }) {
       {text && <Qr text={text} />}
       {text && <Copy label="Mint update" text={text} />}
     </details>
->>>>>>> refused
   );
 }
 

@@ -1,18 +1,5 @@
 import { useState } from "preact/hooks";
-<<<<<<< HEAD
-import { cashedOut, Code, Problem, type Operation, type WindDown } from "../../core/index.ts";
-||||||| c2d3a44c
-import {
-  cashedOut,
-  Code,
-  Problem,
-  worth,
-  type Operation,
-  type WindDown,
-} from "../../core/index.ts";
-=======
-import { cashedOut, isSilence, worth, type Operation, type WindDown } from "../../core/index.ts";
->>>>>>> refused
+import { cashedOut, isSilence, type Operation, type WindDown } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useLoaded } from "../hooks.ts";
 import { nextNumber } from "../lines.ts";

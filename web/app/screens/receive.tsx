@@ -1,13 +1,5 @@
-<<<<<<< HEAD
 import { useEffect, useState } from "preact/hooks";
-import { Code, Problem, Repeated } from "../../core/index.ts";
-||||||| c2d3a44c
-import { useState } from "preact/hooks";
-import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
-=======
-import { useState } from "preact/hooks";
-import { Code, findAll, Problem, Repeated, type Operation } from "../../core/index.ts";
->>>>>>> refused
+import { Code, findAll, Problem, Repeated } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useFollowing } from "../lines.ts";
 import { CodeField } from "../parts/fields.tsx";

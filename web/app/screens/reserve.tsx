@@ -17,14 +17,8 @@ import { Closing } from "./home.tsx";
 
 const PLAY_MONEY = 10_000n;
 
-<<<<<<< HEAD
 export function Deposit(props: Props) {
-  const { wallet, operations, windDown } = props;
-||||||| c2d3a44c
-export function Deposit({ wallet, operations, windDown }: Props) {
-=======
-export function Deposit({ wallet, operations, windDown, blocked }: Props) {
->>>>>>> refused
+  const { wallet, operations, windDown, blocked } = props;
   const [typed, setTyped] = useState("");
   const [review, follow] = [useReview(), useFollowing(operations, ["deposit"])];
   const accounts = useAccounts(wallet, true, [operations.at(-1)?.status]);
@@ -47,14 +41,8 @@ export function Deposit({ wallet, operations, windDown, blocked }: Props) {
     };
   };
   return (
-<<<<<<< HEAD
     <Screen title={windDown ? "Reserve" : "Deposit"}>
-||||||| c2d3a44c
-    <Screen title="Deposit">
-=======
-    <Screen title="Deposit">
       {blocked && <p class="notice bad">{blocked}</p>}
->>>>>>> refused
       {windDown && <Closing windDown={windDown} />}
       <AccountsCard {...{ wallet, accounts }} />
       {!windDown && !review.question && <PlayMoney {...{ wallet, operations }} />}

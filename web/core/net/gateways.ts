@@ -106,35 +106,25 @@ export class Gateways {
 
   /** A gateway can withhold the next amendment, but not forge one. */
   nextLink(known?: "exists"): Promise<Link | undefined> {
-    const count = this.mint.chain.length;
     const patienceMs = this.connection.patienceMs / (known ? 1 : IMPATIENCE);
     // Even a gateway that is cut off from the mint can say "none", so that earns it no place at the front.
-<<<<<<< HEAD
-    return this.#amendmentAt([...this.urls], chain, patienceMs);
+    return this.#nextLinkAt([...this.urls], patienceMs, known);
   }
 
   /** The same, from any gateway that has it. Each of them sees the member's address. */
-  async anyAmendmentAfter(chain: Amendment[]): Promise<Amendment | undefined> {
+  async anyNextLink(): Promise<Link | undefined> {
     const patienceMs = Math.min(this.connection.patienceMs, SURVEY_PATIENCE_MS);
-    const answers = this.urls.map((url) => this.#amendmentAt([url], chain, patienceMs));
+    const answers = this.urls.map((url) => this.#nextLinkAt([url], patienceMs));
     for (const answer of await Promise.allSettled(answers))
       if (answer.status === "fulfilled" && answer.value) return answer.value;
     return Promise.any(answers).catch(() => answers[0]);
   }
 
-  #amendmentAt(urls: string[], chain: Amendment[], patienceMs: number) {
+  #nextLinkAt(urls: string[], patienceMs: number, known?: "exists"): Promise<Link | undefined> {
+    const count = this.mint.chain.length;
     return ask({ ...this.connection, patienceMs }, urls, {
-      path: `/amendments/${chain.length + 1}`,
-      mayBeAbsent: true,
-||||||| c2d3a44c
-    return ask({ ...this.connection, patienceMs }, [...this.urls], {
-      path: `/amendments/${chain.length + 1}`,
-      mayBeAbsent: true,
-=======
-    return ask({ ...this.connection, patienceMs }, [...this.urls], {
       path: `/amendments/${count + 1}`,
       mayBeAbsent: !known,
->>>>>>> refused
       verify: (bytes) => {
         if (bytes.length === 0 && !known) return undefined;
         const link = decode(Link, bytes);

@@ -3,12 +3,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
 import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
-<<<<<<< HEAD
-import { isBarred } from "./routes.ts";
-||||||| c2d3a44c
-=======
 import { whyBlocked } from "./routes.ts";
->>>>>>> refused
 
 export interface Connection {
   fetch: typeof fetch;
@@ -117,18 +112,11 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   } catch {
     const [delay] = delayed.values();
     if (delay) throw new Delay(delay);
-<<<<<<< HEAD
-    const flaw = urls.every(isBarred)
-      ? "has no https:// address, so this page cannot call it. Tell the mint's operators"
-      : "is not answering";
-||||||| c2d3a44c
-=======
     const blocked = whyBlocked(call.party ?? "mint", urls);
     if (blocked) throw new Problem(Code.noAnswer, `${blocked} No money has moved.`);
->>>>>>> refused
     const cause = connection.isOffline()
       ? "You are offline"
-      : `The ${call.party ?? "mint"} ${flaw}`;
+      : `The ${call.party ?? "mint"} is not answering`;
     throw new Problem(Code.noAnswer, `${cause}. No money has moved. Try again later.`);
   } finally {
     clearTimeout(timer);

@@ -11,14 +11,6 @@ export function isFit(url: string): boolean {
   return protocol === "https:" || (protocol === "http:" && isPrivate);
 }
 
-/** Whether a browser may refuse to call it from this page, as mixed content. */
-export function isBarred(url: string): boolean {
-  const { protocol, hostname = "" } = parse(url) ?? {};
-  return (
-    globalThis.location?.protocol === "https:" && protocol === "http:" && !LOOPBACK.test(hostname)
-  );
-}
-
 export function checkUrl(url: string, party: "gateway" | "shop" = "gateway"): void {
   if (isFit(url)) return;
   const flaw = parse(url)?.protocol === "http:" ? "is not encrypted" : "is no web address";

@@ -32,7 +32,10 @@ export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint
   );
   const doubtful = /^[1-9]\d{0,2}([.,'])\d{3}$/.exec(text)?.[1];
   const isClear = decimals ? decimals === 3 && doubtful === point : [group, "'"].includes(doubtful);
-  const amount = [point!, point === "." ? "," : "."]
+  // With no decimals, `1,000` is a thousand wherever it is clear.
+  const amount = (
+    doubtful && !decimals ? [doubtful === "." ? "," : "."] : [point!, point === "." ? "," : "."]
+  )
     .map((mark) => read(text, decimals, mark, group!))
     .find((it) => it !== undefined);
   // In ASCII, `2²` would be 22.
@@ -54,37 +57,19 @@ function read(text: string, decimals: number, point: string, group: string): big
   // With decimals behind them, no mark between thousands can be mistaken.
   const other = text.includes(point) ? (point === "." ? "," : ".") : group;
   // India groups by two above the first thousand.
-<<<<<<< HEAD
   const lakhs = other === "," ? "|[1-9]\\d?(,\\d\\d)+,\\d{3}" : "";
   const wholes = [other, " ", "'"].map((mark) => `[1-9]\\d{0,2}([${mark}]\\d{3})+`);
   const pattern = `^(?<whole>\\d*|${wholes.join("|")}${lakhs})([${point}]((?<part>\\d+)|${NO_DECIMALS}))?$`;
   const { whole = "", part = "" } = new RegExp(pattern).exec(text)?.groups ?? {};
-||||||| c2d3a44c
-  const marks = [group, " ", "'"].map((mark) => `([${mark}]\\d{3})+`).join("|");
-  const wholes = `\\d*|[1-9]\\d{0,2}(${marks})|[1-9]\\d?(,\\d\\d)+,\\d{3}`;
-  const match = new RegExp(`^(?<whole>${wholes})([${point}](?<part>\\d+))?$`).exec(text);
-  const { whole = "", part = "" } = match?.groups ?? {};
-=======
-  const marks = [group, " ", "'"].map((mark) => `([${mark}]\\d{3})+`).join("|");
-  const wholes = `\\d*|[1-9]\\d{0,2}(${marks})|[1-9]\\d?(,\\d\\d)+,\\d{3}`;
-  const match = new RegExp(`^(?<whole>${wholes})([${point}]((?<part>\\d+)|[-–—]{1,2}))?$`).exec(
-    text,
-  );
-  const { whole = "", part = "" } = match?.groups ?? {};
->>>>>>> refused
-  if (whole + part === "" || whole.includes(point) || part.length > decimals) return undefined;
-  return BigInt(whole.replace(/\D/g, "") + part.padEnd(decimals, "0"));
+  // Databases export more decimals than a currency has. But `1 250,000` may be thousands.
+  const mayBeThousands = part.length === 3 && /[ ']/.test(whole);
+  const kept = mayBeThousands ? part : part.replace(/(?<!0)0+$/, "");
+  if (whole + part === "" || whole.includes(point) || kept.length > decimals) return undefined;
+  return BigInt(whole.replace(/\D/g, "") + kept.padEnd(decimals, "0"));
 }
 
-<<<<<<< HEAD
 /** In ASCII, and without one name of the unit, at either end. */
-||||||| c2d3a44c
-/** In ASCII, and without the unit's code. */
-=======
-/** In ASCII, and without the unit's code or symbol. */
->>>>>>> refused
 function plain(typed: string, unit: Unit | undefined, locale: string | undefined): string {
-<<<<<<< HEAD
   const simplified = (it: string) => inAscii(it, locale).trim().toLowerCase();
   const text = simplified(typed);
   const names = (unit ? namesOf(unit, locale) : []).map(simplified);
@@ -120,41 +105,12 @@ function inAscii(text: string, locale: string | undefined): string {
   const format = new Intl.NumberFormat(locale);
   const digits = Array.from({ length: 10 }, (_, digit) => format.format(digit));
   return text
-||||||| c2d3a44c
-  const digits = new Intl.NumberFormat(locale, { useGrouping: false }).format(9876543210);
-  const code = unit ? new RegExp(`^${unit.code}|${unit.code}$`, "i") : "";
-  return typed
-=======
-  const digits = new Intl.NumberFormat(locale, { useGrouping: false }).format(9876543210);
-  const names = unit && `(${unit.code}|${symbolOf(unit).replace(/[$.]/g, "\\$&")})`;
-  return typed
->>>>>>> refused
     .normalize("NFKC")
     .replace(/\p{Cf}/gu, "")
     .replace(/\P{ASCII}/gu, (it) => (digits.includes(it) ? `${digits.indexOf(it)}` : it))
     .replaceAll("\u066b", ".")
-<<<<<<< HEAD
     .replace(/[\u060c\u2e41]/g, ",")
     .replace(/[\u2019\u066c]/g, "'");
-||||||| c2d3a44c
-    .replaceAll("\u2019", "'")
-    .trim()
-    .replace(code, "")
-    .trim();
-=======
-    .replaceAll("\u2019", "'")
-    .trim()
-    .replace(names ? new RegExp(`^${names}|${names}$`, "i") : "", "")
-    .trim();
->>>>>>> refused
-}
-
-/** Such as `€`. A unit that is no known currency has only its code. */
-function symbolOf({ code }: Unit): string {
-  if (code.length !== 3) return code;
-  const options = { style: "currency", currency: code, currencyDisplay: "narrowSymbol" } as const;
-  const parts = new Intl.NumberFormat("en", options).formatToParts(0);
-  return parts.find(({ type }) => type === "currency")?.value ?? code;
 }
 
 function formatOf(locale: string | undefined, decimals: number): Intl.NumberFormat {

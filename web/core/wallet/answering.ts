@@ -62,7 +62,7 @@ export function proofOfLock(request: PaymentRequest, token: string): string {
 
 /** Posts a payment's token to its shop. It is then paid, or being taken back, or still undelivered. */
 export async function deliverPayment(
-  { store, gateways }: Context,
+  { store, gateways, mint }: Context,
   { number, request, token, notes, unanswered, timeMs }: Operation,
   patienceMs = gateways.connection.patienceMs / (unanswered ? IMPATIENCE : 1),
 ): Promise<void> {
@@ -83,7 +83,7 @@ export async function deliverPayment(
     if (isSpent && number < purse.notices.operationsOvertaken)
       return closePayment(payment, "overtaken");
     payment.refusal = answer.status;
-    beginReturning(purse, payment);
+    beginReturning(purse, payment, mint);
   });
 }
 

@@ -129,7 +129,7 @@ export class Till {
         !!awaited &&
         awaited.overtaken === purse.notices.timesOvertaken &&
         !serials.some((it) => awaited.taken.includes(it));
-      return beginReceiving(purse, { notes, salt, asked, isFinal }, mint.noteFee);
+      return beginReceiving(purse, { notes, salt, asked, isFinal }, mint);
     };
     await this.#reading;
     const operation = await this.runner.update(take).catch(async (error: unknown) => {
@@ -142,7 +142,6 @@ export class Till {
   }
 
   async takeDelivery(body: unknown, isOpen: (terms: Terms) => boolean): Promise<Delivery> {
-    const { secrets } = this.context;
     let [terms, notes]: [Terms?, Held[]?] = [];
     try {
       const { request, token } = isObject(body) ? body : {};
@@ -237,15 +236,11 @@ export class Till {
       if (!isOpen || isExpired(asked) || !knowsAllOf(secrets, purse, asked)) return "late";
       if (worth(notes) < asked.amount) return "too_little";
       if (worth(notes) > asked.amount) return "too_much";
-      return hasTurn ? beginReceiving(purse, { notes, asked }, mint.noteFee) : undefined;
+      return hasTurn ? beginReceiving(purse, { notes, asked }, mint) : undefined;
     };
     return this.runner.update(take).catch((error: unknown) => {
       if (error instanceof Problem && error.code === Code.seenBefore) return "spent" as const;
-<<<<<<< HEAD
-||||||| c2d3a44c
-=======
       // The fee has risen past the price since the request was made.
->>>>>>> refused
       if (error instanceof Problem && error.code === Code.badAmount) return "too_little" as const;
       throw error;
     });

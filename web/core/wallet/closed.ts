@@ -6,14 +6,8 @@ import type { Context } from "./context.ts";
 import { cashingOut, type Draft } from "./drafts.ts";
 import { fail } from "./endings.ts";
 import { isAllOrNothing } from "./operation.ts";
-<<<<<<< HEAD
 import { release } from "./offers.ts";
-||||||| c2d3a44c
-import { release } from "./purse.ts";
-=======
 import { isOverdrawn, noteOverdraft } from "./overdrafts.ts";
-import { release } from "./purse.ts";
->>>>>>> refused
 import type { Consequence } from "./steps.ts";
 
 /**
@@ -27,7 +21,7 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
   return (purse, operation) => {
     purse.isKeysetClosed ||= code === Code.keysetClosed;
     if (code === Code.overdraft) noteOverdraft(purse, draft);
-    release(purse, operation, operation.padding ?? []);
+    release(context.mint, purse, operation, operation.padding ?? []);
     delete operation.padding;
     if (code === Code.keysetClosed && operation.step !== "spending") {
       operation.draft = cashingOut(context, purse, operation, draft);
@@ -49,6 +43,7 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
     }
     // A locked note's secret is the payee's key, so it must never get into a token.
     release(
+      context.mint,
       purse,
       operation,
       operation.notes.filter(({ tweak }) => !tweak),

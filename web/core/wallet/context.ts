@@ -4,14 +4,8 @@ import type { Connection } from "../net/http.ts";
 import { Reserve } from "../net/reserve.ts";
 import { checkProxy, connectionTo, isFit } from "../net/routes.ts";
 import { amended, type Amended } from "../protocol/amendments.ts";
-<<<<<<< HEAD
-import { Federation } from "../protocol/federation.ts";
-import type { Waiting } from "./asking.ts";
-||||||| c2d3a44c
-import { Federation } from "../protocol/federation.ts";
-=======
 import type { Federation } from "../protocol/federation.ts";
->>>>>>> refused
+import type { Waiting } from "./asking.ts";
 import type { Purse } from "./purse.ts";
 import { Secrets } from "./secrets.ts";
 import { damaged, type RecordStore, type Store } from "./store.ts";
@@ -42,14 +36,8 @@ export function contextOf(
   options: Options,
 ): Context {
   const { crew = ALONE } = options;
-<<<<<<< HEAD
   // Other words would give keys that the backup on paper does not.
   if (!isValid(purse.words.split(" "))) throw damaged();
-  const mint = new Federation(purse.file);
-||||||| c2d3a44c
-  const mint = new Federation(purse.file);
-=======
->>>>>>> refused
   const connection = connectionTo([], options);
   const store = new Vault(stored, { id: purse.id, mint });
   const secrets = new Secrets(purse.words, mint.id);

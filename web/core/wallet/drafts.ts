@@ -13,14 +13,8 @@ import { takeAfter, takeContested, takeOwn } from "./counters.ts";
 import { couldBeLocked, memoOf } from "./memos.ts";
 import { isAllOrNothing, isPayment, paidOut, type Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
-<<<<<<< HEAD
-import { outputsWithin } from "./plan.ts";
-||||||| c2d3a44c
-import { outputsFor } from "./plan.ts";
-=======
 import { bySoundness } from "./overdrafts.ts";
-import { outputsFor } from "./plan.ts";
->>>>>>> refused
+import { outputsWithin } from "./plan.ts";
 import { begin, newSalt, type Beginning, type Held, type Purse } from "./purse.ts";
 
 /** With the words, this fixes every byte of a request. */
@@ -115,19 +109,7 @@ export function cashingOut(
   operation: Operation,
   draft: Draft,
 ): Draft {
-<<<<<<< HEAD
-  const { keyset, source } = recipeOf(operation, draft);
-  const paid = Array.isArray(source) ? worth(source) : source.fact.amount - context.mint.noteFee;
-  const recipe = { keyset, source, denominations: [], paid };
-  return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
-||||||| c2d3a44c
-  const { keyset, source } = recipeOf(operation, draft);
-  const paid = Array.isArray(source) ? worth(source) : source.fact.amount - context.mint.noteFee;
-  const recipe = { keyset, source, denominations: [], paid };
-  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
-=======
   return payingOut(context, purse, operation, recipeOf(operation, draft));
->>>>>>> refused
 }
 
 /** The operation's notes and padding that the draft names, in the draft's order. */
@@ -163,7 +145,7 @@ function payingOut(
   const fee = context.mint.keysets.feeOf(keyset);
   const paid = Array.isArray(source) ? worth(source) : source.fact.amount - fee;
   const recipe = { keyset, source, denominations: [], paid };
-  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+  return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
 }
 
 function compose(context: Context, operation: Operation, recipe: Recipe): Draft {

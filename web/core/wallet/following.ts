@@ -1,6 +1,6 @@
 // Learning the mint's amendments, from its gateways or from a payer. See `docs/amendments.md`.
 
-import { Code, isSilence, Problem } from "../errors.ts";
+import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { Gateways } from "../net/gateways.ts";
 import { extend, hasFollowed, verifyLink, type Link } from "../protocol/amendments.ts";
 import { UpdateText } from "../protocol/text.ts";
@@ -8,15 +8,12 @@ import { reroute, type Context } from "./context.ts";
 
 /** Fetches and keeps the links that are new. Gateways that give no answer hold up nothing else. */
 export async function follow(context: Context, source?: Gateways): Promise<void> {
-  // Another tab may have followed them.
-  reroute(context, await context.store.read());
-  for (;;) {
-    const next = await (source ?? context.gateways).nextLink().catch((error: unknown) => {
-      if (!isSilence(error)) throw error;
-    });
-    if (!next) return;
-    await keep(context, next);
-  }
+  await followBy(context, () => (source ?? context.gateways).nextLink()).catch(ignoreSilence);
+}
+
+/** The same of every gateway, since nobody signs that there is no further link. It throws if all are silent. */
+export function survey(context: Context): Promise<void> {
+  return followBy(context, () => context.gateways.anyNextLink());
 }
 
 /** For a link that may exist. One gateway could withhold it, so each is asked until the wallet `hasLearned`. */
@@ -49,6 +46,12 @@ export async function takeUpdate(context: Context, text: string): Promise<void> 
     extend(mint, link);
   }
   await write(context);
+}
+
+async function followBy(context: Context, next: () => Promise<Link | undefined>): Promise<void> {
+  // Another tab may have followed them.
+  reroute(context, await context.store.read());
+  for (let link; (link = await next());) await keep(context, link);
 }
 
 async function keep(context: Context, link: Link): Promise<void> {

@@ -3,12 +3,13 @@
 import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { Gateways } from "../net/gateways.ts";
 import { connectionTo } from "../net/routes.ts";
-import type { Amendment } from "../protocol/amendments.ts";
+import { extend } from "../protocol/amendments.ts";
 import { Federation } from "../protocol/federation.ts";
 import { findAll } from "../protocol/pasted.ts";
 import { InviteText } from "../protocol/text.ts";
 import { contextOf, type Options } from "./context.ts";
 import { drawSeries } from "./counters.ts";
+import { shareLinks } from "./past.ts";
 import { holdsNothing, newPurse, type Purse } from "./purse.ts";
 import { checkFeeMax } from "./quotes.ts";
 import { beginRestore, hasPast } from "./restore.ts";
@@ -41,9 +42,7 @@ export async function join(
   const payees = findAll(backup ?? "", "hmpayee").map((address) => parsePayee(mint, address));
   const fresh = newPurse(words ?? newWords(), mint.file, urls);
   if (words) Object.assign(fresh, drawSeries(new Set()));
-  const chain: Amendment[] = (fresh.amendments = []);
-  for (let next; (next = await gateways.amendmentAfter(chain).catch(ignoreSilence));)
-    chain.push(next);
+  for (let link; (link = await gateways.nextLink().catch(ignoreSilence));) extend(mint, link);
   const count = fresh.words.split(" ").length;
   if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, mint, options)))) {
     throw new Problem(
@@ -62,6 +61,7 @@ export async function join(
       if (!isEmpty(purse)) throw new Problem(Code.otherWords, NOT_EMPTY);
       purse = { ...fresh, formerWords: [...purse.formerWords, purse.words] };
     }
+    shareLinks(purse, mint);
     if (words) beginRestore(purse, { payees, feeMax });
     return { ...purse, file: mint.file, gateways: urls, overridden };
   });

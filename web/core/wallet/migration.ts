@@ -11,31 +11,40 @@ import type { Draft } from "./drafts.ts";
 import { beginSearch, makeOffer, openRestore } from "./offers.ts";
 import { cashedOut, isSearch, mayBeDoneElsewhere, paidOut } from "./operation.ts";
 import type { Line, Operation } from "./operation.ts";
-import { operationsBetween, WHOLE_VERSION, type WholePurse } from "./past.ts";
+import { operationsBetween, VERSION, type WholePurse } from "./past.ts";
 import { without } from "./plan.ts";
 import { at, begin, newPurse } from "./purse.ts";
 import type { Doubt, Held, Purse } from "./purse.ts";
 
-/** A whole purse of any release, in today's form. */
+/** A whole purse of any release, in a form that `split` takes. */
 export function migrate(stored: object): WholePurse {
   if (!("version" in stored)) return fromUnversioned(stored as Unversioned);
-  if (stored.version === WHOLE_VERSION) return stored as WholePurse;
+  refuseNewer(stored as WholePurse);
+  return stored as WholePurse;
+}
+
+export function refuseNewer({ version = 0 }: { version?: number }): void {
+  if (version <= VERSION) return;
   throw new Problem(
     Code.newerVersion,
     "A newer version of the wallet has been used here. Close all its tabs, and open it again while online.",
   );
 }
 
-/** The version of the head that release c2d3a44 stored. Its locks had no name. */
-export const EARLIER_HEAD = 2;
-
-/** Fetches every operation, so that the next write stores its names. */
-export function nameAgain(purse: Purse): void {
-  operationsBetween(purse, 0);
+/**
+ * Gives a purse what its release did not keep. The locks of version 2 had no name. Version 3 has its amendments
+ * without their endorsements, and `follow` fetches those.
+ */
+export function upgrade(purse: Purse, version: number | undefined): void {
+  // The next write stores the names of every operation that is fetched.
+  if (version === 2) operationsBetween(purse, 0);
+  freeOffer(purse);
+  purse.hasMetOther ??= showsOtherDevice(purse);
+  purse.takeover ??= takeoverOf(purse);
 }
 
 /** In release c2d3a44, a restore that had made an offer held the wallet's own notes, and those that it had found. */
-export function freeOffer(purse: Purse): void {
+function freeOffer(purse: Purse): void {
   const restore = openRestore(purse);
   if (!restore) return;
   const { notes, search, known = 0n, payees = [] } = restore;
@@ -49,7 +58,7 @@ export function freeOffer(purse: Purse): void {
 }
 
 /** What `hasMetOther` would be, had the release kept it: whether there is a sign of one since the last restore. */
-export function showsOtherDevice(purse: Purse): boolean {
+function showsOtherDevice(purse: Purse): boolean {
   if (openRestore(purse)?.found?.length) return true;
   const history = operationsBetween(purse, 0);
   let [start, isRestored] = [0, false];
@@ -66,7 +75,7 @@ export function showsOtherDevice(purse: Purse): boolean {
 }
 
 /** What `takeover` would be, had the release kept it. None looked for locks after its notice. */
-export function takeoverOf(purse: Purse): Purse["takeover"] {
+function takeoverOf(purse: Purse): Purse["takeover"] {
   if (seriesOf(purse.nextCounter) === 0) return "done";
   const last = operationsBetween(purse, 0).findLast((it) => isSearch(it) && hasTakenOver(it));
   if (!last) return "done";
@@ -139,7 +148,7 @@ function fromUnversioned(old: Unversioned): WholePurse {
     begin(purse, { kind: "restore", ...at("searching"), amount, known: amount, notes, search });
   }
   const { past: _, unclaimedInPast: __, ...fields } = purse;
-  return { ...fields, version: WHOLE_VERSION, seen };
+  return { ...fields, version: VERSION, seen };
 }
 
 /** A restore that found any of the notes found the oldest. One with no position may be of any age. */

@@ -15,8 +15,7 @@ import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import { bySoundness } from "./overdrafts.ts";
 import { nextNumber } from "./past.ts";
-<<<<<<< HEAD
-import { coins, split, without, type Plan } from "./plan.ts";
+import { coins, split, splitForMany, without, type Plan } from "./plan.ts";
 import {
   at,
   balanceOf,
@@ -27,13 +26,6 @@ import {
   type Held,
   type Purse,
 } from "./purse.ts";
-||||||| c2d3a44c
-import { split, without, type Plan } from "./plan.ts";
-import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
-=======
-import { split, splitForMany, without, type Plan } from "./plan.ts";
-import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
->>>>>>> refused
 
 export interface Need {
   amount: bigint;

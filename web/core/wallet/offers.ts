@@ -1,5 +1,6 @@
 // Notes that a copy of the purse may know are reissued, but for no higher fee than the member has allowed.
 
+import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Coin } from "./change.ts";
 import { moveTo, type Operation, type OperationOf, type Search } from "./operation.ts";
@@ -9,7 +10,12 @@ import { at, balanceOf, begin, raiseDoubt, type Held, type Purse } from "./purse
 import { feeToReissue } from "./quotes.ts";
 
 /** Adds an operation's notes to the balance. If a copy may know them, they are reissued first. */
-export function release(purse: Purse, { isShared, number }: Operation, notes: Held[]): void {
+export function release(
+  mint: Federation,
+  purse: Purse,
+  { isShared, number }: Operation,
+  notes: Held[],
+): void {
   if (notes.length === 0) return;
   if (!isShared) {
     purse.notes.push(...notes);
@@ -18,7 +24,7 @@ export function release(purse: Purse, { isShared, number }: Operation, notes: He
     return;
   }
   const [amount, open] = [worth(notes), openRestore(purse)];
-  const fee = feeToReissue(notes, purse.notes, purse.file.charter.note_fee);
+  const fee = feeToReissue(notes, purse.notes, mint.noteFee);
   if (open?.search && purse.restoreFeeLeft !== undefined && fee > 0n) takeIn(open, notes);
   else if (spendOnFee(purse, fee)) {
     const sequel = { amount, known: amount, notes, sequelOf: number };

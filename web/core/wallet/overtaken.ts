@@ -4,12 +4,8 @@ import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.
 import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
-<<<<<<< HEAD
 import { noticeLoss, showsNewLoss } from "./losses.ts";
-||||||| c2d3a44c
-=======
 import { follow } from "./following.ts";
->>>>>>> refused
 import { nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";

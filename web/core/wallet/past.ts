@@ -5,27 +5,22 @@
 
 import { extend, type Link } from "../protocol/amendments.ts";
 import type { Hex } from "../protocol/borsh.ts";
-<<<<<<< HEAD
 import type { Payee } from "../protocol/locks.ts";
-||||||| c2d3a44c
-=======
 import type { Federation } from "../protocol/federation.ts";
->>>>>>> refused
 import { digestOf } from "../protocol/payments.ts";
 import { hasPaidNobody, type Operation } from "./operation.ts";
 import { gather, pileUp } from "./pile.ts";
 import type { Purse } from "./purse.ts";
 import type { Get, Records } from "./store.ts";
 
-/** Whoever changes what is stored raises one of these, and adds a step to `migration.ts`. */
-export const WHOLE_VERSION = 1;
-export const HEAD_VERSION = 3;
+/** Of a head, and of a whole purse. Whoever changes what is stored raises it, and adds a step to `migration.ts`. */
+export const VERSION = 4;
 export const HEAD = "purse";
 export const FILE = "federation";
 
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
 export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast" | "linkCount"> {
-  version: typeof WHOLE_VERSION;
+  version: typeof VERSION;
   /** The serial of every note that this wallet has had, and the nonces of the memos that it has recalled. */
   seen: Set<Hex>;
   links?: Link[];
@@ -130,7 +125,7 @@ export function save(purse: Purse): Records {
   pileUp(purse);
   const { past, file, ...fields } = purse;
   const records = new Map(past.added);
-  const head: Head = { ...fields, version: HEAD_VERSION, operations: [] };
+  const head: Head = { ...fields, version: VERSION, operations: [] };
   for (const operation of fields.operations) {
     if (isOpen(operation) || operation === fields.operations.at(-1)) {
       head.operations.push(operation);
@@ -155,20 +150,12 @@ export function split(whole: WholePurse): Records {
 export function unite(records: Records): WholePurse {
   const purse = gather(load(getFrom(records))!);
   operationsBetween(purse, 0);
-<<<<<<< HEAD
-  const { past: _, unclaimedInPast: __, ...fields } = purse;
-  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN) && records.get(key));
-||||||| c2d3a44c
-  const { past: _, unclaimedInPast: __, ...fields } = purse;
-  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN));
-=======
   const { past: _, unclaimedInPast: __, linkCount, ...fields } = purse;
-  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN));
->>>>>>> refused
+  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN) && records.get(key));
   const seen = new Set(marks.map((key) => key.slice(SEEN.length)));
   return {
     ...fields,
-    version: WHOLE_VERSION,
+    version: VERSION,
     seen,
     ...(linkCount && { links: linksFrom(purse, 0) }),
   };
@@ -178,7 +165,7 @@ export function getFrom(records: Records): Get {
   return (keys) => keys.map((key) => records.get(key));
 }
 
-type Head = Omit<Purse, "past" | "file"> & { version: typeof HEAD_VERSION };
+type Head = Omit<Purse, "past" | "file"> & { version: typeof VERSION };
 
 const OPERATION = "operation/";
 const SEEN = "seen/";

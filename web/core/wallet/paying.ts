@@ -6,30 +6,15 @@ import type { Federation } from "../protocol/federation.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
-<<<<<<< HEAD
-import { noExactNotes, notEnough, type Need, type Purpose } from "./needs.ts";
-||||||| c2d3a44c
-import { noExactNotes, notEnough, type Need, type PaymentKind } from "./needs.ts";
-=======
-import { noExactNotes, notEnough, usable, type Need, type PaymentKind } from "./needs.ts";
->>>>>>> refused
+import { noExactNotes, notEnough, usable, type Need, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { isOverdrawn } from "./overdrafts.ts";
 import { settleDoubt } from "./overtaken.ts";
 import { gather } from "./pile.ts";
-<<<<<<< HEAD
-import { toSweep, toTidy } from "./plan.ts";
+import { toMove, toSweep, toTidy, type Plan } from "./plan.ts";
 import { balanceOf, raiseDoubt, withdraw, type Held, type Purse } from "./purse.ts";
-import { quoteNeed } from "./quotes.ts";
-||||||| c2d3a44c
-import { toTidy } from "./plan.ts";
-import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
-=======
-import { toMove, toTidy, type Plan } from "./plan.ts";
-import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
-import { checkAmount } from "./quotes.ts";
+import { checkAmount, feeFor } from "./quotes.ts";
 import { FEE_CHANGED } from "./rotation.ts";
->>>>>>> refused
 import type { Runner } from "./runner.ts";
 
 export interface Payment {
@@ -57,97 +42,70 @@ export class FeeGrown extends Problem {
 /** Begins the payment, after making change or merging notes if it must. If it throws, it has not begun. */
 export async function pay(context: Context, runner: Runner, payment: Payment): Promise<Operation> {
   const { kind, amount, isOnline } = payment;
-<<<<<<< HEAD
   const needs = async () => needsOf(kind, amount, await runner.read(), context);
+  // The wallet may only just have learned of a higher fee.
+  checkAmount(kind === "delivery" ? "send" : kind, amount, context.mint);
   if (isOnline && context.mint.noteFee === 0n && (await needs()).best.freshFrom !== undefined)
     await sweep(context, runner);
   const { best, least } = await needs();
-  const need = isOnline ? best : least;
-  if (isOnline && need === least) await checkOldNotes(context, kind, least);
-  return withNotes(context, runner, payment, need).catch(async (error: unknown) => {
-||||||| c2d3a44c
-  const { best, least } = needsOf(kind, amount, await runner.read(), context);
-  const need = isOnline ? best : least;
-  return withNotes(context, runner, payment, need).catch((error: unknown) => {
-=======
-  const { best, least } = needsOf(kind, amount, await runner.read(), context);
   const [need, fee] = [isOnline ? best : least, context.mint.noteFee];
-  // The wallet may only just have learned of a higher fee.
-  checkAmount(kind, amount, context.mint);
+  if (isOnline && need === least) await checkOldNotes(context, kind, least);
   runner.needs.add(need);
   try {
-    return await withNotes(context, runner, payment, need, fee);
+    return await withNotes(context, runner, payment, need, fee).finally(() =>
+      runner.needs.delete(need),
+    );
   } catch (error) {
->>>>>>> refused
     if (need === least || !(error instanceof Problem && NO_CHANGE.includes(error.code)))
       throw error;
-<<<<<<< HEAD
     if (error.code !== Code.noExactNotes) await checkOldNotes(context, kind, least);
-    return withNotes(context, runner, payment, least);
-  });
-||||||| c2d3a44c
-    return withNotes(context, runner, payment, least);
-  });
-=======
-  } finally {
-    runner.needs.delete(need);
+    return withNotes(context, runner, payment, least, fee);
   }
-  return withNotes(context, runner, payment, least, fee);
->>>>>>> refused
 }
 
 /** Moves notes into the active keyset, breaks those that stand in the way of paying offline, and merges spare ones. */
 export async function tidy({ mint, gateways, store }: Context, runner: Runner): Promise<void> {
   while (await store.look((purse) => nextTidying(purse, mint))) {
     await gateways.ping();
-<<<<<<< HEAD
-    if (!(await reissue(runner, toTidy))) return;
-||||||| c2d3a44c
-    const change = await runner.update((purse) => {
-      const plan = toTidy(gather(purse).notes);
-      return plan && beginChange(purse, plan);
-    });
-    if (!change || (await runner.finish(change)).status !== "done") return;
-=======
-    const change = await runner.update((purse) => {
-      const plan = nextTidying(purse, mint);
-      return plan && beginChange(purse, plan);
-    });
-    if (!change || (await runner.finish(change)).status !== "done") return;
->>>>>>> refused
+    if (!(await reissue(runner, (purse) => nextTidying(purse, mint)))) return;
   }
 }
 
-<<<<<<< HEAD
 /** Before a token is made of notes that cannot be reissued. If a copy has spent one, it may have spent any. */
 async function checkOldNotes(context: Context, kind: Purpose, need: Need): Promise<void> {
-  const { store, gateways } = context;
+  const { store, gateways, mint } = context;
   if (kind === "lock" || kind === "redeem" || store.isNeverCopied) return;
-  const chosen = choose((await store.readAll()).notes, need) ?? [];
+  const chosen = choose(usable(await store.readAll(), need, mint.noteFee), need) ?? [];
   const spent = await gateways.spent(chosen.map(({ serial }) => serial)).catch(ignoreSilence);
   if (spent?.size) await store.update((purse) => raiseDoubt(purse, "refusal"));
 }
 
 /** The stock for a large token brings more notes than its request hands in. */
-async function sweep({ store }: Context, runner: Runner): Promise<void> {
-  if (!toSweep((await store.readAll()).notes)) return;
-  await reissue(runner, toSweep);
+async function sweep({ store, mint }: Context, runner: Runner): Promise<void> {
+  const planOf = (purse: Purse) => toSweep(reissuable(purse, mint));
+  if (await store.look(planOf)) await reissue(runner, planOf);
 }
 
-async function reissue(runner: Runner, planOf: typeof toTidy<Held>): Promise<boolean> {
+function nextTidying(purse: Purse, mint: Federation): Plan<Held> | undefined {
+  const notes = reissuable(purse, mint);
+  return toMove(notes, mint.keysets.active) ?? toTidy(notes);
+}
+
+/** The notes that the wallet may reissue unasked. It spends no fee on that. */
+function reissuable(purse: Purse, mint: Federation): Held[] {
+  if (mint.noteFee > 0n || purse.isKeysetClosed) return [];
+  return gather(purse).notes.filter((note) => !isOverdrawn(purse, note));
+}
+
+async function reissue(
+  runner: Runner,
+  planOf: (purse: Purse) => Plan<Held> | undefined,
+): Promise<boolean> {
   const change = await runner.update((purse) => {
-    const plan = planOf(gather(purse).notes);
+    const plan = planOf(purse);
     return plan && beginChange(purse, plan);
   });
   return !!change && (await runner.finish(change)).status === "done";
-||||||| c2d3a44c
-=======
-function nextTidying(purse: Purse, mint: Federation): Plan<Held> | undefined {
-  // Where notes cost a fee, the wallet does not spend it unasked.
-  if (mint.noteFee > 0n || purse.isKeysetClosed) return undefined;
-  const notes = gather(purse).notes.filter((note) => !isOverdrawn(purse, note));
-  return toMove(notes, mint.keysets.active) ?? toTidy(notes);
->>>>>>> refused
 }
 
 const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNotes];
@@ -167,19 +125,12 @@ async function withNotes(
   // No part of a redemption is paid if a later one is bound to fail. The payouts link these notes anyway.
   const chosen = kind === "redeem" ? chosenFrom(await context.store.readAll()) : undefined;
   if (chosen && chosen.length > INPUT_NOTES_MAX) await dropSpent(context, chosen);
-<<<<<<< HEAD
-  const { noteFee } = context.mint;
-  const refuseDearer = ({ notes }: Purse) => {
-    if (feeMax === undefined || noteFee === 0n) return;
-    if ((quoteNeed(amount, need, notes, noteFee)?.fee ?? 0n) > feeMax - feePaid)
+  const refuseDearer = (purse: Purse) => {
+    if (feeMax === undefined || fee === 0n) return;
+    if ((feeFor(amount, need, usable(purse, need, fee), fee) ?? 0n) > feeMax - feePaid)
       throw new FeeGrown();
   };
-  let [mayWait, feePaid] = [true, 0n];
-||||||| c2d3a44c
-  let mayWait = true;
-=======
-  let [mayWait, overdrafts] = [true, 0];
->>>>>>> refused
+  let [mayWait, feePaid, overdrafts] = [true, 0n, 0];
   for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
     await learn?.();
     const operation = await runner.record((purse) => {
@@ -187,14 +138,8 @@ async function withNotes(
       gather(purse);
       const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
       if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
-<<<<<<< HEAD
-      const notes = mayBeSpent(purse) ? undefined : choose(purse.notes, need);
-      if (notes) refuseDearer(purse);
-||||||| c2d3a44c
-      const notes = mayBeSpent(purse) ? undefined : choose(purse.notes, need);
-=======
       const notes = mayBeSpent(purse) ? undefined : chosenFrom(purse);
->>>>>>> refused
+      if (notes) refuseDearer(purse);
       return notes && begin(purse, withdraw(purse, notes));
     });
     if (operation) return operation;
@@ -214,26 +159,18 @@ async function withNotes(
       signal?.throwIfAborted();
       gather(purse);
       const shouldWait = mayWait && purse.operations.some(isAwaited);
-<<<<<<< HEAD
-      if (shouldWait || choose(purse.notes, need)) return undefined;
+      if (shouldWait || chosenFrom(purse)) return undefined;
       refuseDearer(purse);
-      return changeFor(purse, need, noteFee);
-||||||| c2d3a44c
-      return shouldWait || choose(purse.notes, need)
-        ? undefined
-        : changeFor(purse, need, context.mint.noteFee);
-=======
-      return shouldWait || chosenFrom(purse)
-        ? undefined
-        : changeFor(purse, need, fee, [...runner.needs]);
->>>>>>> refused
+      // Change for several payments costs more than this one's quote.
+      const isCapped = feeMax !== undefined && fee > 0n;
+      return changeFor(purse, need, fee, isCapped ? [] : [...runner.needs]);
     });
     if (!change) {
       mayWait &&= await runner.finishAll(isAwaited);
       continue;
     }
-    const { status, problem, fee } = await runner.finish(change).catch(() => change);
-    feePaid += fee;
+    const { status, problem, fee: paid } = await runner.finish(change).catch(() => change);
+    feePaid += paid;
     // The next round drops what another device has spent, and pays a token from the rest.
     if (problem?.code === Code.spent && need.freshFrom !== undefined) continue;
     // Or it leaves out the keyset that may be overdrawn.

@@ -24,17 +24,12 @@ export interface Purse extends Counters {
   file: FederationFile;
   /** Those of the invite, before any amendment. */
   gateways: string[];
-<<<<<<< HEAD
   /** The URLs of the moves by amendment that the file sets aside, which its invite lists after the guardians. */
   overridden?: string[];
   /** The chain that it has verified, oldest first. */
-||||||| c2d3a44c
-  /** The chain that it has verified, oldest first. */
-=======
   /** How many links of the mint's chain its past holds. */
   linkCount?: number;
   /** A chain that was stored without its endorsements. It gives the addresses until the links reach as far. */
->>>>>>> refused
   amendments?: Amendment[];
   /** A request for notes in the active keyset has been refused for good, as any other would be. */
   isKeysetClosed: boolean;

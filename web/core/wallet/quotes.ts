@@ -7,22 +7,10 @@ import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
-<<<<<<< HEAD
-import type { Need, PaymentKind, Purpose } from "./needs.ts";
+import { usable, type Need, type PaymentKind, type Purpose } from "./needs.ts";
 import { worthOfPile } from "./pile.ts";
-||||||| c2d3a44c
-import type { PaymentKind } from "./needs.ts";
-=======
-import { usable, type PaymentKind } from "./needs.ts";
->>>>>>> refused
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
-<<<<<<< HEAD
-import { balanceOf, figure, type Purse } from "./purse.ts";
-||||||| c2d3a44c
-import { figure, type Purse } from "./purse.ts";
-=======
-import { figure, inActiveKeyset, type Purse } from "./purse.ts";
->>>>>>> refused
+import { balanceOf, figure, inActiveKeyset, type Purse } from "./purse.ts";
 
 /** What an operation would do if it began now, and nothing else did. */
 export interface Quote {
@@ -69,72 +57,37 @@ export function quotePayment(
   const total = worth(purse.notes) + worth(coins(coming));
   if (total < amount) throw notEnough(purse);
   const { best, least } = needsOf(kind, amount, purse, context);
-<<<<<<< HEAD
   const makesNoChange = isOffline && (kind === "send" || kind === "delivery");
-  if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
-||||||| c2d3a44c
-  const makesNoChange = isOffline && kind === "send";
-  if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
-=======
-  const makesNoChange = isOffline && kind === "send";
   if (makesNoChange && !choose(usable(purse, least, noteFee), least))
     throw noExactNotes(purse, least, noteFee);
->>>>>>> refused
   for (const need of makesNoChange ? [least] : [best, least]) {
-<<<<<<< HEAD
-    const quote = quoteNeed(amount, need, notes, noteFee);
-    if (quote) return quote;
-||||||| c2d3a44c
-    const held = afterChange(notes, need, noteFee);
-    if (!held) continue;
-    const paid = choose(held, need)!;
-    const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
-    const isInParts = paid.length > INPUT_NOTES_MAX;
-    const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
-    const spendable = worth(kept) + worth(coins(change));
-    return { amount, fee: worth(notes) - amount - spendable, spendable };
-=======
-    const notes = [...usable(purse, need, noteFee), ...coins(coming)];
-    const held = afterChange(notes, need, noteFee);
-    if (!held) continue;
-    const paid = choose(held, need)!;
-    const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
-    const isInParts = paid.length > INPUT_NOTES_MAX;
-    const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
-    const fee = worth(notes) - amount - worth(kept) - worth(coins(change));
-    return { amount, fee, spendable: total - amount - fee };
->>>>>>> refused
+    const fee = feeFor(amount, need, [...usable(purse, need, noteFee), ...coins(coming)], noteFee);
+    if (fee !== undefined) return { amount, fee, spendable: total - amount - fee };
   }
   throw noneLeftForFee();
 }
 
 /** Of paying from these notes, if they cover the fees. */
-export function quoteNeed(
+export function feeFor(
   amount: bigint,
   need: Need,
   notes: Coin[],
   noteFee: bigint,
-): Quote | undefined {
+): bigint | undefined {
   const held = afterChange(notes, need, noteFee);
   if (!held) return undefined;
   const paid = choose(held, need)!;
   const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
   const isInParts = paid.length > INPUT_NOTES_MAX;
   const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
-  const spendable = worth(kept) + worth(coins(change));
-  return { amount, fee: worth(notes) - amount - spendable, spendable };
+  return worth(notes) - amount - worth(kept) - worth(coins(change));
 }
 
-<<<<<<< HEAD
 export function quoteDeposit(amount: bigint, purse: Purse, noteFee: bigint): Quote {
   const gained = worth(coins(outputsFor(amount - noteFee, noteFee, purse.notes)));
   return { amount, fee: amount - gained, spendable: balanceOf(purse).spendable + gained };
 }
 
-/** For the notes of a token or of a restore, in a wallet that also has `others`. */
-||||||| c2d3a44c
-/** For the notes of a token or of a restore, in a wallet that also has `held`. */
-=======
 export function quoteToken(
   notes: Coin[],
   isLocked: boolean,
@@ -142,20 +95,17 @@ export function quoteToken(
   mint: Federation,
 ): Quote {
   const padding = isLocked ? paddingFor(notes, inActiveKeyset(purse, mint), mint.noteFee) : [];
-  return quoteReissue(notes, purse.notes, mint.noteFee, padding);
+  return quoteReissue(notes, purse, mint.noteFee, padding);
 }
 
-/** For the notes of a token or of a restore, in a wallet that also has `held`. */
->>>>>>> refused
+/** For the notes of a token or of a restore, in a wallet that also has `others`. */
 export function quoteReissue(
   notes: Coin[],
   others: Pick<Purse, "notes" | "pile">,
   noteFee: bigint,
   padding: Coin[] = [],
 ): Quote {
-<<<<<<< HEAD
   const held = others.notes;
-  const padding = isLocked ? paddingFor(notes, held, noteFee) : [];
   const padded = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
   const alone = worth(notes) - worth(coins(fewest(worth(notes), noteFee)));
   const fee = padding.length > 0 && alone > padded ? alone : padded;
@@ -165,14 +115,6 @@ export function quoteReissue(
     ...(fee > padded && { saving: fee - padded }),
     spendable: worth(held) + worthOfPile(others) + worth(notes) - fee,
   };
-||||||| c2d3a44c
-  const padding = isLocked ? paddingFor(notes, held, noteFee) : [];
-  const fee = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
-  return { amount: worth(notes), fee, spendable: worth(held) + worth(notes) - fee };
-=======
-  const fee = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
-  return { amount: worth(notes), fee, spendable: worth(held) + worth(notes) - fee };
->>>>>>> refused
 }
 
 export function feeToReissue(notes: Coin[], held: Coin[], noteFee: bigint): bigint {

@@ -2,19 +2,20 @@
 
 import { Code, Problem } from "../errors.ts";
 import type { Hex } from "../protocol/borsh.ts";
+import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import { tokenId, type Terms } from "../protocol/payments.ts";
 import { moveTo, type Operation } from "./operation.ts";
 import { NAME, operationAt, operationsNamed, unseen } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
-import { quoteReissue } from "./quotes.ts";
+import { quoteReissue, quoteToken } from "./quotes.ts";
 import { refuseRepeat } from "./repeats.ts";
 
 /** A locked token has the salt of the address that it is for. It `isFinal` if the wallet waits for that. */
 export function beginReceiving(
   purse: Purse,
   { notes, salt, asked, isFinal }: { notes: Held[]; salt?: Hex; asked?: Terms; isFinal?: boolean },
-  noteFee: bigint,
+  mint: Federation,
 ): Operation {
   refuseRepeat(purse, notes);
   if (salt && !isFinal && salt !== purse.salt) {
@@ -23,11 +24,16 @@ export function beginReceiving(
     throw new Problem(Code.lockedToEarlierAddress, message);
   }
   const own = ownPayment(purse, notes);
-  if (!own) admitToken(purse, notes, noteFee);
+  if (!own) admitToken(purse, notes, mint);
   const kind = salt ? "receiveLocked" : "receive";
-  const receiving = begin(purse, { kind, ...reissuing(purse, notes, !!salt), asked, isFinal });
+  const receiving = begin(purse, {
+    kind,
+    ...reissuing(purse, notes, mint, !!salt),
+    asked,
+    isFinal,
+  });
   if (own) {
-    Object.assign(beginReturning(purse, own), { notes: [], receivedIn: receiving.number });
+    Object.assign(beginReturning(purse, own, mint), { notes: [], receivedIn: receiving.number });
     Object.assign(receiving, { returns: own.number });
   }
   return receiving;
@@ -46,33 +52,33 @@ export function endReturned(purse: Purse, receiving: Operation): void {
 }
 
 /** Throws what receiving or recovering the token would, for all that the purse knows of its notes. */
-export function refuseKnown(purse: Purse, notes: Held[], noteFee: bigint): void {
+export function refuseKnown(purse: Purse, notes: Held[], mint: Federation): void {
   refuseRepeat(purse, notes);
-  if (!ownPayment(purse, notes)) refuseUnlessNew(purse, notes, noteFee);
+  if (!ownPayment(purse, notes)) refuseUnlessNew(purse, notes, mint);
 }
 
 export function beginRecovering(
   purse: Purse,
   { notes, salt }: { notes: Held[]; salt?: Hex },
-  noteFee: bigint,
+  mint: Federation,
 ): Operation {
   refuseRepeat(purse, notes);
-  admitToken(purse, notes, noteFee);
-  return begin(purse, { kind: "restore", ...reissuing(purse, notes), lockedTo: salt });
+  admitToken(purse, notes, mint);
+  return begin(purse, { kind: "restore", ...reissuing(purse, notes, mint), lockedTo: salt });
 }
 
 export function canTakeBack(operation: Operation): boolean {
   return operation.kind === "send" && operation.status === "unclaimed";
 }
 
-export function beginReturning(purse: Purse, operation: Operation): Operation {
+export function beginReturning(purse: Purse, operation: Operation, mint: Federation): Operation {
   if (!canTakeBack(operation))
     throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
   const { token, notes, isUndelivered, refusal } = operation;
   const isOpen = isUndelivered && !refusal;
   const unanswered = isOpen ? { token: token!, tokenId: tokenId(notes) } : undefined;
   moveTo(operation, { ...at("returning"), unanswered });
-  operation.feeQuoted = quoteReissue(notes, purse, purse.file.charter.note_fee).fee;
+  operation.feeQuoted = quoteReissue(notes, purse, mint.noteFee).fee;
   return operation;
 }
 
@@ -82,13 +88,13 @@ function ownPayment(purse: Purse, notes: Held[]): Operation | undefined {
   return own && canTakeBack(own) && own.serials?.join() === serials.join() ? own : undefined;
 }
 
-function admitToken(purse: Purse, notes: Held[], noteFee: bigint): void {
-  refuseUnlessNew(purse, notes, noteFee);
+function admitToken(purse: Purse, notes: Held[], mint: Federation): void {
+  refuseUnlessNew(purse, notes, mint);
   admit(purse, notes);
 }
 
-function refuseUnlessNew(purse: Purse, notes: Held[], noteFee: bigint): void {
-  if (worth(notes) <= noteFee)
+function refuseUnlessNew(purse: Purse, notes: Held[], mint: Federation): void {
+  if (worth(notes) <= mint.noteFee)
     throw new Problem(Code.badAmount, "The mint's fee would take all of this token.");
   if (unseen(purse, serialsOf(notes)).size < notes.length)
     throw new Problem(
@@ -99,7 +105,7 @@ function refuseUnlessNew(purse: Purse, notes: Held[], noteFee: bigint): void {
 
 const serialsOf = (notes: Held[]) => notes.map(({ serial }) => serial);
 
-function reissuing(purse: Purse, notes: Held[], isPadded = false) {
-  const { amount, fee } = quoteReissue(notes, purse, purse.file.charter.note_fee, isPadded);
+function reissuing(purse: Purse, notes: Held[], mint: Federation, isPadded = false) {
+  const { amount, fee } = quoteToken(notes, isPadded, purse, mint);
   return { ...at("reissuing"), amount, feeQuoted: fee, notes, tokenId: tokenId(notes) };
 }

@@ -4,7 +4,7 @@ import { Code } from "../errors.ts";
 import type { Context } from "./context.ts";
 import { nextDraft, type Draft } from "./drafts.ts";
 import { fail } from "./endings.ts";
-import { release } from "./purse.ts";
+import { release } from "./offers.ts";
 import type { Consequence } from "./steps.ts";
 
 export const FEE_CHANGED =
@@ -22,19 +22,21 @@ export function moveOn(context: Context, draft: Draft): Consequence {
     if (operation.step === "spending") {
       const keyset = keysets.after(draft.keyset)!;
       if (keysets.feeOf(keyset) !== keysets.feeOf(draft.keyset))
-        return feeChanged(purse, operation);
+        return feeChanged(context)(purse, operation);
       operation.draft = { ...draft, keyset };
     } else if (draft.inputs.kind === "deposit") {
       operation.draft = nextDraft(context, purse, operation, draft.inputs.value);
     } else {
-      release(purse, operation, operation.padding ?? []);
+      release(context.mint, purse, operation, operation.padding ?? []);
       delete operation.padding;
       delete operation.draft;
     }
   };
 }
 
-export const feeChanged: Consequence = (purse, operation) => {
-  release(purse, operation, operation.notes.splice(0));
-  fail(purse, operation, Code.keysetRetired, FEE_CHANGED);
-};
+export function feeChanged({ mint }: Context): Consequence {
+  return (purse, operation) => {
+    release(mint, purse, operation, operation.notes.splice(0));
+    fail(purse, operation, Code.keysetRetired, FEE_CHANGED);
+  };
+}

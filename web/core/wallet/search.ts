@@ -13,6 +13,7 @@ import type { Payee } from "../protocol/locks.ts";
 import { requestId } from "../protocol/request.ts";
 import type { Context } from "./context.ts";
 import { seriesOf } from "./counters.ts";
+import { followUntil } from "./following.ts";
 import { couldBeLocked, nonceIn, payeeIn } from "./memos.ts";
 import { Outputs, seedsOf, type Outline } from "./outputs.ts";
 import type { Held } from "./purse.ts";
@@ -136,6 +137,7 @@ export async function collectAll(
   isWanted: (serial: Hex) => boolean,
 ): Promise<Found[]> {
   const { gateways, mint, secrets } = context;
+  await followUntil(context, () => records.every(({ keyset }) => mint.keysets.has(keyset)));
   return atOnce(COLLECTIONS_AT_ONCE_MAX, records, async (record): Promise<Found> => {
     const memo = memos.get(record.tag);
     const named = payeeIn(secrets, memo);

@@ -1,22 +1,10 @@
 // What a wallet does by itself: it carries on with what is pending, and keeps up with the mint.
 
-<<<<<<< HEAD
 import { ignoreSilence } from "../errors.ts";
 import { NOTICES_INTERVAL_MS, HOPE_MS, SURVEY_INTERVAL_MS } from "../limits.ts";
-import { reroute, type Context } from "./context.ts";
-import { isSearch, moveTo, type Operation } from "./operation.ts";
-||||||| c2d3a44c
-import { Code, Problem } from "../errors.ts";
-import { NOTICES_INTERVAL_MS } from "../limits.ts";
-import { reroute, type Context } from "./context.ts";
-import type { Operation } from "./operation.ts";
-=======
-import { isSilence } from "../errors.ts";
-import { NOTICES_INTERVAL_MS } from "../limits.ts";
 import type { Context } from "./context.ts";
-import { follow } from "./following.ts";
-import type { Operation } from "./operation.ts";
->>>>>>> refused
+import { follow, survey } from "./following.ts";
+import { isSearch, moveTo, type Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
 import { operationAt } from "./past.ts";
 import { tidy } from "./paying.ts";
@@ -39,35 +27,24 @@ export class Upkeep {
   /** Before money moves. It throws unless a quorum answers. */
   async catchUp(): Promise<void> {
     await this.runner.sync();
-<<<<<<< HEAD
     await allOf([catchUp(this.context), this.follow()]);
     await this.runner.finishAll(({ followsLoss }) => !!followsLoss);
-||||||| c2d3a44c
-    await allOf([catchUp(this.context), this.runner.once("amendments", () => this.#follow())]);
-=======
-    await allOf([
-      catchUp(this.context),
-      this.runner.once("amendments", () => follow(this.context)),
-    ]);
->>>>>>> refused
     this.#caughtUpMs = Date.now();
     this.isMintSilent = false;
   }
 
   /** Before the reserve is called, which may have moved. A gateway that gives no answer holds up nothing else. */
   follow(): Promise<void> {
-    return this.runner.once("amendments", () =>
-      this.#follow("amendmentAfter").catch(ignoreSilence),
-    );
+    return this.runner.once("amendments", () => follow(this.context));
   }
 
-  /** The same of every gateway, since nobody signs that there is no further amendment. No payment waits for it. */
+  /** The same of every gateway. No payment waits for it. */
   survey(): Promise<void> {
-    const survey = async () => {
-      await this.#follow("anyAmendmentAfter");
+    const work = async () => {
+      await survey(this.context);
       this.#surveyedMs = Date.now();
     };
-    return this.runner.once("survey", survey).catch(ignoreSilence);
+    return this.runner.once("survey", work).catch(ignoreSilence);
   }
 
   async resume(): Promise<void> {
@@ -112,7 +89,6 @@ export class Upkeep {
     );
     await allOf(undelivered.map((payment) => carry(context, runner, payment)));
   }
-<<<<<<< HEAD
 
   /** Takes a refused deposit up again if the reserve has its transfer after all: its true records are back. */
   async #revive(): Promise<void> {
@@ -134,48 +110,9 @@ export class Upkeep {
       await runner.finish({ number });
     }
   }
-
-  /** Fetches and keeps the amendments that are new. */
-  async #follow(question: "amendmentAfter" | "anyAmendmentAfter"): Promise<void> {
-    for (;;) {
-      const purse = await this.runner.read();
-      // Another tab may have followed them.
-      reroute(this.context, purse);
-      const { amendments: chain = [] } = purse;
-      const next = await this.context.gateways[question](chain);
-      if (!next) return;
-      await this.runner.update((it) => {
-        if ((it.amendments ?? []).length === chain.length) it.amendments = [...chain, next];
-      });
-    }
-  }
 }
 
 /** The clock may have been set back. */
 function hasPassed(ms: number, sinceMs: number): boolean {
   return Math.abs(Date.now() - sinceMs) >= ms;
-||||||| c2d3a44c
-
-  /** Fetches and keeps the amendments that are new. A gateway that gives no answer holds up nothing else. */
-  async #follow(): Promise<void> {
-    for (;;) {
-      const purse = await this.runner.read();
-      // Another tab may have followed them.
-      reroute(this.context, purse);
-      const { amendments: chain = [] } = purse;
-      const next = await this.context.gateways.amendmentAfter(chain).catch((error: unknown) => {
-        if (!isSilence(error)) throw error;
-      });
-      if (!next) return;
-      await this.runner.update((it) => {
-        if ((it.amendments ?? []).length === chain.length) it.amendments = [...chain, next];
-      });
-    }
-  }
-}
-
-function isSilence(error: unknown): boolean {
-  return error instanceof Problem && error.code === Code.noAnswer;
-=======
->>>>>>> refused
 }

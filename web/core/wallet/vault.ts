@@ -3,18 +3,11 @@
 import { Code, Problem } from "../errors.ts";
 import { SCAN_OPERATIONS_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
-<<<<<<< HEAD
-import { EARLIER_HEAD, freeOffer, migrate, nameAgain, showsOtherDevice } from "./migration.ts";
-import { takeoverOf } from "./migration.ts";
-import { reviseOffer } from "./offers.ts";
-||||||| c2d3a44c
-import { migrate } from "./migration.ts";
-=======
 import { Federation } from "../protocol/federation.ts";
-import { migrate } from "./migration.ts";
->>>>>>> refused
+import { migrate, refuseNewer, upgrade } from "./migration.ts";
+import { reviseOffer } from "./offers.ts";
 import type { Operation } from "./operation.ts";
-import { getFrom, HEAD, HEAD_VERSION, load, operationsBetween } from "./past.ts";
+import { getFrom, HEAD, load, operationsBetween } from "./past.ts";
 import { save, shareLinks, split, unite } from "./past.ts";
 import { gather } from "./pile.ts";
 import type { Purse } from "./purse.ts";
@@ -91,26 +84,12 @@ export class Vault {
   /** Earlier releases kept the whole purse where the head is now. The next write stores its records. */
   #open(get: Get): { purse: Purse | undefined; migrated: Records } {
     const [stored] = get([HEAD]) as [{ version?: number } | undefined];
-<<<<<<< HEAD
-    const isWhole = stored && stored.version !== HEAD_VERSION && stored.version !== EARLIER_HEAD;
+    refuseNewer(stored ?? {});
+    const isWhole = stored && "seen" in stored;
     const migrated = isWhole ? split(migrate(stored)) : new Map();
     const purse = load(isWhole ? getFrom(migrated) : get);
-    if (stored?.version === EARLIER_HEAD) nameAgain(purse!);
-    if (purse) freeOffer(purse);
-    if (purse) purse.hasMetOther ??= showsOtherDevice(purse);
-    if (purse) purse.takeover ??= takeoverOf(purse);
-    if (purse && this.id && purse.id !== this.id)
-||||||| c2d3a44c
-    const isOld = stored && stored.version !== HEAD_VERSION;
-    const migrated = isOld ? split(migrate(stored)) : new Map();
-    const purse = load(isOld ? getFrom(migrated) : get);
-    if (purse && this.id && purse.id !== this.id)
-=======
-    const isOld = stored && stored.version !== HEAD_VERSION;
-    const migrated = isOld ? split(migrate(stored)) : new Map();
-    const purse = load(isOld ? getFrom(migrated) : get);
+    if (purse) upgrade(purse, stored!.version);
     if (purse && this.owner && purse.id !== this.owner.id)
->>>>>>> refused
       throw new Problem(Code.otherWords, "Another wallet has taken the place of this one.");
     if (purse && this.owner) shareLinks(purse, this.owner.mint);
     return { purse, migrated };

@@ -7,17 +7,9 @@ import { random32 } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import type { Terms } from "../protocol/payments.ts";
 import { publicKey } from "../protocol/signing.ts";
-<<<<<<< HEAD
-import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
+import { AccountText, InviteText, PayeeText, UpdateText } from "../protocol/text.ts";
 import { fundingFor, holdingsOf, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
 import type { Holding } from "./accounts.ts";
-||||||| c2d3a44c
-import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
-import { accountsOf, fundingFor, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
-=======
-import { AccountText, InviteText, PayeeText, UpdateText } from "../protocol/text.ts";
-import { accountsOf, fundingFor, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
->>>>>>> refused
 import { openRequest } from "./answering.ts";
 import { Till, type Delivery, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
@@ -26,7 +18,7 @@ import { checkPayment, dropSpent, unspentOf } from "./checks.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
 import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { beginPayment } from "./drafts.ts";
-import { follow, takeUpdate } from "./following.ts";
+import { takeUpdate } from "./following.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
 import type { PaymentKind, Purpose } from "./needs.ts";
 import { takeUpOffer, toRestore } from "./offers.ts";
@@ -37,25 +29,11 @@ import { pay, type Payment } from "./paying.ts";
 import { gather } from "./pile.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
-<<<<<<< HEAD
-import type { Quote } from "./quotes.ts";
+import { quoteToken, type Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning, refuseKnown } from "./receiving.ts";
 import { beginRestore, findAccounts } from "./restore.ts";
 import { allOf, Runner } from "./runner.ts";
 import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
-||||||| c2d3a44c
-import type { Quote } from "./quotes.ts";
-import { beginRecovering, beginReturning } from "./receiving.ts";
-import { beginRestore, takeUpOffer } from "./restore.ts";
-import { Runner } from "./runner.ts";
-import { beginAnswer, beginLock, beginSend, kindFor } from "./sending.ts";
-=======
-import { quoteToken, type Quote } from "./quotes.ts";
-import { beginRecovering, beginReturning } from "./receiving.ts";
-import { beginRestore, takeUpOffer } from "./restore.ts";
-import { Runner } from "./runner.ts";
-import { beginAnswer, beginLock, beginSend, kindFor } from "./sending.ts";
->>>>>>> refused
 import type { RecordStore, Store } from "./store.ts";
 import { finishTakeover } from "./takeover.ts";
 import { openToken, parsePayee } from "./tokens.ts";
@@ -105,7 +83,7 @@ export class Wallet {
   /** For the backup, which is needed most when the store fails, and for `request`, which cannot wait. */
   #lastRead: Purse;
 
-  private constructor(context: Context, purse: Purse) {
+  private constructor(context: Context, purse: Purse, options: Options) {
     this.#context = context;
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
@@ -121,7 +99,9 @@ export class Wallet {
     options: Options = {},
   ): Promise<Wallet | undefined> {
     const found = await new Vault(store).peek();
-    return found && new Wallet(contextOf(store, found.purse, found.mint, options), found.purse);
+    return (
+      found && new Wallet(contextOf(store, found.purse, found.mint, options), found.purse, options)
+    );
   }
 
   /** Makes a wallet. One that exists keeps its money, and takes the invite's addresses. */
@@ -131,10 +111,7 @@ export class Wallet {
     options: JoinOptions = {},
   ): Promise<Wallet> {
     await join(store, invite, options);
-    const wallet = (await Wallet.open(store, options))!;
-    // It has joined, so nothing may throw. `resume` follows them too.
-    await follow(wallet.#context).catch(() => {});
-    return wallet;
+    return (await Wallet.open(store, options))!;
   }
 
   /** It throws while the store has taken no write, since a power cut might undo what it would show. */
@@ -254,26 +231,18 @@ export class Wallet {
 
   /** The same for receiving or recovering a token, whether or not it is a new payment. */
   async quoteToken(token: string): Promise<Quote> {
-<<<<<<< HEAD
-    const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
-    return quoteReissue(notes, await this.#read(), this.mint.noteFee, !!salt);
+    const { notes, salt } = await openToken(this.#context, token);
+    return quoteToken(notes, !!salt, await this.#read(), this.mint);
   }
 
   /** The same, but it throws if the wallet has had the token, or if the mint says in time that it is spent. */
   async checkToken(token: string): Promise<Quote> {
-    const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
+    const { notes, salt } = await openToken(this.#context, token);
     await this.#runner.sync();
-    await this.#look((purse) => refuseKnown(purse, notes, this.mint.noteFee));
+    await this.#look((purse) => refuseKnown(purse, notes, this.mint));
     // A question about locked notes would tell them from their padding.
     const left = salt ? notes : await unspentOf(this.#context, notes);
-    return quoteReissue(left, await this.#read(), this.mint.noteFee, !!salt);
-||||||| c2d3a44c
-    const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
-    return quoteReissue(notes, (await this.#read()).notes, this.mint.noteFee, !!salt);
-=======
-    const { notes, salt } = await openToken(this.#context, token);
-    return quoteToken(notes, !!salt, await this.#read(), this.mint);
->>>>>>> refused
+    return quoteToken(left, !!salt, await this.#read(), this.mint);
   }
 
   /** The same for `takeBack` or `approve`. With no operation it is for a restore that finds nothing new. */
@@ -301,21 +270,11 @@ export class Wallet {
   /** Turns money at the reserve into notes. */
   async deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("deposit", amount, this.mint);
-<<<<<<< HEAD
     const first = await this.#deposit(amount, signal);
     // Another device has taken what a move needed, and the other accounts may still cover it.
     const isMoveRefused =
       first.moves && first.problem?.code === Code.insufficientFunds && !first.refused;
     return isMoveRefused ? this.#deposit(amount, signal) : first;
-||||||| c2d3a44c
-    await this.#upkeep.catchUp();
-    return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
-=======
-    await this.#upkeep.catchUp();
-    // The wallet may only just have learned of a higher fee.
-    checkAmount("deposit", amount, this.mint);
-    return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
->>>>>>> refused
   }
 
   /**
@@ -435,21 +394,18 @@ export class Wallet {
 
   /** Reissues a token that `accept` refuses with error 718. Another device may have counted on it. */
   async recover(token: string): Promise<Started> {
-<<<<<<< HEAD
-    const opened = openToken(this.mint, this.#context.secrets, token);
-||||||| c2d3a44c
-    const { notes } = openToken(this.mint, this.#context.secrets, token);
-=======
-    const { notes } = await openToken(this.#context, token);
->>>>>>> refused
+    const opened = await openToken(this.#context, token);
     await this.#upkeep.catchUp();
-    return this.#run((purse) => beginRecovering(purse, opened, this.mint.noteFee));
+    return this.#run((purse) => beginRecovering(purse, opened, this.mint));
   }
 
   /** Ends as `takenBack`, or as `done` if the token was spent first. Its `progress` is then `failed`. */
   async takeBack(payment: Operation, signal?: AbortSignal): Promise<Started> {
     await this.#upkeep.catchUp();
-    const ended = await this.#run((purse) => beginReturning(purse, lookUp(purse, payment)), signal);
+    const ended = await this.#run(
+      (purse) => beginReturning(purse, lookUp(purse, payment), this.mint),
+      signal,
+    );
     if (ended.status !== "done" || !ended.unanswered) return takenBack(ended);
     await carry(this.#context, this.#runner, ended).catch(() => {});
     return takenBack(await this.finish(ended));
@@ -532,6 +488,8 @@ export class Wallet {
 
   async #deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
     await this.#upkeep.catchUp();
+    // The wallet may only just have learned of a higher fee.
+    checkAmount("deposit", amount, this.mint);
     const start = await prepareDeposit(this.#context, amount);
     const begun = await this.#runner.update((purse) => (signal?.throwIfAborted(), start(purse)));
     return begun ? this.finish(begun) : this.#deposit(amount, signal);
