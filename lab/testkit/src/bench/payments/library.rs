@@ -42,7 +42,6 @@ pub async fn time(
     timed!(wallet.accounts());
     timed!(wallet.read_notices(network).await);
     timed!(wallet.is_copy());
-    timed!(wallet.original());
     timed!(wallet.confirm_backup(wallet.seed()));
     timed!(wallet.is_backed_up());
     timed!(wallet.keep_amendments());
