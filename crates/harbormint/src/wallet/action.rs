@@ -9,7 +9,7 @@ use harbormint_wallet::{Destination, Error, Recipient};
 use jiff::civil::Date;
 use reqwest::Url;
 
-use super::history::date;
+use super::{history::date, wages::Headings};
 
 #[derive(Subcommand)]
 pub enum Action {
@@ -201,6 +201,8 @@ pub struct Payroll {
     /// Your name for this payroll, such as 2027-01. Under one key, no row is paid twice.
     #[arg(long)]
     pub key: Option<String>,
+    #[command(flatten)]
+    pub headings: Headings,
     /// Only show the total and the fees.
     #[arg(long)]
     pub dry_run: bool,

@@ -12,8 +12,7 @@ mod sheet;
 mod terminal;
 mod updates;
 mod visit;
-mod wage_file;
-mod wage_keys;
+mod wages;
 mod wording;
 
 use std::{
@@ -175,7 +174,7 @@ impl Command {
                 (None, None)
             }
             Action::PayMany(payroll) => {
-                payroll.contents = input::read_file(&payroll.file, wage_file::FILE_BYTES_MAX + 1)?;
+                payroll.contents = input::read_file(&payroll.file, wages::FILE_BYTES_MAX + 1)?;
                 (None, None)
             }
             Action::Join { invite } => (Some(invite.parse()?), None),

@@ -12,8 +12,7 @@ use super::{
     report::{self, Ending, Report},
     sheet::{self, text_cell},
     visit::Visit,
-    wage_file::WageFile,
-    wage_keys,
+    wages::{self, WageFile},
     wording::ago,
 };
 
@@ -29,21 +28,30 @@ impl Payroll {
         if key.is_empty() {
             return Err(Error::BadLabel);
         }
-        let mut file = WageFile::read(&self.contents, unit)?;
-        wage_keys::assign(wallet, key, &mut file.rows)?;
+        let mut file = WageFile::read(&self.contents, &self.headings, unit)?;
+        wages::keys::assign(wallet, key, &mut file)?;
         let is_old = |first: &Operation| first.began_at_s + DEFAULT_KEY_LIFE_S < now_s();
-        for (row, payment) in &file.rows {
-            let why = match wallet.cost_of(payment).and_then(|_| wallet.paid_before(payment)) {
+        let own = Some(wallet.address().to_string());
+        for (row, payment) in file.payments() {
+            let why = match wallet.paid_before(payment) {
                 Ok(Some(first)) if self.key.is_none() && is_old(&first) => format!(
                     "a run with no key paid this payee {}. Give a new --key for a new payroll, or \
                      `--key {DEFAULT_KEY}` to finish that one",
                     ago(first.began_at_s)
                 ),
-                Ok(_) => continue,
+                // Today's fee says nothing about a row that is paid.
+                Ok(Some(_)) => continue,
+                Ok(None) if payment.to.address() == own && self.headings.payee_column.is_none() => {
+                    "it pays this wallet's own account. If that is meant, give --payee-column".into()
+                }
+                Ok(None) => match wallet.cost_of(payment) {
+                    Ok(_) => continue,
+                    Err(error) => error.to_string(),
+                },
                 Err(error @ Error::Storage(_)) => return Err(error),
                 Err(error) => error.to_string(),
             };
-            return Err(Error::BadList(format!("line {}: {why}", row.line)));
+            return Err(wages::at(row, why));
         }
         Ok(file)
     }
@@ -79,7 +87,7 @@ impl Visit<'_> {
 
     pub async fn pay_many(&mut self, payroll: &Payroll) -> Result<Report, Error> {
         let file = payroll.read(&self.wallet)?;
-        let payments: Vec<_> = file.rows.iter().map(|(_, payment)| payment.clone()).collect();
+        let payments: Vec<_> = file.payments().map(|(_, payment)| payment.clone()).collect();
         let Quote { count, total, fees } = self.wallet.quote_many(&payments)?;
         let left = self.wallet.balance()?.spendable.try_sub(total)?.try_sub(fees)?;
         let before = payments.len() - count;
@@ -93,6 +101,9 @@ impl Visit<'_> {
             plan += &format!(
                 " Earlier runs have paid {before} of the rows. To pay those again, give a new --key."
             );
+        }
+        if let skipped @ 1.. = file.rows.len() - payments.len() {
+            plan += &format!(" It skips {skipped} of the rows, whose amount is zero.");
         }
         let mut report = if payroll.dry_run {
             Report { text: plan, ..Report::default() }
@@ -138,17 +149,21 @@ fn listing(wallet: &Wallet, file: &WageFile) -> Result<(Report, bool), Error> {
     let (mut rows, mut paid, mut sum, mut has_begun) =
         (Vec::<Value>::new(), 0, Amount::ZERO, false);
     for (row, payment) in &file.rows {
-        let operation = wallet.paid_before(payment)?;
+        let operation = payment.as_ref().map_or(Ok(None), |it| wallet.paid_before(it))?;
         let token = operation.as_ref().map(|it| wallet.token_of(it)).transpose()?.flatten();
-        let (status, token) = (status(operation.as_ref()), token.map(|it| it.to_string()));
-        let number = operation.map(|it| it.number);
+        let status = if payment.is_some() { status(operation.as_ref()) } else { "skipped" };
+        let (token, number) = (token.map(|it| it.to_string()), operation.map(|it| it.number));
+        let (payee, amount, memo) = match payment {
+            Some(Payment { to, amount, label }) => (to.address(), *amount, label.memo.as_str()),
+            None => (None, Amount::ZERO, ""),
+        };
         has_begun |= number.is_some();
         if status == "paid" {
-            (paid, sum) = (paid + 1, sum.try_add(payment.amount)?);
+            (paid, sum) = (paid + 1, sum.try_add(amount)?);
         }
         rows.push(json!({
-            "line": row.line, "payee": payment.to.address(), "amount": payment.amount,
-            "memo": payment.label.memo, "status": status, "operation": number, "token": token,
+            "line": row.line, "payee": payee, "amount": amount,
+            "memo": memo, "status": status, "operation": number, "token": token,
         }));
         let mut cells: Vec<_> = row.cells.iter().map(|it| text_cell(it)).collect();
         // With its own amounts and delimiter, the file opens in the spreadsheet that has saved it.
@@ -161,7 +176,7 @@ fn listing(wallet: &Wallet, file: &WageFile) -> Result<(Report, bool), Error> {
     }
     let aside = format!(
         "{paid} of {} rows are paid: {sum} in all. Give each payee the token in its row, if it has one.",
-        rows.len()
+        file.payments().count()
     );
     let deed = Some("Run the same command again for the tokens. It pays nobody twice.".into());
     let json = json!({ "payments": rows });
