@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use harbormint_shop::{ApiKeys, Config, Role, serve, webhook_secret};
+use harbormint_shop::{ApiKeys, Config, Role, back_up, serve, webhook_secret};
 
 /// Take payments for a program or at a till, through a JSON API.
 #[derive(Args)]
@@ -26,7 +26,13 @@ enum Task {
     #[command(subcommand)]
     Key(KeyTask),
     /// Print the secret with which the shop signs its webhooks.
-    WebhookSecret,
+    WebhookSecret {
+        /// Replace it first. For a day, webhooks are signed with the old one too.
+        #[arg(long)]
+        rotate: bool,
+    },
+    /// Write the books to a file that only you can read. The shop may be running.
+    Backup { file: PathBuf },
 }
 
 #[derive(Subcommand)]
@@ -49,13 +55,14 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let home = || std::env::home_dir().unwrap_or_default().join(".harbormint/shop");
         let folder = self.data.unwrap_or_else(home);
-        if self.task.is_some() && !folder.exists() {
+        if matches!(self.task, Some(Task::Key(_) | Task::WebhookSecret { .. })) && !folder.exists() {
             let folder = folder.display();
             eprintln!("This makes a new shop in {folder}. If yours is elsewhere, give --data.");
         }
         match self.task {
             None => serve(&folder, self.config)?,
-            Some(Task::WebhookSecret) => println!("{}", webhook_secret(&folder)?),
+            Some(Task::WebhookSecret { rotate }) => println!("{}", webhook_secret(&folder, rotate)?),
+            Some(Task::Backup { file }) => back_up(&folder, &file)?,
             Some(Task::Key(KeyTask::Remove { name })) => ApiKeys::open(&folder)?.remove(&name)?,
             Some(Task::Key(KeyTask::Add { name, till })) => {
                 let role = if till { Role::Till } else { Role::Owner };

@@ -7,7 +7,8 @@ use harbormint_protocol::{hash, is_plain_line};
 use rusqlite::Connection;
 
 use crate::{
-    books::{self, read, write},
+    books::{read, write},
+    database::Database,
     error::Error,
     limits::KEY_NAME_BYTES_MAX,
 };
@@ -22,38 +23,41 @@ pub enum Role {
 }
 
 /// A shop's keys. Changes count at once, also while the shop is running.
-pub struct ApiKeys(Connection);
+pub struct ApiKeys(Database);
 
 impl ApiKeys {
     /// Those of the shop in `folder`, which is made if it is missing.
     pub fn open(folder: &Path) -> Result<Self> {
-        books::open(folder).map(Self)
+        Database::open(folder).map(Self)
     }
 
     /// Returns the new key, which cannot be shown again.
-    pub fn add(&self, name: &str, role: Role) -> Result<String> {
+    pub fn add(&mut self, name: &str, role: Role) -> Result<String> {
         ensure!(
             !name.is_empty() && is_plain_line(name, KEY_NAME_BYTES_MAX),
             "a key's name is one line of up to {KEY_NAME_BYTES_MAX} bytes"
         );
         let key = format!("hmkey_{:032x}", rand::random::<u128>());
         let values = (name, digest(&key), role == Role::Till);
-        let added = write(&self.0, "INSERT OR IGNORE INTO api_keys VALUES (?, ?, ?)", values)?;
+        let query = "INSERT OR IGNORE INTO api_keys VALUES (?, ?, ?)";
+        let added = self.0.transact(|books| Ok(write(books, query, values)?))?;
         ensure!(added == 1, "there is a key named {name:?} already");
         Ok(key)
     }
 
     /// Fails if there is none of this name.
-    pub fn remove(&self, name: &str) -> Result<()> {
-        let removed = write(&self.0, "DELETE FROM api_keys WHERE name = ?", [name])?;
-        ensure!(removed == 1, "there is no key named {name:?}");
-        Ok(())
+    pub fn remove(&mut self, name: &str) -> Result<()> {
+        self.0.transact(|books| {
+            let removed = write(books, "DELETE FROM api_keys WHERE name = ?", [name])?;
+            ensure!(removed == 1, "there is no key named {name:?}");
+            Ok(())
+        })
     }
 
     /// Their names and roles.
-    pub fn list(&self) -> Result<Vec<(String, Role)>> {
+    pub fn list(&mut self) -> Result<Vec<(String, Role)>> {
         let query = "SELECT name, is_till FROM api_keys ORDER BY name";
-        Ok(read(&self.0, query, (), |row| Ok((row.get(0)?, role(row.get(1)?))))?)
+        self.0.transact(|books| Ok(read(books, query, (), |row| Ok((row.get(0)?, role(row.get(1)?))))?))
     }
 }
 

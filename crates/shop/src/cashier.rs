@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::hash;
+use harbormint_protocol::{Amount, Conflict, hash};
 use harbormint_wallet::{self as wallet, Offer, Progress};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
@@ -98,15 +98,24 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
             shop.new_transfer.notified().await;
         }
         for payment in pending {
-            let outcome = match shop.wallet.pay_once(&shop.network, &payment).await {
+            let keyset = || shop.wallet.federation().active_keyset().id();
+            let (began_in, made) = (keyset(), shop.wallet.pay_once(&shop.network, &payment).await);
+            // The mint's keys or fee have changed under it, so a new try may well succeed.
+            let is_outdated = |code| code == Conflict::KeysetRetired.code() || keyset() != began_in;
+            let outcome = match made {
                 Ok(Progress::Done(done)) => shop
                     .wallet
                     .token_of(&done)
                     .map(|token| Outcome::Done(done, token))
                     .map_err(|it| it.to_string()),
+                Ok(Progress::Failed(failed, why))
+                    if failed.paid_out() == Amount::ZERO && is_outdated(why.code()) =>
+                {
+                    Err(why.to_string())
+                }
                 Ok(Progress::Failed(failed, why)) => Ok(Outcome::Failed(failed, why)),
                 Ok(unfinished) => Err(unfinished.to_string()),
-                Err(error) if may_pass(&error) => Err(error.to_string()),
+                Err(error) if may_pass(&error) || is_outdated(error.code()) => Err(error.to_string()),
                 Err(error) => Ok(Outcome::NotBegun(error)),
             };
             let id = payment.label.key;

@@ -1,6 +1,7 @@
 //! What has happened, in order. Each event is written together with the change that it announces.
 
 use harbormint_wallet::now_s;
+use jiff::Timestamp;
 use rusqlite::{Connection, Params, types::FromSqlError};
 use serde::Serialize;
 use serde_json::Value;
@@ -8,6 +9,7 @@ use serde_json::Value;
 use crate::{
     books::{new_id, read, write},
     error::Error,
+    limits::WEBHOOK_PAUSE_S_MAX,
     shop::Shop,
 };
 
@@ -17,7 +19,9 @@ pub struct Event {
     pub id: String,
     pub number: u64,
     r#type: String,
-    created: u64,
+    pub created: u64,
+    /// The same time, as Standard Webhooks writes it.
+    timestamp: String,
     data: Value,
     /// How often its webhook has failed.
     #[serde(skip)]
@@ -42,6 +46,8 @@ pub fn list(books: &Connection, after: i64, limit: u32) -> Result<Vec<Event>, Er
 
 /// Those whose webhook is to be tried now, new ones first.
 pub fn due(books: &Connection, limit: usize) -> Result<Vec<Event>, Error> {
+    // Only a clock that has since been put back makes a pause so long.
+    write(books, "UPDATE events SET due = 0 WHERE due > ?", [now_s() + 2 * WEBHOOK_PAUSE_S_MAX])?;
     select(books, "due <= ? ORDER BY due LIMIT ?", (now_s(), limit))
 }
 
@@ -65,6 +71,7 @@ fn select(books: &Connection, which: &str, values: impl Params) -> Result<Vec<Ev
             number: row.get(1)?,
             r#type: row.get(2)?,
             created: row.get(3)?,
+            timestamp: Timestamp::from_second(row.get(3)?).unwrap_or_default().to_string(),
             data: row.get_ref(4)?.as_str()?.parse().map_err(FromSqlError::other)?,
             attempts: row.get(5)?,
         })

@@ -27,10 +27,14 @@ impl IdempotencyKey {
         }
     }
 
-    /// For a call that pays, and so would pay twice if a lost answer made its caller repeat it.
-    pub fn required(self) -> Result<Self, Error> {
+    /// The id of what a call pays. It needs the header, or a lost answer would make it pay twice.
+    ///
+    /// The wallet pays once for each id, so even books that have forgotten the call do not repeat it.
+    pub fn payment_id(&self, prefix: &str) -> Result<String, Error> {
         let why = "this call pays money, so it needs an Idempotency-Key header";
-        if self.0.is_some() { Ok(self) } else { Err(Error::BadCall(why.into())) }
+        let key = self.0.as_ref().ok_or(Error::BadCall(why.into()))?;
+        let digest = hash("harbormint/1/shop/transfer", key).0;
+        Ok(format!("{prefix}_{}", hex::encode(&digest[..12])))
     }
 
     /// Returns the id that `make` returned when the key was first used, if that was for the same `call`.

@@ -14,6 +14,7 @@ mod api_keys;
 mod books;
 mod cashier;
 mod config;
+mod database;
 mod delivery;
 mod error;
 mod events;
@@ -31,5 +32,6 @@ mod webhooks;
 
 pub use api_keys::{ApiKeys, Role};
 pub use config::{Config, wallet_url};
+pub use database::back_up;
 pub use server::serve;
 pub use webhooks::webhook_secret;

@@ -60,8 +60,18 @@ pub const WEBHOOKS_AT_ONCE_MAX: usize = 64;
 /// How long the receiver of one has to answer.
 pub const WEBHOOK_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The pause after a webhook has failed doubles from a second up to this.
+/// The pause after a webhook has failed doubles from a second up to this. So long a
+/// `Retry-After` is heeded, too.
 pub const WEBHOOK_PAUSE_S_MAX: u64 = 3_600;
 
-/// Tries of one webhook, which take three days.
-pub const WEBHOOK_ATTEMPTS_MAX: u32 = 84;
+/// The age of an event at which a webhook that fails is given up.
+pub const WEBHOOK_AGE_S_MAX: u64 = 3 * 86_400;
+
+/// How long webhooks are signed with a replaced secret too.
+pub const OLD_SECRET_LIFE_S: u64 = 86_400;
+
+/// The pause between tries at books that another program is writing to.
+pub const BUSY_PAUSE: Duration = Duration::from_millis(20);
+
+/// More orders, transfers or events than any shop makes. Times the clock, it stays below 2^53.
+pub const ROWS_PER_SECOND_MAX: u64 = 100_000;

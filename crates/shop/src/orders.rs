@@ -1,7 +1,7 @@
 //! Orders in the books.
 //!
 //! ```text
-//! cancelled ← open ⇄ pending → paid
+//! expired, cancelled ← open ⇄ pending → paid
 //! ```
 //!
 //! A token makes an open order pending, and only the wallet's word on that token moves it on.
@@ -137,12 +137,7 @@ pub fn list(
     status: Option<Status>,
     (after, limit): (i64, u32),
 ) -> Result<Vec<Order>, Error> {
-    let which = match status {
-        None => "TRUE".into(),
-        Some(Status::Open) => "state = 'open' AND expires > unixepoch()".into(),
-        Some(Status::Expired) => "state = 'open' AND expires <= unixepoch()".into(),
-        Some(stored) => format!("state = '{}'", stored.name()),
-    };
+    let which = status.map_or("TRUE".into(), |it| format!("state = '{}'", it.name()));
     select(shop, books, &format!("{which} AND number > ? ORDER BY number LIMIT ?"), (after, limit))
 }
 
@@ -197,9 +192,13 @@ fn select(
     which: &str,
     values: impl Params,
 ) -> Result<Vec<Order>, Error> {
+    // Whoever hears of an expiry may release the goods, so it must outlast a clock that is put back.
+    let expiry = "UPDATE orders INDEXED BY open_orders SET state = 'expired'
+        WHERE state = 'open' AND expires <= ?";
+    write(books, expiry, [now_s()])?;
     let query = format!(
         "SELECT id, number, state, amount, memo, created, expires, request, paid, operation, token_id, (
-            SELECT coalesce(sum(iif(status = 'pending', transfers.amount, transfers.paid)), 0)
+            SELECT coalesce(sum(iif(status IN ('pending', 'unknown'), transfers.amount, transfers.paid)), 0)
             FROM transfers WHERE order_id = orders.id
         ) FROM orders WHERE {which}"
     );
@@ -210,7 +209,7 @@ fn select(
             "pending" => Status::Pending,
             "paid" => Status::Paid,
             "cancelled" => Status::Cancelled,
-            _ if expires <= now_s() => Status::Expired,
+            "expired" => Status::Expired,
             _ => Status::Open,
         };
         Ok(Order {

@@ -16,7 +16,7 @@ use axum::{
 };
 use harbormint_wallet::{now_s, quote_large_numbers};
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::{Deserializer, Value, json};
+use serde_json::{Deserializer, Map, Value, json};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, timeout_at},
@@ -109,6 +109,9 @@ async fn authorize(
     if role != needed && role != Role::Owner {
         return Err(Error::TillKey);
     }
+    if call.method() == Method::POST && call.uri().query().is_some_and(|it| !it.is_empty()) {
+        return Err(Error::BadCall("a POST takes its fields as JSON in the body, and no query".into()));
+    }
     let mut response = next.run(call).await;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
@@ -183,7 +186,7 @@ async fn create_transfer(
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Transfer> {
-    let (key, asked) = (IdempotencyKey::of(&headers)?.required()?, read_json(body).await?);
+    let (key, asked) = (IdempotencyKey::of(&headers)?, read_json(body).await?);
     let made = shop.with_books(move |shop, books| {
         Ok(TransferPath {
             id: transfers::create(shop, books, key, order.as_deref(), asked)?,
@@ -235,16 +238,21 @@ async fn list_events(State(shop): Shared, uri: Uri) -> Answer {
         .map(Json)
 }
 
-/// Whatever its `Content-Type` says: no browser sends the key unasked. No body is an empty object.
+/// Whatever its `Content-Type` says: no browser sends the key unasked.
+///
+/// A `null` is refused, and not taken for a field that is left out: JavaScript writes NaN so.
 async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
     let bytes = read_body(body).await?;
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
     let refusal = |error: &dyn Display| {
         Error::BadCall(format!("the body is not the JSON that this call takes: {error}"))
     };
-    let json = &mut Deserializer::from_slice(if text.is_empty() { b"{}" } else { text });
-    let asked = serde_path_to_error::deserialize(&mut *json).map_err(|error| refusal(&error))?;
-    json.end().map(|()| asked).map_err(|error| refusal(&error))
+    let fields: Map<_, _> = serde_json::from_slice(text).map_err(|error| refusal(&error))?;
+    if let Some((name, _)) = fields.iter().find(|(_, value)| value.is_null()) {
+        return Err(refusal(&format!("`{name}` is null. Give it a value, or leave it out")));
+    }
+    // From the text again, in which a field that comes twice still shows.
+    serde_path_to_error::deserialize(&mut Deserializer::from_slice(text)).map_err(|it| refusal(&it))
 }
 
 async fn read_body(body: Body) -> Result<Bytes, Error> {

@@ -2,8 +2,16 @@
 
 CREATE TABLE shop (
     webhook_secret BLOB NOT NULL,
+    -- The one before it, and when that was replaced.
+    old_webhook_secret BLOB,
+    rotated INTEGER,
     -- The account of the wallet that these books belong to, from the first start on.
-    wallet TEXT
+    wallet TEXT,
+    -- Its address for locked notes at the last start. A restore changes that.
+    payee TEXT,
+    -- See database.rs.
+    commits INTEGER NOT NULL DEFAULT 0,
+    anchor BLOB
 ) STRICT;
 
 CREATE TABLE api_keys (name TEXT PRIMARY KEY, digest BLOB NOT NULL UNIQUE, is_till INTEGER NOT NULL) STRICT;
@@ -11,15 +19,14 @@ CREATE TABLE api_keys (name TEXT PRIMARY KEY, digest BLOB NOT NULL UNIQUE, is_ti
 CREATE TABLE idempotency_keys (key TEXT PRIMARY KEY, call BLOB NOT NULL, made TEXT NOT NULL) STRICT;
 
 CREATE TABLE orders (
-    number INTEGER PRIMARY KEY,
+    number INTEGER PRIMARY KEY AUTOINCREMENT,
     id TEXT NOT NULL UNIQUE,
     amount INTEGER NOT NULL,
     memo TEXT NOT NULL,
     created INTEGER NOT NULL,
     expires INTEGER NOT NULL,
     request TEXT NOT NULL,
-    -- An open order is shown as expired once its time is up.
-    state TEXT NOT NULL DEFAULT 'open' CHECK (state IN ('open', 'pending', 'paid', 'cancelled')),
+    state TEXT NOT NULL DEFAULT 'open' CHECK (state IN ('open', 'pending', 'paid', 'expired', 'cancelled')),
     -- Of the token that is being reissued, or has paid it. The token itself is kept until then.
     token_id BLOB,
     token TEXT,
@@ -28,16 +35,17 @@ CREATE TABLE orders (
     operation INTEGER
 ) STRICT;
 CREATE INDEX orders_by_state ON orders (state);
+CREATE INDEX open_orders ON orders (expires) WHERE state = 'open';
 
 -- Refunds, and payouts, which have no order.
 CREATE TABLE transfers (
-    number INTEGER PRIMARY KEY,
+    number INTEGER PRIMARY KEY AUTOINCREMENT,
     id TEXT NOT NULL UNIQUE,
     order_id TEXT REFERENCES orders (id),
     amount INTEGER NOT NULL,
     recipient TEXT,
     created INTEGER NOT NULL,
-    status TEXT NOT NULL DEFAULT 'pending' CHECK (status IN ('pending', 'done', 'failed')),
+    status TEXT NOT NULL DEFAULT 'pending' CHECK (status IN ('pending', 'done', 'failed', 'unknown')),
     paid INTEGER NOT NULL DEFAULT 0,
     operation INTEGER,
     token TEXT,
@@ -47,7 +55,7 @@ CREATE INDEX transfers_by_order ON transfers (order_id);
 CREATE INDEX pending_transfers ON transfers (number) WHERE status = 'pending';
 
 CREATE TABLE events (
-    number INTEGER PRIMARY KEY,
+    number INTEGER PRIMARY KEY AUTOINCREMENT,
     id TEXT NOT NULL,
     type TEXT NOT NULL,
     created INTEGER NOT NULL,
@@ -57,3 +65,5 @@ CREATE TABLE events (
     due INTEGER
 ) STRICT;
 CREATE INDEX due_events ON events (due) WHERE due IS NOT NULL;
+
+INSERT INTO sqlite_sequence VALUES ('orders', 0), ('transfers', 0), ('events', 0);

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::Path, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use harbormint_protocol::{Federation, Invite, Unit};
-use harbormint_transport::{address::check_gateway_via, descriptors_max, http, proxy::Proxy, tls};
+use harbormint_transport::{address::check_gateway_via, descriptors_max, http, proxy::Proxy};
 use harbormint_wallet::{Network, Seed, Wallet, fetch_federation_via};
 use rusqlite::Connection;
 use tokio::{
@@ -15,24 +15,27 @@ use tokio::{
 
 use crate::{
     Config,
-    books::{self, Books},
+    books::{Books, write},
     cashier::{self, Cashier},
     config::public_url,
+    database::{Database, skip_numbers},
     delivery::Delivery,
+    error::Error,
     limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, MINT_TIMEOUT, SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT},
     metrics::Metrics,
     orders, routes,
     shop::{Changes, Shop},
+    transfers,
     webhooks::{self, Webhook},
 };
 
 /// Runs the shop in `folder` for ever, unless it cannot start or its disk fails. It is safe to kill
 /// at any moment.
 pub fn serve(folder: &Path, config: Config) -> Result<()> {
-    let (books, proxy) = (books::open(folder)?, Proxy::from_env()?);
+    let (mut books, proxy) = (Database::open(folder)?, Proxy::from_env()?);
     // The wallet would pass over a gateway that it cannot use, and call the guardians.
     config.gateway.iter().try_for_each(|url| check_gateway_via(url, &proxy))?;
-    let wallet = open_wallet(&folder.join("wallet"), &books, &config, &proxy)?;
+    let wallet = open_wallet(&folder.join("wallet"), &mut books, &config, &proxy)?;
     let unit = wallet.federation().charter().unit.clone();
     let runtime = |threads| {
         let unit = unit.clone();
@@ -53,7 +56,7 @@ pub fn serve(folder: &Path, config: Config) -> Result<()> {
 
 async fn run(
     config: Config,
-    books: Connection,
+    mut database: Database,
     (wallet, proxy): (Wallet, &Proxy),
     for_wallet: &Handle,
 ) -> Result<()> {
@@ -65,8 +68,7 @@ async fn run(
     let (address, cores) =
         (entrance.listener.local_addr()?, thread::available_parallelism()?.get());
     let url = own_url(&config, address, entrance.tls.is_some())?;
-    let (pending, secret) = (orders::pending(&books)?, webhooks::secret(&books)?);
-    let ((books, keeper), (cashier, queue)) = (Books::new(books), Cashier::new());
+    let ((books, keeper), (cashier, queue)) = (Books::new(), Cashier::new());
     let shop = Arc::new(Shop {
         books,
         wallet,
@@ -82,6 +84,10 @@ async fn run(
         new_event: Notify::new(),
         metrics: Metrics::new(),
     });
+    let pending = database.transact(|books| {
+        catch_up_with_wallet(&shop, books)?;
+        Ok(orders::pending(books)?)
+    })?;
     for (request, token) in pending {
         let read = || Delivery::read(&shop, &request, &token);
         let mut delivery = read();
@@ -98,8 +104,8 @@ async fn run(
     tasks.spawn_on(cashier::make_transfers(shop.clone()), for_wallet);
     tasks.spawn_on(cashier::keep_up(shop.clone()), for_wallet);
     if let Some(url) = config.webhook {
-        let http = tls::client_for([url.as_str()]).timeout(WEBHOOK_TIMEOUT).build()?;
-        tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url, secret })));
+        let http = proxy.client_for(url.as_str()).timeout(WEBHOOK_TIMEOUT).build()?;
+        tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url })));
     }
     let capacity = http::Capacity {
         connections: descriptors_max().saturating_sub(SPARE_DESCRIPTORS).clamp(64, CONNECTIONS_MAX),
@@ -114,18 +120,18 @@ async fn run(
     // The tasks end only when the books do.
     tokio::select! {
         never = http::serve(entrance, site, capacity, |_, _| ()) => match never {},
-        kept = tokio::task::spawn_blocking(|| keeper.run()) => kept?.context("the books cannot be kept"),
+        kept = tokio::task::spawn_blocking(|| keeper.run(database)) => kept?.context("the books cannot be kept"),
     }
 }
 
 /// Makes the wallet at the first start. Later it must be the one that the books belong to.
 fn open_wallet(
     folder: &Path,
-    books: &Connection,
+    database: &mut Database,
     config: &Config,
     proxy: &Proxy,
 ) -> Result<Wallet> {
-    let known: Option<String> = books.query_row("SELECT wallet FROM shop", (), |row| row.get(0))?;
+    let known: Option<String> = database.transact(|books| Ok(books.query_row("SELECT wallet FROM shop", (), |row| row.get(0))?))?;
     let command = format!("harbormint wallet --folder {}", folder.display());
     let invite = config.invite.as_deref().map(|it| read_invite(it, &config.gateway)).transpose()?;
     let wallet = match (Wallet::open(folder), &invite) {
@@ -156,7 +162,7 @@ fn open_wallet(
         known.is_none_or(|it| it == account),
         "the shop's books belong to a wallet with other words"
     );
-    books.execute("UPDATE shop SET wallet = ?", [account])?;
+    database.transact(|books| Ok(books.execute("UPDATE shop SET wallet = ?", [account])?))?;
     if !wallet.is_backed_up()? {
         tracing::warn!(
             "the shop's money has no backup: stop the shop, write down what `{command} words` \
@@ -164,6 +170,18 @@ fn open_wallet(
         );
     }
     Ok(wallet)
+}
+
+/// A wallet that was restored since the last start has forgotten its payments, and the books may
+/// be older than they look.
+fn catch_up_with_wallet(shop: &Shop, books: &Connection) -> Result<(), Error> {
+    let payee = shop.wallet.payee()?.to_string();
+    let is_new = write(books, "UPDATE shop SET payee = ?1 WHERE payee IS NOT ?1", [payee])? > 0;
+    if is_new && shop.wallet.last_number()? > 0 {
+        skip_numbers(books)?;
+        transfers::doubt_pending(shop, books)?;
+    }
+    Ok(())
 }
 
 /// Any `gateways` take the place of the invite's own.

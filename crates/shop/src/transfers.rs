@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
-    books::{new_id, read, write},
+    books::{read, write},
     error::Error,
     events,
     idempotency::IdempotencyKey,
@@ -39,6 +39,9 @@ pub struct Transfer {
 #[serde(deny_unknown_fields)]
 pub struct NewTransfer {
     amount: Option<Amount>,
+    /// All that is left of an order. A program that has lost its amount must not get that.
+    #[serde(default)]
+    all: bool,
     to: Option<String>,
 }
 
@@ -47,6 +50,8 @@ pub enum Outcome {
     Done(Operation, Option<AnyToken>),
     Failed(Operation, Failure),
     NotBegun(wallet::Error),
+    /// The wallet has been restored since, and so has forgotten whether it has paid.
+    Unknown,
 }
 
 impl Transfer {
@@ -61,16 +66,24 @@ pub fn create(
     books: &Connection,
     key: IdempotencyKey,
     order: Option<&str>,
-    NewTransfer { amount, to }: NewTransfer,
+    NewTransfer { amount, all, to }: NewTransfer,
 ) -> Result<String, Error> {
-    key.once(books, &json!(["transfer", order, amount, to]), || {
-        let (id, amount) = match (order, amount) {
-            (Some(order), _) => (new_id("ref"), refundable(shop, books, order, amount)?),
-            (None, Some(amount)) => (new_id("out"), amount),
-            (None, None) => return Err(Error::BadCall("a payout needs an `amount`".into())),
+    let id = key.payment_id(if order.is_some() { "ref" } else { "out" })?;
+    key.once(books, &json!(["transfer", order, amount, all, to]), || {
+        let amount = match (order, amount, all) {
+            (Some(order), Some(_), false) | (Some(order), None, true) => {
+                refundable(shop, books, order, amount)?
+            }
+            (None, Some(amount), false) => amount,
+            (Some(_), ..) => {
+                return Err(Error::BadCall("give either an `amount` or `\"all\": true`".into()));
+            }
+            (None, ..) => return Err(Error::BadCall("a payout needs an `amount`".into())),
         };
         let payment = payment(&id, order, amount, to.as_deref())?;
-        shop.wallet.cost_of(&payment)?;
+        if shop.wallet.paid_before(&payment)?.is_none() {
+            shop.wallet.cost_of(&payment)?;
+        }
         let to = match payment.to {
             Recipient::Payee(_) if order.is_none() => {
                 return Err(Error::BadCall("a payout goes to an account, `hmaddr1…`".into()));
@@ -120,7 +133,13 @@ pub fn pending(books: &Connection) -> Result<Vec<Payment>, Error> {
 
 pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Result<(), Error> {
     let error = |code, message| Some(json!({ "code": code, "message": message }).to_string());
+    let status = match outcome {
+        Outcome::Done(..) => "done",
+        Outcome::Failed(..) | Outcome::NotBegun(_) => "failed",
+        Outcome::Unknown => "unknown",
+    };
     let (paid, operation, token, error) = match outcome {
+        Outcome::Unknown => (Amount::ZERO, None, None, None),
         Outcome::Done(done, token) => {
             (done.amount, Some(done), token.map(|it| it.to_string()), None)
         }
@@ -129,7 +148,6 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
         }
         Outcome::NotBegun(why) => (Amount::ZERO, None, None, error(why.code(), why.to_string())),
     };
-    let status = if error.is_some() { "failed" } else { "done" };
     let payout = operation.as_ref().and_then(|it| it.payouts().next());
     let (account, number) =
         (payout.map(|it| Address(it.account).to_string()), operation.map(|it| it.number));
@@ -143,6 +161,16 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     let kind = if ended.order.is_some() { "refund" } else { "payout" };
     let data = json!({ kind: Transfer { token: None, link: None, ..ended } });
     events::add(shop, books, &format!("{kind}.{status}"), &data)
+}
+
+/// After a restore of the wallet: ends the pending transfers that its earlier files may have made.
+pub fn doubt_pending(shop: &Shop, books: &Connection) -> Result<(), Error> {
+    for payment in pending(books)? {
+        if shop.wallet.paid_before(&payment)?.is_none() {
+            end(shop, books, &payment.label.key, Outcome::Unknown)?;
+        }
+    }
+    Ok(())
 }
 
 /// What is `asked`, or else all that is left of the order.

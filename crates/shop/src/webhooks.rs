@@ -8,7 +8,11 @@ use std::{path::Path, sync::Arc, time::Duration};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use harbormint_wallet::now_s;
 use hmac::{Hmac, Mac};
-use reqwest::{Client, Url, header::CONTENT_TYPE};
+use jiff::fmt::rfc2822;
+use reqwest::{
+    Client, StatusCode, Url,
+    header::{CONTENT_TYPE, HeaderMap, RETRY_AFTER},
+};
 use rusqlite::Connection;
 use serde_json::json;
 use sha2::Sha256;
@@ -16,10 +20,11 @@ use tokio::{task::JoinSet, time::sleep};
 use tracing::warn;
 
 use crate::{
-    books,
+    books::{read, write},
+    database::Database,
     error::Error,
     events::{self, Event},
-    limits::{WEBHOOK_ATTEMPTS_MAX, WEBHOOK_PAUSE_S_MAX, WEBHOOKS_AT_ONCE_MAX},
+    limits::{OLD_SECRET_LIFE_S, WEBHOOK_AGE_S_MAX, WEBHOOK_PAUSE_S_MAX, WEBHOOKS_AT_ONCE_MAX},
     shop::Shop,
 };
 
@@ -27,16 +32,20 @@ use crate::{
 pub struct Webhook {
     pub http: Client,
     pub url: Url,
-    pub secret: Vec<u8>,
 }
 
 /// What the receiver needs to check the webhooks of the shop in `folder`.
-pub fn webhook_secret(folder: &Path) -> anyhow::Result<String> {
-    Ok(format!("whsec_{}", BASE64_STANDARD.encode(secret(&books::open(folder)?)?)))
-}
-
-pub fn secret(books: &Connection) -> rusqlite::Result<Vec<u8>> {
-    books.query_row("SELECT webhook_secret FROM shop", (), |row| row.get(0))
+///
+/// If it is to `rotate`, that is a new secret, and the old one signs too for a day.
+pub fn webhook_secret(folder: &Path, rotate: bool) -> anyhow::Result<String> {
+    Database::open(folder)?.transact(|books| {
+        if rotate {
+            let query =
+                "UPDATE shop SET old_webhook_secret = webhook_secret, webhook_secret = ?, rotated = ?";
+            write(books, query, (rand::random::<[u8; 32]>(), now_s()))?;
+        }
+        Ok(format!("whsec_{}", BASE64_STANDARD.encode(&secrets(books)?[0])))
+    })
 }
 
 pub async fn post_events(shop: Arc<Shop>, webhook: Arc<Webhook>) -> Result<(), Error> {
@@ -47,54 +56,89 @@ pub async fn post_events(shop: Arc<Shop>, webhook: Arc<Webhook>) -> Result<(), E
     .await?;
     let mut under_way = JoinSet::new();
     loop {
-        while under_way.try_join_next().is_some() {}
         let room = WEBHOOKS_AT_ONCE_MAX - under_way.len();
         let due = shop.books.run(move |books| {
             let (due, later) = (events::due(books, room)?, Some(now_s() + WEBHOOK_PAUSE_S_MAX));
             due.iter().try_for_each(|event| events::schedule(books, event, later))?;
-            Ok(due)
+            Ok((due, secrets(books)?))
         });
-        for event in due.await? {
-            under_way.spawn(attempt(shop.clone(), webhook.clone(), event));
+        let (due, secrets) = due.await?;
+        for event in due {
+            under_way.spawn(attempt(shop.clone(), webhook.clone(), secrets.clone(), event));
         }
-        tokio::select! {
-            () = shop.new_event.notified() => {}
-            Some(_) = under_way.join_next() => {}
-            () = sleep(Duration::from_secs(1)) => {}
+        let first = tokio::select! {
+            () = shop.new_event.notified() => None,
+            Some(ended) = under_way.join_next() => Some(ended),
+            () = sleep(Duration::from_secs(1)) => None,
+        };
+        // A receiver that asks for a pause means every event.
+        let ended = first.into_iter().chain(std::iter::from_fn(|| under_way.try_join_next()));
+        if let Some(asked_s @ 1..) = ended.flatten().flatten().max() {
+            sleep(Duration::from_secs(asked_s)).await;
         }
     }
 }
 
-async fn attempt(shop: Arc<Shop>, webhook: Arc<Webhook>, mut event: Event) -> Result<(), Error> {
+/// The newest comes first.
+fn secrets(books: &Connection) -> Result<Vec<Vec<u8>>, Error> {
+    let query = "SELECT webhook_secret FROM shop
+        UNION ALL SELECT old_webhook_secret FROM shop WHERE rotated + ? > ?";
+    read(books, query, (OLD_SECRET_LIFE_S, now_s()), |row| row.get(0))
+}
+
+/// Returns the seconds for which the receiver has asked to be left alone.
+async fn attempt(
+    shop: Arc<Shop>,
+    webhook: Arc<Webhook>,
+    secrets: Vec<Vec<u8>>,
+    mut event: Event,
+) -> Result<u64, Error> {
+    let (why, is_gone, asked_s) = match webhook.post(&event, &secrets).await {
+        Ok(answer) if answer.status().is_success() => (None, false, 0),
+        Ok(answer) => (
+            Some(format!("HTTP status {}", answer.status())),
+            answer.status() == StatusCode::GONE,
+            retry_after_s(answer.headers()).unwrap_or(0).min(WEBHOOK_PAUSE_S_MAX),
+        ),
+        // The URL may hold a password.
+        Err(error) => (Some(format!("{:#}", anyhow::Error::from(error.without_url()))), false, 0),
+    };
     let mut due = None;
-    if let Err(why) = webhook.post(&event).await {
+    if let Some(why) = why {
         let pause_s = 2u64.saturating_pow(event.attempts).min(WEBHOOK_PAUSE_S_MAX);
+        // Events that have failed together do not all come back together.
+        let pause_s = pause_s - rand::random_range(0..=pause_s / 4);
+        let is_given_up = is_gone || event.created + WEBHOOK_AGE_S_MAX <= now_s();
+        due = (!is_given_up).then(|| now_s() + pause_s.max(asked_s));
         event.attempts += 1;
         shop.metrics.webhook_failures.inc();
-        due = (event.attempts < WEBHOOK_ATTEMPTS_MAX).then(|| now_s() + pause_s);
-        warn!(
-            event = event.id,
-            why = format!("{why:#}"),
-            will_retry = due.is_some(),
-            "a webhook has failed"
-        );
+        shop.metrics.webhooks_given_up.inc_by(is_given_up.into());
+        warn!(event = event.id, why, will_retry = !is_given_up, "a webhook has failed");
     }
     shop.metrics.pending_webhooks.dec_by(due.is_none().into());
-    shop.books.run(move |books| events::schedule(books, &event, due)).await
+    shop.books.run(move |books| events::schedule(books, &event, due)).await.map(|()| asked_s)
+}
+
+/// The header has a number of seconds, or a date.
+fn retry_after_s(headers: &HeaderMap) -> Option<u64> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let until_date = || {
+        let date_s = u64::try_from(rfc2822::parse(text).ok()?.timestamp().as_second());
+        date_s.ok()?.checked_sub(now_s())
+    };
+    text.parse().ok().or_else(until_date)
 }
 
 impl Webhook {
-    async fn post(&self, event: &Event) -> anyhow::Result<()> {
+    async fn post(&self, event: &Event, secrets: &[Vec<u8>]) -> reqwest::Result<reqwest::Response> {
         let (body, time_s) = (json!(event).to_string(), now_s());
+        let signatures = secrets.iter().map(|secret| sign(secret, &event.id, time_s, &body));
         let call = (self.http.post(self.url.clone()))
             .header(CONTENT_TYPE, "application/json")
             .header("webhook-id", &event.id)
             .header("webhook-timestamp", time_s)
-            .header("webhook-signature", sign(&self.secret, &event.id, time_s, &body));
-        // The URL may hold a password.
-        let status = call.body(body).send().await.map_err(|it| it.without_url())?.status();
-        anyhow::ensure!(status.is_success(), "HTTP status {status}");
-        Ok(())
+            .header("webhook-signature", Vec::from_iter(signatures).join(" "));
+        call.body(body).send().await
     }
 }
 
@@ -107,6 +151,14 @@ fn sign(secret: &[u8], id: &str, time_s: u64, body: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pause_is_asked_for_in_seconds_or_by_a_date() {
+        let asked = |text: &str| retry_after_s(&HeaderMap::from_iter([(RETRY_AFTER, text.parse().ok()?)]));
+        assert_eq!(asked("600"), Some(600));
+        assert!(asked("Fri, 31 Dec 2999 23:59:59 GMT") > Some(WEBHOOK_PAUSE_S_MAX));
+        assert_eq!(["Fri, 31 Dec 1999 23:59:59 GMT", "soon", "-1"].map(asked), [None; 3]);
+    }
 
     #[test]
     fn the_signature_is_that_of_standard_webhooks() {

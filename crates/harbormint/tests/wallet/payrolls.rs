@@ -57,7 +57,7 @@ fn a_payroll_that_is_killed_and_edited_pays_each_row_once_and_the_history_adds_u
 
     let tokens = [(); 2].map(|()| office.token("send 600 --key rent"));
     assert_eq!(tokens[0], tokens[1]);
-    assert_eq!(office.exits(1, "redeem 1 --key rent")["error"]["code"], 736);
+    assert_eq!(office.exits(1, "redeem 1 --key rent")["error"]["code"], 738);
     assert_eq!(office.succeeds("balance")["balance"]["spendable"], 1800);
 
     let history = office.succeeds("history --from 2020-01-01 --to 9999-12-31");

@@ -72,7 +72,7 @@ fn a_sale_is_announced_until_it_is_heard_and_can_be_refunded_and_paid_out() {
     assert_eq!((sale("12.50").unwrap(), code(sale("13"))), (made.clone(), json!(753)));
     let path = format!("/v1/orders/{}", made["id"].as_str().unwrap());
     let refund = |key, body: Value| settled(|| api.post(&format!("{path}/refunds"), key, &body));
-    assert_eq!(refund(Some("early"), json!({}))["error"]["code"], 754);
+    assert_eq!(refund(Some("early"), json!({ "all": true }))["error"]["code"], 754);
 
     let mut payer =
         alice.start(&format!("pay {} --timeout 600", made["request"].as_str().unwrap()));
@@ -100,7 +100,7 @@ fn a_sale_is_announced_until_it_is_heard_and_can_be_refunded_and_paid_out() {
     let all = json!({ "amount": 1000, "to": bob.succeeds("account")["address"] });
     assert_eq!(settled(|| api.post("/v1/payouts", Some("out"), &all))["status"], "done");
     assert_eq!(bob.succeeds("account")["amount"], 1000);
-    let unaffordable = refund(Some("c"), json!({}));
+    let unaffordable = refund(Some("c"), json!({ "all": true }));
     assert!(unaffordable["status"] == "failed" && unaffordable["error"]["code"] == 712);
     assert_eq!(api.get("/v1/orders?status=paid").unwrap()["data"][0]["refunded"], 250);
 

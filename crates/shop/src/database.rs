@@ -1,0 +1,203 @@
+//! The files of the shop's books, and the guards against books that have gone back in time.
+//!
+//! | The books | How that shows | What follows |
+//! |---|---|---|
+//! | have lost commits, with their log or a bit of it | the [`Watermark`] is ahead of them | they are refused, and left as they are |
+//! | are a backup or a copy | their [`Anchor`] or their watermark is missing | API keys are void, and numbers skip ahead |
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::Read,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_anchor::{Anchor, Watermark};
+use harbormint_protocol::{decode, encode};
+use rusqlite::{
+    Connection, TransactionBehavior::Immediate, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE,
+};
+use tempfile::NamedTempFile;
+use tracing::warn;
+
+use crate::limits::{BUSY_PAUSE, ROWS_PER_SECOND_MAX};
+
+const VERSION: u32 = 1;
+const FILE: &str = "shop.sqlite";
+const LOG: &str = "shop.sqlite-wal";
+
+/// One process's way to the books. The owner's commands have theirs while the shop runs.
+pub struct Database {
+    connection: Connection,
+    watermark: Watermark,
+    folder: PathBuf,
+}
+
+impl Database {
+    /// Makes the folder and the books if they are missing, for their owner's eyes only.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let open = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            let _turn = take_turn(folder)?;
+            let watermark = open_watermark(folder)?;
+            let connection = connect(folder, watermark.commits())?;
+            let mut database = Self { connection, watermark, folder: folder.into() };
+            database.settle_in().map(|()| database)
+        };
+        open().with_context(|| format!("cannot use {}", folder.join(FILE).display()))
+    }
+
+    /// What `work` has written is on disk when this returns, and so is the watermark above it.
+    pub fn transact<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        let _turn = take_turn(&self.folder)?;
+        self.commit(work)
+    }
+
+    fn commit<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        let books = self.connection.transaction_with_behavior(Immediate)?;
+        let changes = books.total_changes();
+        let done = work(&books)?;
+        if books.total_changes() > changes {
+            books.prepare_cached("UPDATE shop SET commits = commits + 1")?.execute(())?;
+        }
+        let commits = books.prepare_cached("SELECT commits FROM shop")?.query_row((), |it| it.get(0))?;
+        books.commit()?;
+        self.watermark.raise(commits)?;
+        Ok(done)
+    }
+
+    /// Makes new books, or takes over those of a backup. Its write also syncs whatever a killed
+    /// process has left short of the disk.
+    ///
+    /// The anchor is replaced, so a copy from before a command such as `key remove` does not pass
+    /// for the books even if it is written over them.
+    fn settle_in(&mut self) -> Result<()> {
+        let (folder, answered) = (self.folder.clone(), self.watermark.commits());
+        let anchor = Anchor::create(&folder, FILE)?;
+        self.commit(|books| {
+            match standing(books)? {
+                None => {
+                    books.execute_batch(include_str!("schema.sql"))?;
+                    let query = "INSERT INTO shop (webhook_secret) VALUES (?)";
+                    books.execute(query, [rand::random::<[u8; 32]>()])?;
+                    books.pragma_update(None, "user_version", VERSION)?;
+                }
+                Some((_, Some(last))) if last.is_in(&folder)? => {}
+                Some(_) => {
+                    warn!(
+                        "these books are a backup or a copy, so their API keys are void: make new \
+                         ones with `harbormint shop key add`"
+                    );
+                    books.execute("DELETE FROM api_keys", ())?;
+                    books.execute("UPDATE shop SET commits = max(commits, ?)", [answered])?;
+                    skip_numbers(books)?;
+                }
+            }
+            Ok(books.execute("UPDATE shop SET anchor = ?", [encode(&anchor)])?)
+        })?;
+        Ok(anchor.remove_others(&folder)?)
+    }
+}
+
+/// Writes the books of the shop in `folder` to `file`, for its owner's eyes only. The shop may be running.
+pub fn back_up(folder: &Path, file: &Path) -> Result<()> {
+    ensure!(folder.join(FILE).exists(), "there is no shop in {}: give --data", folder.display());
+    let database = Database::open(folder)?;
+    let write = || {
+        let file = std::path::absolute(file)?;
+        let place = file.parent().context("it is no file")?.canonicalize()?;
+        ensure!(place != folder.canonicalize()?, "a backup belongs outside the shop's folder");
+        let draft = NamedTempFile::new_in(&place)?;
+        // Unlike SQLite's backup, this does not start again whenever the shop writes.
+        let name = draft.path().to_str().context("its path is not UTF-8")?;
+        database.connection.execute("VACUUM INTO ?", [name])?;
+        Connection::open(name)?.execute("UPDATE shop SET anchor = NULL", ())?;
+        draft.persist(file)?.sync_all()?;
+        Ok(File::open(place)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", file.display()))
+}
+
+/// Lets new rows begin above any that later books had, so that a program's `after` misses none.
+pub fn skip_numbers(books: &Connection) -> rusqlite::Result<()> {
+    let query = "UPDATE sqlite_sequence SET seq = max(seq, (unixepoch() + 1) * ?)";
+    books.execute(query, [ROWS_PER_SECOND_MAX]).map(drop)
+}
+
+/// Held from a commit until its watermark is written, so that no process lowers another's.
+fn take_turn(folder: &Path) -> Result<File> {
+    let turn = File::open(folder)?;
+    turn.lock()?;
+    Ok(turn)
+}
+
+fn open_watermark(folder: &Path) -> Result<Watermark> {
+    let path = folder.join(Watermark::NAME);
+    if !fs::exists(&path)? {
+        // Nothing says now that any books here are whole, so they lose their anchor.
+        Anchor::create(folder, FILE)?.remove_others(folder)?;
+        let draft = NamedTempFile::new_in(folder)?;
+        fs::write(&draft, Watermark::text(0))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+    }
+    Ok(Watermark::open(folder)?)
+}
+
+/// Fails, and changes nothing, unless the books hold all the commits that were `answered` from.
+fn connect(folder: &Path, answered: u64) -> Result<Connection> {
+    // SQLite gives its log the rights of this file.
+    let mut options = File::options();
+    let file = options.read(true).append(true).create(true).mode(0o600).open(folder.join(FILE))?;
+    let mut header = Vec::new();
+    file.take(20).read_to_end(&mut header)?;
+    // SQLite would lay any log over a backup, and delete that of an empty file.
+    let has_own_log = header.last() == Some(&2);
+    ensure!(
+        has_own_log || !fs::exists(folder.join(LOG))?,
+        "it is empty or a backup, and {LOG} is the log of other books. Put a backup in a new folder"
+    );
+
+    let mut connection = Connection::open(folder.join(FILE))?;
+    connection.busy_handler(Some(wait_for_other_writer))?;
+    // Closing it would delete what is left of a damaged log.
+    connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    let commits = match standing(&connection)? {
+        Some((_, None)) => answered,
+        found => found.map_or(0, |(commits, _)| commits),
+    };
+    ensure!(
+        commits >= answered,
+        "with {LOG} it holds {commits} of the {answered} commits that have been answered from, so \
+         one of them is damaged, old or missing. See \"Backups\" in docs/shop.md"
+    );
+    connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+    connection.set_prepared_statement_cache_capacity(64);
+    connection.execute_batch(
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;",
+    )?;
+    Ok(connection)
+}
+
+/// The commits of books that are not new, and their anchor unless they are from [`back_up`].
+fn standing(books: &Connection) -> Result<Option<(u64, Option<Anchor>)>> {
+    let version: u32 = books.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    ensure!(version <= VERSION, "it is from a newer version of this program");
+    if version == 0 {
+        return Ok(None);
+    }
+    let (commits, anchor): (u64, Option<Vec<u8>>) =
+        books.query_row("SELECT commits, anchor FROM shop", (), |row| row.try_into())?;
+    Ok(Some((commits, anchor.as_deref().map(decode).transpose()?)))
+}
+
+/// A statement that is waiting for the lock has written nothing, so it may wait for ever.
+fn wait_for_other_writer(tries: i32) -> bool {
+    if tries == 100 {
+        warn!("another program is writing to the shop's books, and the shop waits for it");
+    }
+    thread::sleep(BUSY_PAUSE);
+    true
+}
