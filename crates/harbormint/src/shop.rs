@@ -55,13 +55,16 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let home = || std::env::home_dir().unwrap_or_default().join(".harbormint/shop");
         let folder = self.data.unwrap_or_else(home);
-        if matches!(self.task, Some(Task::Key(_) | Task::WebhookSecret { .. })) && !folder.exists() {
+        if matches!(self.task, Some(Task::Key(_) | Task::WebhookSecret { .. })) && !folder.exists()
+        {
             let folder = folder.display();
             eprintln!("This makes a new shop in {folder}. If yours is elsewhere, give --data.");
         }
         match self.task {
             None => serve(&folder, self.config)?,
-            Some(Task::WebhookSecret { rotate }) => println!("{}", webhook_secret(&folder, rotate)?),
+            Some(Task::WebhookSecret { rotate }) => {
+                println!("{}", webhook_secret(&folder, rotate)?)
+            }
             Some(Task::Backup { file }) => back_up(&folder, &file)?,
             Some(Task::Key(KeyTask::Remove { name })) => ApiKeys::open(&folder)?.remove(&name)?,
             Some(Task::Key(KeyTask::Add { name, till })) => {

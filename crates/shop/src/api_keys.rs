@@ -57,7 +57,9 @@ impl ApiKeys {
     /// Their names and roles.
     pub fn list(&mut self) -> Result<Vec<(String, Role)>> {
         let query = "SELECT name, is_till FROM api_keys ORDER BY name";
-        self.0.transact(|books| Ok(read(books, query, (), |row| Ok((row.get(0)?, role(row.get(1)?))))?))
+        self.0.transact(|books| {
+            Ok(read(books, query, (), |row| Ok((row.get(0)?, role(row.get(1)?))))?)
+        })
     }
 }
 

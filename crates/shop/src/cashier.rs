@@ -115,7 +115,9 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                 }
                 Ok(Progress::Failed(failed, why)) => Ok(Outcome::Failed(failed, why)),
                 Ok(unfinished) => Err(unfinished.to_string()),
-                Err(error) if may_pass(&error) || is_outdated(error.code()) => Err(error.to_string()),
+                Err(error) if may_pass(&error) || is_outdated(error.code()) => {
+                    Err(error.to_string())
+                }
                 Err(error) => Ok(Outcome::NotBegun(error)),
             };
             let id = payment.label.key;

@@ -62,7 +62,8 @@ impl Database {
         if books.total_changes() > changes {
             books.prepare_cached("UPDATE shop SET commits = commits + 1")?.execute(())?;
         }
-        let commits = books.prepare_cached("SELECT commits FROM shop")?.query_row((), |it| it.get(0))?;
+        let commits =
+            books.prepare_cached("SELECT commits FROM shop")?.query_row((), |it| it.get(0))?;
         books.commit()?;
         self.watermark.raise(commits)?;
         Ok(done)

@@ -39,7 +39,12 @@ impl Metrics {
             ),
             pending_webhooks: add(to, "pending_webhooks", "Events not yet taken", Gauge::default()),
             webhook_failures: add(to, "webhook_failures", "Tries that failed", Counter::default()),
-            webhooks_given_up: add(to, "webhooks_given_up", "Events never taken", Counter::default()),
+            webhooks_given_up: add(
+                to,
+                "webhooks_given_up",
+                "Events never taken",
+                Counter::default(),
+            ),
             mint_up: add(to, "mint_up", "Whether the last upkeep succeeded", Gauge::default()),
             registry,
         }

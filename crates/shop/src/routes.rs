@@ -110,7 +110,9 @@ async fn authorize(
         return Err(Error::TillKey);
     }
     if call.method() == Method::POST && call.uri().query().is_some_and(|it| !it.is_empty()) {
-        return Err(Error::BadCall("a POST takes its fields as JSON in the body, and no query".into()));
+        return Err(Error::BadCall(
+            "a POST takes its fields as JSON in the body, and no query".into(),
+        ));
     }
     let mut response = next.run(call).await;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));

@@ -131,7 +131,8 @@ fn open_wallet(
     config: &Config,
     proxy: &Proxy,
 ) -> Result<Wallet> {
-    let known: Option<String> = database.transact(|books| Ok(books.query_row("SELECT wallet FROM shop", (), |row| row.get(0))?))?;
+    let known: Option<String> = database
+        .transact(|books| Ok(books.query_row("SELECT wallet FROM shop", (), |row| row.get(0))?))?;
     let command = format!("harbormint wallet --folder {}", folder.display());
     let invite = config.invite.as_deref().map(|it| read_invite(it, &config.gateway)).transpose()?;
     let wallet = match (Wallet::open(folder), &invite) {

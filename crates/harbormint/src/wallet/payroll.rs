@@ -42,7 +42,8 @@ impl Payroll {
                 // Today's fee says nothing about a row that is paid.
                 Ok(Some(_)) => continue,
                 Ok(None) if payment.to.address() == own && self.headings.payee_column.is_none() => {
-                    "it pays this wallet's own account. If that is meant, give --payee-column".into()
+                    "it pays this wallet's own account. If that is meant, give --payee-column"
+                        .into()
                 }
                 Ok(None) => match wallet.cost_of(payment) {
                     Ok(_) => continue,

@@ -81,7 +81,8 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
     }
     report.text = format!("{}\n{standing}", report.text);
     if missing > Amount::ZERO {
-        let Report { json, aside, ending, .. } = report::error(&Error::Underpaid { missing, asked });
+        let Report { json, aside, ending, .. } =
+            report::error(&Error::Underpaid { missing, asked });
         report.json["error"] = json["error"].clone();
         report = Report { ending, ..report.adding(&aside) };
     }

@@ -7,8 +7,8 @@ use harbormint_protocol::{Amount, PaymentRequest};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
-    AnyToken, Backup, Doubt, Error, Failure, Kind, Network, Operation, Progress,
-    Route, Status, Waiting, Wallet,
+    AnyToken, Backup, Doubt, Error, Failure, Kind, Network, Operation, Progress, Route, Status,
+    Waiting, Wallet,
 };
 use tokio::signal::ctrl_c;
 
@@ -306,7 +306,7 @@ impl Visit<'_> {
             }
             // The command waits for a payment, so it has not succeeded.
             (_, Some((_, text))) => match updates::take(&self.wallet, text)? {
-                Some(_) => text.parse::<AnyToken>().map(|_| None),
+                Some(_) => Ok(text.parse::<AnyToken>().map(|_| None)?),
                 None => Ok(None),
             },
             _ => Ok(None),

@@ -18,7 +18,8 @@ const NOT_PAYEE: [&str; 8] =
 
 const AMOUNT: [&str; 6] = ["amount", "net amount", "net pay", "betrag", "montant", "importe"];
 /// Beside a second heading with one of these words, it is not clear which amount is to be paid.
-const OTHER_AMOUNT: [&str; 7] = ["amount", "net", "netto", "payable", "betrag", "montant", "importe"];
+const OTHER_AMOUNT: [&str; 7] =
+    ["amount", "net", "netto", "payable", "betrag", "montant", "importe"];
 
 const MEMO: [&str; 2] = ["memo", "name"];
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use harbormint_wallet::{Error, Label, Operation, Payment, Wallet};
+use harbormint_wallet::{Error, Label, Operation, Wallet};
 
 use super::{WageFile, at};
 
@@ -29,11 +29,14 @@ pub fn assign(wallet: &Wallet, payroll: &str, file: &mut WageFile) -> Result<(),
             });
         }
         if let (Some((row, _)), Some((_, first))) = (rows.first(), paid.front()) {
-            return Err(at(row, format!(
-                "an earlier run has paid this payee another amount, {}. To finish that \
+            return Err(at(
+                row,
+                format!(
+                    "an earlier run has paid this payee another amount, {}. To finish that \
                  payroll, put that amount back. A new --key begins a new one, and pays every row",
-                first.amount
-            )));
+                    first.amount
+                ),
+            ));
         }
         let free = (1u64..).map(|it| format!("{prefix}{it}")).filter(|key| !taken.contains(key));
         for ((_, row), key) in rows.into_iter().zip(free) {

@@ -175,7 +175,9 @@ fn recipient(cell: &str) -> Result<Recipient, String> {
 
 /// A marked row with an address or an amount may be a wage that lacks the other.
 fn is_comment(row: &Row, unit: Option<&Unit>) -> bool {
-    is_marked(row) && has_no_address(row) && row.cells.iter().all(|it| parse_amount(it, unit).is_err())
+    is_marked(row)
+        && has_no_address(row)
+        && row.cells.iter().all(|it| parse_amount(it, unit).is_err())
 }
 
 fn is_marked(row: &Row) -> bool {

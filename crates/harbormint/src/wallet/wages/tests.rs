@@ -11,7 +11,8 @@ fn read(text: &str, encode: Encode) -> Result<Vec<Payment>, String> {
 /// `@` and `&` stand for two addresses.
 fn read_by(text: &str, headings: &Headings, encode: Encode) -> Result<Vec<Payment>, String> {
     let text = text.replace('@', &address(7)).replace('&', &address(8));
-    let file = WageFile::read(&encode(&text), headings, Some(&Unit { code: "EUR".into(), decimals: 2 }));
+    let file =
+        WageFile::read(&encode(&text), headings, Some(&Unit { code: "EUR".into(), decimals: 2 }));
     Ok(file.map_err(|it| it.to_string())?.payments().map(|(_, it)| it.clone()).collect())
 }
 
