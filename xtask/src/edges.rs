@@ -29,7 +29,7 @@ pub fn check() -> Outcome {
     if all.is_empty() { Ok(()) } else { Err(all.join("\n")) }
 }
 
-fn tree(folder: &str) -> Outcome<String> {
+pub fn tree(folder: &str) -> Outcome<String> {
     let mut tree = cargo("tree --locked --edges normal,build --prefix none --manifest-path");
     let output = tree.arg(format!("{folder}/Cargo.toml")).stderr(Stdio::inherit()).output();
     let output = output.ok().filter(|output| output.status.success()).ok_or("cargo tree failed")?;

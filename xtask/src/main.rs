@@ -7,6 +7,7 @@
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
 //! `cargo xtask mutants`: plants bugs in the code that decides money. Its tests must notice each.
 //! `cargo xtask arm`: the tests of `crypto`, built for aarch64 and run under an emulator.
+//! `cargo xtask unlocked`: whether the program and the wallet's crate compile without the lock file.
 //! `cargo xtask probe` and `storm`: faults on real processes of a release build.
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
@@ -18,6 +19,7 @@ mod prerequisites;
 mod probe;
 mod seeds;
 mod steps;
+mod unlocked;
 mod web;
 
 use std::{
@@ -36,7 +38,7 @@ const CARGO_DENY_VERSION: &str = "0.22.3";
 /// The files and folders of `tests/` that `quick` runs, besides all unit tests.
 const QUICK_SUITES: [&str; 7] =
     ["disk", "history", "protocol", "quorum", "rules", "store", "threshold"];
-const USAGE: &str = "usage: cargo xtask test | quick | lint | setup | arm \
+const USAGE: &str = "usage: cargo xtask test | quick | lint | setup | arm | unlocked \
                      | simulate [--seeds A..B] [--ordeal NAME] \
                      | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Some("simulate") => simulate(env::args().skip(2)),
         Some("seeds") => seeds::sweep(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
+        Some("unlocked") => unlocked::try_newest(),
         Some("arm") => arm(),
         Some("mutants") => mutants::run(env::args().skip(2)),
         Some("probe") => probe::probe(env::args().skip(2)),
@@ -76,6 +79,7 @@ fn lint() -> Outcome {
     let mut documentation = cargo("doc --workspace --no-deps --locked --profile lint");
     step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
     edges::check()?;
+    unlocked::check()?;
     require_tool("deny", CARGO_DENY_VERSION)?;
     step("dependencies", with_tools(&mut cargo("deny check licenses bans sources")))
 }
