@@ -62,6 +62,8 @@ impl Command {
         tracing::info!(guardian = guardian.name, curve = bls::backend_name(), "starting");
         tracing::info!("the guardian's list of workers must have this line: {}", key.public());
 
+        harbormint_transport::http::announce_start();
+
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let mut worker = Remote {
             federation: federation.id(),

@@ -55,6 +55,17 @@ pub fn is_base_url(url: &str) -> bool {
         && url.parse().is_ok_and(is_base)
 }
 
+/// Reads an option that says where one program finds a server. Unlike a URL that is published, it
+/// may have any host that this machine understands.
+pub fn server_url(text: &str) -> Result<String, &'static str> {
+    let is_base = |it: reqwest::Url| {
+        ["http", "https"].contains(&it.scheme()) && it.query().or(it.fragment()).is_none()
+    };
+    let text = text.trim();
+    let url = text.parse().is_ok_and(is_base).then(|| text.into());
+    url.ok_or("expected a URL such as https://reserve.example.org")
+}
+
 /// Fails unless members can call `url` in private: with TLS, through Tor, or on a local network.
 pub fn check_gateway(url: &str) -> Result<(), BadGateway> {
     let host = host_of(url).ok_or_else(|| BadGateway::NoUrl(url.into()))?;

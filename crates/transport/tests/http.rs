@@ -62,6 +62,22 @@ async fn frames_that_belong_to_no_call_are_read_only_as_fast_as_they_are_paid_fo
 }
 
 #[tokio::test]
+async fn an_idle_http2_connection_is_told_to_go_away_and_is_closed_even_if_it_does_not() {
+    let address = serve(Router::new().fallback(async || "answer"), 1 << 20, Duration::from_secs(1));
+    let (mut stream, mut heard) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let call = b"\0\0\x03\x01\x05\0\0\0\x01\x82\x86\x84".to_vec();
+    stream.write_all(&[preface, frame(4, b""), call].concat()).await.unwrap();
+    while !heard.ends_with(b"answer") {
+        heard.push(stream.read_u8().await.unwrap());
+    }
+    tokio::time::pause();
+    stream.read_to_end(&mut heard).await.unwrap();
+    let go_away = &frame(7, &[0; 8])[..9];
+    assert!(heard.windows(9).any(|it| it == go_away), "{heard:?}");
+}
+
+#[tokio::test]
 async fn a_call_that_waits_for_its_answer_still_counts_as_memory() {
     let address = start(1 << 20, Duration::from_secs(1));
     let head = b"POST / HTTP/1.1\r\ncontent-length: 100000\r\n\r\n";

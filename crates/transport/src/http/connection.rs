@@ -35,6 +35,7 @@ use hyper_util::{
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::TcpStream,
+    sync::Notify,
     task::yield_now,
 };
 use tracing::debug;
@@ -71,13 +72,14 @@ pub(super) struct Connection {
     calls: Arc<Calls>,
     /// Whether its calls have come in HTTP/2.
     is_multiplexed: AtomicBool,
+    go_away: Notify,
 }
 
 impl Connection {
     pub fn new(server: Arc<Server>, allowance: Allowance, seat: Permit, memory: Memory) -> Self {
         let (seat, memory, (calls, is_multiplexed)) =
             (Mutex::new(seat), Arc::new(memory), Default::default());
-        Self { allowance, seat, memory, server, calls, is_multiplexed }
+        Self { allowance, seat, memory, server, calls, is_multiplexed, go_away: Notify::new() }
     }
 
     /// Each call gets as an extension what `greeting` makes of its headers.
@@ -106,13 +108,21 @@ impl Connection {
             })
             .await
         });
+        let idle = async {
+            self.calls.idle().await;
+            // Without GOAWAY a client cannot tell what became of a call that it was just sending.
+            if self.is_multiplexed.load(Relaxed) {
+                self.go_away.notify_one();
+                self.calls.idle().await;
+            }
+        };
         tokio::select! {
             biased;
             () = self.memory.holder.evicted() => {}
             served = &mut served => {
                 return served.unwrap_or_else(|error| debug!(%error, "a connection failed"));
             }
-            () = self.calls.idle() => return,
+            () = idle => return,
         }
         if self.calls.turn_out() {
             tokio::select! {
@@ -145,7 +155,13 @@ impl Connection {
             .max_header_list_size(HEAD_BYTES_MAX as u32)
             .max_concurrent_streams(STREAMS_MAX)
             .initial_connection_window_size(WINDOW_BYTES);
-        http.serve_connection(TokioIo::new(stream), service).await
+        let mut served = pin!(http.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            outcome = &mut served => return outcome,
+            () = self.go_away.notified() => served.as_mut().graceful_shutdown(),
+        }
+        served.await
     }
 
     /// Has `router` answer a call, unless the call is turned out first.

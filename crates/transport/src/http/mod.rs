@@ -53,6 +53,7 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
     greet: impl Fn(SocketAddr, &Allowance) -> T + Send + Sync + 'static,
 ) -> Infallible {
     let (mut entrance, mut site) = (entrance.into(), site.into());
+    announce_start();
     let tls = entrance.tls.clone();
     let page = metrics::page(site.metrics.clone(), tls.clone());
     let private = entrance.metrics.take().map(|listener| {
@@ -66,6 +67,14 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
         never = accept(entrance, site, capacity, greet) => never,
         Some(never) = OptionFuture::from(private) => never,
         Some(never) = OptionFuture::from(tls.as_ref().map(Tls::follow_files)) => never,
+    }
+}
+
+/// Tells systemd, if it runs this process, that the start has succeeded. A guardian may rightly
+/// wait for hours after that, so it says nothing of `/ready`.
+pub fn announce_start() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        warn!(%error, "cannot tell systemd that this server has started");
     }
 }
 
