@@ -131,7 +131,9 @@ pub const MINUTES_MAX: usize = 24 * 60;
 pub const FORECAST_MINUTES_MIN: usize = 30;
 /// With fewer days to go, `status` warns.
 pub const DISK_DAYS_MIN: u64 = 14;
-/// While somebody looks, guardians are asked for their versions this often.
+/// A look waits so long for a guardian's client port, which leaves time to repeat a lost packet.
+pub const CLIENT_PORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// While somebody looks, guardians are asked for their versions, and their ports tried, this often.
 pub const VERSIONS_AGE_MAX: Duration = Duration::from_secs(5);
 /// A look waits so long for their answers,
 pub const VERSIONS_WAIT_MAX: Duration = Duration::from_millis(300);

@@ -1,6 +1,12 @@
 //! How much memory a guardian may use, and how it is shared out.
 
-use std::{convert::Infallible, fs, num::NonZeroUsize, path::Path, sync::Arc};
+use std::{
+    convert::Infallible,
+    fs,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use harbormint_ordering::limits::{BLOCK_LANE_BYTES_MAX, LANE_WINDOW_BYTES_MAX};
 use harbormint_store::Files;
@@ -87,10 +93,31 @@ pub(crate) fn field_bytes(file: &str, field: &str) -> Option<u64> {
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
-/// The least limit of the cgroups that `groups` names, in version 1 or 2, and of their ancestors.
+/// How full the fullest cgroup is that limits this process, in percent.
+pub(crate) fn group_used_percent() -> Option<u64> {
+    fullest_group(&fs::read_to_string("/proc/self/cgroup").ok()?, Path::new("/sys/fs/cgroup"))
+}
+
+/// A limit may be a whole slice's, and the kernel counts the neighbours too. Their cache of files
+/// is left out, since it gives way.
+fn fullest_group(groups: &str, root: &Path) -> Option<u64> {
+    let percent = |(folder, limit): (PathBuf, u64)| {
+        let figures = fs::read_to_string(folder.join("memory.stat")).ok()?;
+        let held = figures.lines().filter_map(|line| line.split_once(' '));
+        let held = held.filter(|it| ["anon", "total_rss"].contains(&it.0));
+        (100 * held.filter_map(|it| it.1.parse::<u64>().ok()).sum::<u64>()).checked_div(limit)
+    };
+    group_limits(groups, root).into_iter().filter_map(percent).max()
+}
+
+fn group_bytes_max(groups: &str, root: &Path) -> Option<u64> {
+    group_limits(groups, root).into_iter().map(|(_, limit)| limit).min()
+}
+
+/// The folders and limits of the cgroups that `groups` names, in version 1 or 2, and of their ancestors.
 ///
 /// A container may have its own group mounted as the root, where the path that is named leads nowhere.
-fn group_bytes_max(groups: &str, root: &Path) -> Option<u64> {
+fn group_limits(groups: &str, root: &Path) -> Vec<(PathBuf, u64)> {
     let limits = groups.lines().filter_map(|line| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
         let (root, files) = match controllers {
@@ -100,11 +127,14 @@ fn group_bytes_max(groups: &str, root: &Path) -> Option<u64> {
             }
             _ => return None,
         };
-        let folders = Path::new(group).ancestors().map(|folder| root.join(folder));
-        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
-        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+        Some(Path::new(group).ancestors().filter_map(move |folder| {
+            let folder = root.join(folder);
+            let read = |file| fs::read_to_string(folder.join(file)).ok()?.trim().parse().ok();
+            let limit = files.iter().filter_map(read).min()?;
+            Some((folder, limit))
+        }))
     });
-    limits.min()
+    limits.flatten().collect()
 }
 
 #[cfg(test)]
@@ -145,6 +175,18 @@ mod tests {
             let room = least.part(2, usize::MAX);
             assert!(windows <= room, "{windows} bytes do not fit in {room}");
         });
+    }
+
+    #[test]
+    fn neighbours_in_a_slice_count_against_its_limit() {
+        let root = tempfile::tempdir().unwrap();
+        for (group, limit, anon) in [("a.slice", 1000, 900), ("a.slice/b.service", 500, 100)] {
+            let folder = root.path().join(group);
+            fs::create_dir(&folder).unwrap();
+            fs::write(folder.join("memory.max"), format!("{limit}\n")).unwrap();
+            fs::write(folder.join("memory.stat"), format!("anon {anon}\nfile 99\n")).unwrap();
+        }
+        assert_eq!(fullest_group("0::/a.slice/b.service\n", root.path()), Some(90));
     }
 
     #[test]

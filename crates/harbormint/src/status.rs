@@ -132,7 +132,7 @@ fn describe(overview: &Overview) -> Vec<String> {
             "notes",
             format!("{outstanding} outstanding, {} payouts under way for {unpaid}", status.unpaid),
         ),
-        ("reserve", reserve(overview.backing, money)),
+        ("reserve", reserve(overview, money)),
         ("requests", chart("a second", |sample| Some(sample.decided_per_s))),
         ("turned away", chart("a second", |sample| Some(sample.turned_away_per_s))),
         ("time to order", chart("ms", |sample| sample.order_mean_ms)),
@@ -235,9 +235,11 @@ fn worker(Worker { name, cores, busy_percent, late }: &Worker) -> String {
     format!("{name}: {busy_percent}% of {cores} cores{}", if *late { ", LATE" } else { "" })
 }
 
-fn reserve(backing: Option<Backing>, money: impl Fn(u128) -> String) -> String {
-    let Some(Backing { balance, verdict, age_ms }) = backing else {
-        return "does not answer".into();
+fn reserve(overview: &Overview, money: impl Fn(u128) -> String) -> String {
+    let Some(Backing { balance, verdict, age_ms }) = overview.backing else {
+        let trouble =
+            if overview.lacks_account { "has no account for this mint" } else { "does not answer" };
+        return trouble.into();
     };
     let verdict = match verdict {
         Verdict::Unknown => "cannot tell yet".into(),

@@ -171,7 +171,10 @@ mod tests {
     #[test]
     fn a_tight_disk_holds_nothing() {
         let (mut offers, checkpoints, _) = offers(1);
-        assert_eq!(offers.renew(&checkpoints, SHORT, true, NOW), Hold { height: 10, tails: Vec::new() });
+        assert_eq!(
+            offers.renew(&checkpoints, SHORT, true, NOW),
+            Hold { height: 10, tails: Vec::new() }
+        );
     }
 
     #[test]

@@ -93,6 +93,7 @@ pub struct Config {
 
     /// The reserve's API [default: as in the federation file].
     #[arg(long, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
+    #[arg(value_parser = harbormint_transport::address::server_url)]
     pub reserve_url: Option<String>,
 
     /// The public keys of gateways that get their full rate at once, also in a flood [default: none].
@@ -214,7 +215,12 @@ impl Config {
             None => Door::Local(port),
         };
         let run_folder = self.run.clone().unwrap_or_else(user_folder);
-        Ok(Settings { door, version: self.version, invite: self.invite.clone(), run_folder })
+        Ok(Settings {
+            door,
+            version: self.version,
+            invite: self.invite.clone().filter(|it| !it.trim().is_empty()),
+            run_folder,
+        })
     }
 }
 

@@ -27,6 +27,11 @@ pub(super) async fn serve(
     others: Router,
 ) -> Result<Infallible, Error> {
     let wall_clock = context.gauge("wall_clock_ms", "Unix time here, which only the log goes by");
+    let context = Arc::new(context);
+    let outages = {
+        let context = context.clone();
+        async move || outages(&context.encode())
+    };
     let metrics = move || {
         #[expect(clippy::disallowed_methods, reason = "it is only shown")]
         wall_clock.set(SystemTime::now().epoch_millis().cast_signed());
@@ -37,6 +42,7 @@ pub(super) async fn serve(
         .route("/ready", get(async |State(monitor)| ready(&monitor)))
         .route("/status", get(async |State::<Monitor>(monitor)| Json(monitor.status())))
         .route("/proofs", get(async |State(monitor)| proofs(&monitor)))
+        .route("/metrics/outages", get(outages))
         .route(VERSION_PATH, get(async move || version))
         .route("/federation", get(async move || ([("content-type", "application/json")], file)))
         .with_state(monitor)
@@ -67,6 +73,14 @@ fn ready(monitor: &Monitor) -> (StatusCode, String) {
         }
         phase => (StatusCode::SERVICE_UNAVAILABLE, format!("{phase}\n")),
     })
+}
+
+/// The few of `metrics` that are worth scraping each second. They tell no more than `/status`.
+fn outages(metrics: &str) -> String {
+    let is_wanted = |line: &&str| {
+        ["harbormint_outage{", "harbormint_obstacle{"].iter().any(|it| line.starts_with(it))
+    };
+    metrics.split_inclusive('\n').filter(is_wanted).collect()
 }
 
 /// Each `proof` is a proof file, in hex.

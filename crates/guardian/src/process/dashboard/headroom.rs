@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX, SAMPLE_INTERVAL},
-    memory::{allowed_bytes, field_bytes},
+    memory::{allowed_bytes, field_bytes, group_used_percent},
 };
 
 /// What the guardian's machine has left. A figure that the system does not give is `None`.
@@ -20,7 +20,7 @@ pub struct Headroom {
     pub disk_bytes: Option<u64>,
     /// What this process may have: the machine's, or its container's or unit's.
     pub memory_bytes: Option<u64>,
-    /// How much of the memory that this process may have it is using.
+    /// How much of the memory that this process may have is in use, also by others under the same limit.
     pub memory_used_percent: Option<u64>,
 }
 
@@ -48,7 +48,9 @@ impl Headroom {
             disk_free_bytes: disk.as_ref().map(|it| it.f_bavail.saturating_mul(it.f_frsize)),
             disk_bytes: disk.map(|it| it.f_blocks.saturating_mul(it.f_frsize)),
             memory_bytes: memory.map(|(_, all)| all),
-            memory_used_percent: memory.and_then(|(used, all)| (100 * used).checked_div(all)),
+            memory_used_percent: memory
+                .and_then(|(used, all)| (100 * used).checked_div(all))
+                .max(group_used_percent()),
         }
     }
 
@@ -57,7 +59,7 @@ impl Headroom {
         let disk = self.disk_free_bytes.filter(|free| *free < DISK_FREE_BYTES_MIN);
         let disk = disk.map(|free| format!("only {} MB of disk are left", free / 1_000_000));
         let memory = self.memory_used_percent.filter(|used| *used > MEMORY_USED_PERCENT_MAX);
-        let memory = memory.map(|used| format!("this guardian uses {used}% of its memory"));
+        let memory = memory.map(|used| format!("{used}% of this guardian's memory is in use"));
         disk.into_iter().chain(memory).collect()
     }
 }
@@ -97,7 +99,7 @@ mod tests {
                 .warnings()
         };
         assert!(warnings(13, 75).is_empty());
-        let expected = ["only 4000 MB of disk are left", "this guardian uses 90% of its memory"];
+        let expected = ["only 4000 MB of disk are left", "90% of this guardian's memory is in use"];
         assert_eq!(warnings(4, 90), expected);
     }
 }

@@ -4,6 +4,7 @@
 
 mod amendments;
 mod backing;
+mod client_ports;
 mod door;
 mod headroom;
 mod history;

@@ -9,9 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Backing, Headroom, Verdict, Worker};
 use crate::{
-    Census, Status,
+    Census, Phase, Status, Wait,
     limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX},
 };
+
+const NO_ACCOUNT: &str = "The reserve has not opened an account for this mint: its keeper must \
+    start it with the federation file as `--mint`.";
 
 /// The federation as one guardian sees it. Others chose the names: never take them for markup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +44,9 @@ pub struct Overview {
     pub client_links: Vec<(SocketAddr, LinkReport)>,
     /// What the reserve last said, unless it does not answer.
     pub backing: Option<Backing>,
+    /// Whether the reserve says that it has no account for this mint.
+    #[serde(default)]
+    pub lacks_account: bool,
     /// What its machine has left.
     pub headroom: Headroom,
     /// When the disk will be full, at the rate of the last day.
@@ -90,6 +96,8 @@ pub struct Peer {
     /// Where this guardian would dial it.
     #[serde(default)]
     pub address: String,
+    /// Its address for clients, if it is ready but cannot be called there from this machine.
+    pub closed_port: Option<String>,
     /// The program that it last said that it runs.
     pub version: Option<String>,
     /// The connection that carries its votes,
@@ -139,6 +147,11 @@ pub struct Sample {
 }
 
 impl PeerState {
+    /// Whether it says that it serves clients.
+    pub(super) fn is_ready(self) -> bool {
+        matches!(self, Self::Up | Self::Lagging)
+    }
+
     /// Whether it counts towards a quorum.
     pub fn votes(self) -> bool {
         matches!(self, Self::Up | Self::Lagging | Self::Unready)
@@ -166,6 +179,7 @@ impl Peer {
             silent_ms,
             muted: false,
             address: String::new(),
+            closed_port: None,
             version: None,
             votes_link: None,
             bulk_link: None,
@@ -192,15 +206,35 @@ pub fn in_unit(unit: Option<&Unit>, sum: u128) -> String {
     shown.unwrap_or_else(|_| format!("{sum} of the least amount"))
 }
 
+/// Those who are ready, and whom gateways and wallets may be unable to call.
+pub(super) fn port_warnings(guardians: &[Peer]) -> impl Iterator<Item = String> {
+    guardians.iter().enumerate().filter_map(|(number, peer)| {
+        let address = peer.closed_port.as_ref()?;
+        Some(format!("guardian {number} takes no call from here at its client port, {address}"))
+    })
+}
+
 /// The health and the headline.
 pub(super) fn judge(
     federation: &Federation,
     status: &Status,
     guardians: &[Peer],
     backing: Option<Backing>,
+    lacks_account: bool,
 ) -> (Health, String) {
+    if lacks_account && status.phase == Phase::Waiting(Wait::Reserve) {
+        return (Health::Failing, format!("This guardian is waiting. {NO_ACCOUNT}"));
+    }
     let unit = federation.charter().unit.as_ref();
-    let (health, mut headline) = gravest(unit, status, guardians, backing);
+    let (mut health, mut headline) = gravest(unit, status, guardians, backing);
+    if lacks_account || backing.is_none() && health != Health::Failing {
+        let silent = "The reserve does not answer: deposits and payouts wait.";
+        let trouble = if lacks_account { NO_ACCOUNT } else { silent };
+        (health, headline) = match health {
+            Health::Well => (Health::Degraded, trouble.into()),
+            _ => (health, format!("{headline} {trouble}")),
+        };
+    }
     if let Some(wind_down) = federation.amendments().wind_down() {
         headline += " The mint is winding down, and takes no deposits: ";
         headline += &wind_down.notice;
@@ -219,6 +253,12 @@ fn gravest(
     let paused = "The reserve has gone back, so deposits and redemptions wait: see \"A reserve that \
                   went back\" in the guide for operators.";
     let unready = unready.or(status.pause.map(|_| paused.into()));
+    let closed = guardians.iter().filter(|peer| peer.closed_port.is_some()).count();
+    let reachable = ready.saturating_sub(closed);
+    let ports = format!("only {reachable} of {n} guardians take calls at their client ports");
+    let hanging =
+        format!("Deposits and payments hang: seen from here, {ports}. It takes {quorum}.");
+    let unready = unready.or((closed > 0 && reachable < quorum).then_some(hanging));
     let verdict = backing.map(|backing| backing.verdict);
     if let Some(Verdict::Short(shortfall)) = verdict {
         let shortfall = in_unit(unit, shortfall);
@@ -233,13 +273,13 @@ fn gravest(
         (Health::Degraded, "The mint is open, but there is proof of cheating.".into())
     } else if guardians.iter().any(|peer| peer.muted) {
         (Health::Degraded, "The mint is open, but a guardian is muted for invalid messages.".into())
+    } else if closed > 0 {
+        (Health::Degraded, format!("The mint is open, but {ports}. It takes {quorum}."))
     } else if ready < n {
         let count = format!("{ready} of {n} guardians. It takes {quorum}");
         (Health::Degraded, format!("The mint is open with {count}."))
     } else if guardians.iter().any(|peer| peer.state == PeerState::Lagging) {
         (Health::Degraded, "The mint is open, but not every guardian keeps up.".into())
-    } else if backing.is_none() {
-        (Health::Degraded, "The reserve does not answer: deposits and payouts wait.".into())
     } else {
         (Health::Well, format!("The mint is open, and all {n} guardians are up."))
     }

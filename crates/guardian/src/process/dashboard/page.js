@@ -107,12 +107,12 @@ function showVerdict(backed, verdict, basis = "") {
   write("basis", basis);
 }
 
-function showBacking({ backing, status, unit }) {
+function showBacking({ backing, lacks_account, status, unit }) {
   const money = (amount) => inUnit(unit, amount);
   // The books below are newer than the reading, so the verdict comes with its own figures.
   const { verdict, balance, age_ms } = backing ?? {};
   const held = `${Math.round(age_ms / 1000)} s ago the reserve held ${money(balance)}`;
-  if (!backing) showVerdict("unknown", "The reserve does not answer");
+  if (!backing) showVerdict("unknown", lacks_account ? "The reserve has no account for this mint" : "The reserve does not answer");
   else if (verdict === "unknown") showVerdict("unknown", "Cannot tell yet", `${held}.`);
   else if (verdict === "doubtful") showVerdict("unknown", "In doubt", `${held}, too little for the payouts that wait.`);
   else if ("short" in verdict) showVerdict("no", `Short by ${money(verdict.short)}`, `${held}.`);

@@ -8,19 +8,21 @@ use commonware_runtime::{
     telemetry::metrics::{Gauge, MetricsExt},
 };
 use commonware_utils::{SystemTimeExt, sync::Mutex};
+use futures::future::{join, join_all};
 use harbormint_ledger::Credit;
 use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, Federation, GuardianId, Nonce};
-use harbormint_reserve::HttpReserve;
+use harbormint_reserve::{Error, HttpReserve, Rejection};
 use harbormint_runtime::Context;
 use rand_core::Rng;
 
 use super::{
     Backing, Headroom, Settings, Verdict,
     backing::Earlier,
+    client_ports::ClientPorts,
     history::{History, Minute},
     local_password::claim,
-    overview::{Charge, Overview, Peer, PeerState, Sample, judge, version_warning},
+    overview::{Charge, Overview, Peer, PeerState, Sample, judge, port_warnings, version_warning},
     reconciliation::{Account, Reconciliation},
     versions::Versions,
     workers::{self, Looks},
@@ -43,6 +45,9 @@ pub(super) struct Recorder {
     history: Mutex<History>,
     version: &'static str,
     versions: Versions,
+    client_ports: ClientPorts,
+    /// Why the last question to the reserve has failed, if it has.
+    reserve_error: Mutex<Option<Error>>,
     reading: Mutex<Option<Reading>>,
     headroom: Arc<Mutex<Headroom>>,
     workers: Mutex<Looks>,
@@ -113,6 +118,8 @@ impl Recorder {
             )),
             version: settings.version,
             versions: Versions::new(federation.clone()),
+            client_ports: ClientPorts::default(),
+            reserve_error: Mutex::default(),
             reading: Mutex::default(),
             headroom: Headroom::follow(move || Headroom::measure(folder.path())),
             workers: Mutex::default(),
@@ -126,7 +133,7 @@ impl Recorder {
     }
 
     pub async fn overview(&self) -> Overview {
-        let mut versions = self.versions.get().await;
+        let (mut versions, closed_ports) = join(self.versions.get(), self.closed_ports()).await;
         versions[self.me.index()] = Some(self.version.into());
         let (status, backing) = (self.monitor.status(), self.backing());
         let (mut guardians, quorum) = (self.guardians(&status), self.federation.t());
@@ -137,13 +144,22 @@ impl Recorder {
                 .map(|class| self.monitor.links.peer(identity, class as u8));
         }
         guardians.iter_mut().zip(versions).for_each(|(peer, version)| peer.version = version);
+        for (peer, port) in guardians.iter_mut().zip(closed_ports) {
+            peer.closed_port = port.filter(|_| peer.state.is_ready());
+        }
+        let reserve_error = self.reserve_error.lock().clone();
+        let lacks_account = reserve_error == Some(Error::Rejected(Rejection::UnknownMint));
         let (headroom, disk_days_left) =
             (*self.headroom.lock(), self.history.lock().disk_days_left());
         let filling = disk_days_left.filter(|days| *days < DISK_DAYS_MIN);
         let filling =
             filling.map(|days| format!("at this rate the disk is full within {} days", days + 1));
         let refused = version_warning(&guardians, self.version);
-        let (health, headline) = judge(&self.federation, &status, &guardians, backing);
+        let mut warnings = headroom.warnings();
+        warnings.extend(filling.into_iter().chain(refused).chain(port_warnings(&guardians)));
+        warnings.extend(reserve_error.filter(|_| !lacks_account).map(|it| it.to_string()));
+        let (health, headline) =
+            judge(&self.federation, &status, &guardians, backing, lacks_account);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
             offence: misconduct.offence().into(),
@@ -163,9 +179,10 @@ impl Recorder {
             guardians,
             client_links: self.monitor.links.clients(),
             backing,
+            lacks_account,
             headroom,
             disk_days_left,
-            warnings: headroom.warnings().into_iter().chain(filling).chain(refused).collect(),
+            warnings,
             amendments: super::amendments::pending(
                 &self.federation,
                 &self.monitor.ballots.ledger.get(),
@@ -175,6 +192,20 @@ impl Recorder {
             charges: self.monitor.convictions().into_iter().map(charge).collect(),
             history: self.history.lock().seconds.clone().into(),
         }
+    }
+
+    /// For each guardian that is ready, its address for clients if that takes no call.
+    async fn closed_ports(&self) -> Vec<Option<String>> {
+        let peers = self.guardians(&self.monitor.status());
+        // Many routers do not let a machine call its own public address.
+        let has_clients = !self.monitor.links.clients().is_empty();
+        let roster = self.federation.roster().into_iter().zip(peers).enumerate();
+        let tries = roster.map(async |(number, (guardian, peer))| {
+            let is_in_doubt = peer.state.is_ready() && !(number == self.me.index() && has_clients);
+            let address = guardian.client_address;
+            (is_in_doubt && !self.client_ports.is_open(&address).await).then_some(address)
+        });
+        join_all(Vec::from_iter(tries)).await
     }
 
     pub async fn follow_traffic(&self) {
@@ -245,6 +276,8 @@ impl Recorder {
             let (asked_at, earlier) =
                 (self.context.current(), Earlier::from(&self.monitor.status()));
             let account = inquire(&reserve, &mut credits).await;
+            *self.reserve_error.lock() = account.as_ref().err().cloned();
+            let account = account.ok();
             show(&self.gauges.reserve_up, u8::from(account.is_some()));
             let verdict = Verdict::Unknown;
             let unjudged = account.map(|account| Reading { asked_at, earlier, account, verdict });
@@ -304,7 +337,7 @@ impl Recorder {
                 && let Some(page) = self.read_credits(wanted).await
                 && credits.take(page)
             {
-                inquire(reserve, credits).await;
+                _ = inquire(reserve, credits).await;
             }
         }
     }
@@ -354,6 +387,6 @@ impl Recorder {
     }
 }
 
-async fn inquire(reserve: &HttpReserve, credits: &mut Reconciliation) -> Option<Account> {
-    Some(credits.settle(reserve.holdings(credits.inquiry()).await.ok()?))
+async fn inquire(reserve: &HttpReserve, credits: &mut Reconciliation) -> Result<Account, Error> {
+    Ok(credits.settle(reserve.holdings(credits.inquiry()).await?))
 }

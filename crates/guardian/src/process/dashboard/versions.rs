@@ -16,8 +16,8 @@ use crate::limits::{VERSION_BYTES_MAX, VERSIONS_AGE_MAX, VERSIONS_WAIT_MAX};
 /// Where a guardian says its version.
 pub(crate) const VERSION_PATH: &str = "/version";
 
-/// The one release that lacks that page.
-const FIRST_RELEASE: &str = "977a911";
+/// What is known of a program that lacks that page.
+const EARLIER_RELEASE: &str = "1de76c81 or earlier";
 
 pub(super) struct Versions {
     federation: Arc<Federation>,
@@ -68,7 +68,7 @@ async fn ask(url: String) -> Option<String> {
             let text = read_body(&mut response, VERSION_BYTES_MAX).await.ok()??;
             Some(text.trim_ascii().escape_ascii().to_string())
         }
-        404 => Some(FIRST_RELEASE.into()),
+        404 => Some(EARLIER_RELEASE.into()),
         _ => None,
     }
 }
