@@ -12,13 +12,13 @@ use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_devnet::{Layout, Local, Node, Ports};
 use harbormint_guardian::{Phase, confirm_copy};
 use harbormint_protocol::{
-    Amount, Invite, NoteFee,
-    limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX},
+    Amount, Charter, Invite, NoteFee, Unit,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
 };
 use harbormint_transport::http;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::web_wallet;
+use crate::{audit::in_unit, unit::parse_fee, web_wallet};
 
 /// Run a whole federation on this machine, until Ctrl-C.
 #[derive(Args)]
@@ -35,11 +35,11 @@ pub struct Command {
     #[arg(long, value_name = "PORT")]
     first_port: Option<u16>,
 
-    /// What each new note costs in a new federation [default: 0]
+    /// What each new note costs in a new federation, such as 0.01. Digits alone count the smallest amounts [default: 0]
     // A fee keeps strangers from filling the disks, and a federation on loopback has none. Turn it
     // on to try a wallet under a fee. See journal/fees-and-audit.md.
-    #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u64).range(..=NOTE_FEE_MAX))]
-    note_fee: Option<u64>,
+    #[arg(long, value_name = "AMOUNT")]
+    note_fee: Option<String>,
 
     #[command(flatten)]
     unit: crate::unit::UnitOptions,
@@ -58,6 +58,10 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(watch(local))
     }
 
+    fn fee(&self, unit: Option<&Unit>) -> Result<Option<NoteFee>> {
+        self.note_fee.as_deref().map(|text| parse_fee(text, unit)).transpose()
+    }
+
     fn open_or_found(&self) -> Result<Local> {
         let (program, layout) = (env::current_exe()?, Layout::new(&self.folder));
         let folder = self.folder.display();
@@ -68,13 +72,14 @@ impl Command {
                 self.guardians.is_none_or(|wanted| wanted == n),
                 "the federation in {folder} has {n} guardians: choose another --folder"
             );
-            let NoteFee(fee) = local.federation().charter().note_fee;
+            let Charter { note_fee, unit, .. } = local.federation().charter();
             ensure!(
-                self.note_fee.is_none_or(|wanted| wanted == fee.0),
-                "the federation in {folder} has a fee of {fee}: choose another --folder"
+                self.fee(unit.as_ref())?.is_none_or(|wanted| wanted == *note_fee),
+                "the federation in {folder} was founded with a fee of {}: choose another --folder",
+                in_unit(local.federation(), note_fee.0.0.into())
             );
             ensure!(
-                self.unit.unit().is_none() || self.unit.unit() == local.federation().charter().unit,
+                self.unit.unit().is_none() || self.unit.unit() == *unit,
                 "the federation in {folder} has another unit: choose another --folder"
             );
             println!("Carrying on with the {n} guardians in {folder}.");
@@ -82,9 +87,9 @@ impl Command {
             return Ok(local);
         }
         let n = self.guardians.unwrap_or(GUARDIANS_DEFAULT);
+        let note_fee = self.fee(self.unit.unit().as_ref())?.unwrap_or(NoteFee(Amount::ZERO));
         println!("Holding the ceremony for {n} guardians in {folder}.");
         let ports = self.first_port.map_or_else(Ports::any, Ports::at)?;
-        let note_fee = NoteFee(Amount(self.note_fee.unwrap_or_default()));
         Local::found(&program, layout, ports, n, |charter| {
             (charter.note_fee, charter.unit) = (note_fee, self.unit.unit());
         })

@@ -17,6 +17,7 @@ mod shop;
 mod show_receipt;
 mod status;
 mod unit;
+mod variables;
 mod wallet;
 mod web_wallet;
 mod worker;
@@ -79,7 +80,7 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<ExitCode> {
-    let program = config_file::apply(Options::command())?;
+    let program = config_file::apply(variables::ignore_blank(Options::command()))?;
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
     process::prepare(tethered);
     if let Command::Guardian(_)

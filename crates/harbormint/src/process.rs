@@ -1,7 +1,7 @@
 //! What every subcommand needs from its process.
 
 use std::{
-    fs,
+    env, fs,
     io::{self, IsTerminal, Write},
     panic, process, thread,
     time::Duration,
@@ -9,7 +9,9 @@ use std::{
 
 use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
+use tracing_subscriber::{
+    EnvFilter, filter::LevelFilter, layer::SubscriberExt, util::SubscriberInitExt,
+};
 
 use crate::{log::Log, repeats::Repeats};
 
@@ -28,7 +30,7 @@ const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Sets up logging, and the ways in which a process ends.
 pub fn prepare(tethered: bool) {
-    let filter = EnvFilter::try_from_env("HARBORMINT_LOG").unwrap_or_else(|_| LOG_DEFAULT.into());
+    let filter = log_filter(&env::var("HARBORMINT_LOG").unwrap_or_default());
     // A write beyond `ulimit -f` then fails.
     survive(Signal::XFSZ);
     forbid_core_dumps();
@@ -60,6 +62,16 @@ pub fn prepare(tethered: bool) {
             process::exit(1);
         });
     }
+}
+
+/// A `setting` with no level for all else only adds to the default. Otherwise one that is empty or
+/// misspelt would silence the log, since any word passes for the name of a module.
+fn log_filter(setting: &str) -> EnvFilter {
+    let mut parts = Vec::from_iter(setting.split(',').map(str::trim).filter(|it| !it.is_empty()));
+    if !parts.iter().any(|it| it.parse::<LevelFilter>().is_ok()) {
+        parts.insert(0, LOG_DEFAULT);
+    }
+    EnvFilter::new(parts.join(","))
 }
 
 /// Says why the process is about to end.
@@ -104,5 +116,26 @@ pub fn survive(kind: Signal) {
     if let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_io().build() {
         let _entered = runtime.enter();
         _ = signal(SignalKind::from_raw(kind.as_raw()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::{Level, enabled, subscriber::with_default};
+
+    use super::*;
+
+    #[test]
+    fn only_a_level_can_silence_the_log() {
+        let logs = |setting| {
+            with_default(tracing_subscriber::registry().with(log_filter(setting)), || {
+                [enabled!(Level::INFO), enabled!(Level::DEBUG)]
+            })
+        };
+        for setting in ["", " ", ",", "warning", "h2=debug", "h2=loud"] {
+            assert_eq!(logs(setting), [true, false], "{setting:?}");
+        }
+        assert_eq!([logs("DEBUG "), logs("harbormint=debug")], [[true; 2]; 2]);
+        assert_eq!([logs("off"), logs("warn, h2=debug")], [[false; 2]; 2]);
     }
 }

@@ -77,6 +77,7 @@ struct Entry {
 
     /// Where the reserve serves HTTP.
     #[arg(long, default_value = "http://127.0.0.1:7410")]
+    #[arg(value_parser = harbormint_transport::address::server_url)]
     url: String,
 
     /// Your name for this entry, such as a receipt's number. It makes the command safe to repeat.

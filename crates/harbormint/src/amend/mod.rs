@@ -6,7 +6,7 @@ mod wording;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amendment, Chain, Digest, Federation, Unit};
+use harbormint_protocol::{Amendment, Chain, Digest, Federation};
 use harbormint_reserve::{Board, HttpReserve};
 
 use crate::operator::{Files, Operator, say};
@@ -47,7 +47,6 @@ impl Command {
             let operator = Operator::new(&self.files, None).await?;
             let (federation, guardians) = (&operator.federation, Guardians::of(&operator)?);
             let Seen { ledger: seen, carried } = guardians.read().await?;
-            Unit::show_on_this_thread(federation.charter().unit.clone());
             let choice = match self.step.unwrap_or(Step::List) {
                 Step::List => {
                     return wording::list(federation, &seen, carried)

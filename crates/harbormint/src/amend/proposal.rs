@@ -4,12 +4,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_protocol::{
     Address, Amount, Change, Federation, Invite, Line, NoteFee, Payout, RotationTerms, WindDown,
-    limits::{NOTE_FEE_MAX, NOTICE_S_MIN},
-    parse_amount,
+    limits::NOTICE_S_MIN, parse_amount,
 };
 
 use crate::{
     setup::roster::{Site, parse_url},
+    unit::parse_fee,
     wallet::gateway_url,
 };
 
@@ -20,9 +20,9 @@ pub struct Proposal {
     #[arg(long, group = "keys_change")]
     rotate_keys: bool,
 
-    /// What each new note is to cost, in the smallest units. A fee belongs to its keys, so this rotates them.
-    #[arg(long, value_name = "N", group = "keys_change", value_parser = clap::value_parser!(u64).range(..=NOTE_FEE_MAX))]
-    note_fee: Option<u64>,
+    /// What each new note is to cost, such as 0.01. Digits alone count the smallest amounts. A fee belongs to its keys, so this rotates them.
+    #[arg(long, value_name = "AMOUNT", group = "keys_change")]
+    note_fee: Option<String>,
 
     /// How long the new keys are announced before they are used, so that payees who are seldom online learn them.
     #[arg(long, value_name = "TIME", requires = "keys_change", default_value = "14days", value_parser = seconds)]
@@ -94,9 +94,10 @@ impl Proposal {
             }
         }
         if self.rotate_keys || self.note_fee.is_some() {
-            let note_fee = self
-                .note_fee
-                .map_or(federation.active_keyset().note_fee(), |it| NoteFee(Amount(it)));
+            let note_fee = match &self.note_fee {
+                Some(text) => parse_fee(text, federation.charter().unit.as_ref())?,
+                None => last_approved_fee(federation),
+            };
             let (notice_s, overlap_s) = (self.notice.max(NOTICE_S_MIN), self.overlap);
             changes.push(Change::RotateKeys(RotationTerms { note_fee, notice_s, overlap_s }));
         }
@@ -120,6 +121,12 @@ impl Proposal {
         );
         Ok(changes)
     }
+}
+
+/// A new rotation replaces one that is under way, whose fee the active keyset does not have yet.
+fn last_approved_fee(federation: &Federation) -> NoteFee {
+    let terms = federation.amendments().0.iter().rev().find_map(|link| link.amendment.rotation());
+    terms.map_or(federation.active_keyset().note_fee(), |it| it.note_fee)
 }
 
 fn seconds(text: &str) -> Result<u32> {

@@ -1,13 +1,16 @@
 //! Amendments in plain words.
 
 use harbormint_ledger::Amendments;
-use harbormint_protocol::{Amendment, Digest, Federation, GuardianId};
+use harbormint_protocol::{Amendment, Change, Digest, Federation, GuardianId, Link, Unit};
 
 pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>) -> Vec<String> {
     let mut lines = Vec::new();
     for (number, link) in (1..).zip(&seen.chain.0) {
         lines.push(format!("Amendment {number} is in force:"));
         lines.extend(changes(federation, &link.amendment));
+        if link.amendment.rotation().is_some() && is_replaced(&seen.chain.0[number..]) {
+            lines.push("  A later rotation replaced this one before its keys were used.".into());
+        }
     }
     let pending = seen.pending(federation);
     if let Some(id) = carried {
@@ -25,6 +28,16 @@ pub fn list(federation: &Federation, seen: &Amendments, carried: Option<Digest>)
     }
     lines.extend(pending.is_empty().then(|| "No amendment waits for approval.".into()));
     lines
+}
+
+/// Whether the links that follow a rotation begin another before they activate a keyset.
+fn is_replaced(later: &[Link]) -> bool {
+    let end = |change: &Change| match change {
+        Change::RotateKeys(_) => Some(true),
+        Change::ActivateKeyset(_) => Some(false),
+        _ => None,
+    };
+    later.iter().flat_map(|link| &link.amendment.changes).find_map(end) == Some(true)
 }
 
 /// What has come of an operator's ballot for `choice`, which replaced one for `earlier`.
@@ -67,6 +80,7 @@ fn waiting(
 }
 
 fn changes(federation: &Federation, amendment: &Amendment) -> impl Iterator<Item = String> {
+    Unit::show_on_this_thread(federation.charter().unit.clone());
     amendment.changes.iter().map(|change| format!("  - {}", change.in_words(federation)))
 }
 

@@ -26,6 +26,7 @@ pub struct Command {
 
     /// The reserve's API [default: as in the federation file, or as amended].
     #[arg(long, global = true, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
+    #[arg(value_parser = harbormint_transport::address::server_url)]
     reserve_url: Option<String>,
 }
 

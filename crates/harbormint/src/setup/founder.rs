@@ -10,14 +10,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{
-    Amount, Charter, Digest, EpochRules, Federation, GuardianCode, GuardianKeys, NoteFee,
-    ReserveInfo,
+    Charter, Digest, EpochRules, Federation, GuardianCode, GuardianKeys, ReserveInfo,
 };
 use harbormint_runtime as runtime;
 use harbormint_transport::address::{check_gateway, every_interface};
 
 use super::{FederationFile, Identity, checks, protect, roster};
-use crate::{files, unit::UnitOptions};
+use crate::{
+    files,
+    unit::{UnitOptions, parse_fee},
+};
 
 /// No fee suits every mint. `journal/fees-and-audit.md` and `journal/bug-30-linking.md` have the figures.
 const CHOOSE_A_FEE: &str = "agree on a fee with the other operators, and give it as --note-fee. \
@@ -38,9 +40,9 @@ pub struct Founder {
     #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve, requires = "codes")]
     reserve: Option<ReserveInfo>,
 
-    /// What a member pays for each new note, in the smallest amounts, or 0. All must give the same, and it can never change.
+    /// What a member pays for each new note, such as 0.01, or 0. Digits alone count the smallest amounts. All must give the same, and `harbormint amend` can change it.
     #[arg(long, value_name = "AMOUNT", requires = "codes")]
-    note_fee: Option<u64>,
+    note_fee: Option<String>,
 
     #[command(flatten)]
     unit: UnitOptions,
@@ -164,9 +166,9 @@ impl Founder {
             return files::read_json(&self.charter).context("give the guardians' codes");
         };
         let (guardians, epochs) = (roster::from_codes(&self.codes)?, EpochRules::default());
-        let note_fee = NoteFee(Amount(self.note_fee.context(CHOOSE_A_FEE)?));
-        let charter =
-            Charter { name, guardians, reserve, epochs, note_fee, unit: self.unit.unit() };
+        let unit = self.unit.unit();
+        let note_fee = parse_fee(self.note_fee.as_deref().context(CHOOSE_A_FEE)?, unit.as_ref())?;
+        let charter = Charter { name, guardians, reserve, epochs, note_fee, unit };
         charter.check()?;
         checks::before_founding(&charter.reserve)?;
         files::write_json(&self.charter, &charter)?;

@@ -89,6 +89,7 @@ pub struct FederationFile {
 
     /// Where to ask the reserve for amendments, if it has moved and no guardian answers.
     #[arg(long, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
+    #[arg(value_parser = harbormint_transport::address::server_url)]
     reserve_url: Option<String>,
 }
 

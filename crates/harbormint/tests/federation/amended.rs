@@ -19,14 +19,16 @@ use axum::{
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Board, HttpReserve, Refusal, Transfer};
-use harbormint_testkit::local::{Local, Node};
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
     audit::SHORT_EPOCHS,
     backups::{empty, log, lose_gateway},
     gate::{load, reboot, save, start, stop},
-    harness::{Member, PATIENCE, PROGRAM, guardian, random_key, with_federation, with_rules},
+    harness::{
+        Folder, Member, PATIENCE, PROGRAM, guardian, random_key, with_federation, with_rules,
+    },
     pin::funded,
     shell::{Shell, wait_until},
 };
@@ -41,6 +43,23 @@ fn carry(local: &Local, options: &str) -> String {
     let approve = format!("approve {}", said.split_whitespace().last().unwrap());
     amend(1, &approve);
     amend(2, &approve)
+}
+
+#[test]
+fn a_rotation_during_a_new_fees_notice_keeps_that_fee() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let euro =
+        |charter: &mut Charter| charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
+    let mut local = Local::found(PROGRAM.as_ref(), layout, ports, 4, euro).unwrap();
+    local.start_all().unwrap();
+    let keys = local.layout().keys(guardian(0));
+    let list = || Shell::new().succeed(&format!("amend --keys {}", keys.display()));
+
+    assert!(carry(&local, "--note-fee 0.02").contains("a fee of 0.02 EUR"));
+    wait_until(|| list().contains("have made keyset"));
+    assert!(carry(&local, "--rotate-keys").contains("a fee of 0.02 EUR"));
+    assert_eq!(list().matches("A later rotation replaced this one").count(), 1);
 }
 
 /// Restarts a guardian on the ports of the guardian with number `site`.
@@ -66,7 +85,7 @@ pub fn cut_off_from_the_reserve(local: &mut Local, numbers: Range<u8>) {
     }
 }
 
-fn set(local: &mut Local, node: Node, option: &str, value: &str) {
+pub fn set(local: &mut Local, node: Node, option: &str, value: &str) {
     let line = local.command_line(node);
     match line.iter().position(|it| it == option) {
         Some(at) => line[at + 1] = value.into(),

@@ -9,10 +9,11 @@ use std::{
 };
 
 use harbormint_guardian::dashboard::{OVERVIEW_PATH, Overview};
-use harbormint_protocol::{Position, Unit};
+use harbormint_protocol::{GuardianId, Position, Unit};
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
 use crate::{
+    amended::set,
     audit::{bury_thefts, rob},
     harness::{Folder, PATIENCE, PROGRAM, guardian, payout, with_federation, with_new_member},
     shell::Shell,
@@ -38,7 +39,7 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
 
         // The reserve comes back with its key and none of its money.
         local.kill(Node::Reserve).unwrap();
-        until_shown(local, &[], "does not answer");
+        until_shown(local, &[], "It takes 3. The reserve does not answer: deposits and payouts");
         let folder = local.layout().data(Node::Reserve);
         let identity = harbormint_reserve_server::identity(&folder).unwrap();
         fs::remove_dir_all(&folder).unwrap();
@@ -241,6 +242,40 @@ fn status_shows_amounts_in_the_mints_unit_and_a_wind_down() {
         }
         until_shown(local, &[], "winding down, and takes no deposits: Goodbye");
     });
+}
+
+#[test]
+fn status_names_a_closed_client_port_and_fails_once_too_few_can_be_called() {
+    with_federation(4, async |local, _| {
+        let elsewhere = local.ports().guardian(GuardianId(9))[1].to_string();
+        local.kill(guardian(3)).unwrap();
+        set(local, guardian(3), "--listen-clients", &elsewhere);
+        local.start_all().unwrap();
+        let shown = until_shown(local, &[], "open, but only 3 of 4 guardians take calls");
+        assert!(shown.contains("guardian 3 takes no call from here"), "{shown}");
+
+        local.kill(guardian(2)).unwrap();
+        until_shown(local, &[], "payments hang: seen from here, only 2 of 4");
+        assert!(!status(local, &[]).0);
+    });
+}
+
+#[test]
+fn status_says_that_the_reserve_has_yet_to_open_the_mints_account() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    let line = local.command_line(Node::Reserve);
+    let at = line.iter().position(|it| it == "--mint").unwrap();
+    let mint = Vec::from_iter(line.drain(at..at + 2));
+    local.nodes().for_each(|node| local.start(node).unwrap());
+    let shown = until_shown(&local, &[], "is waiting. The reserve has not opened an account");
+    assert!(!shown.contains("does not answer") && !shown.contains("harbormint recover"), "{shown}");
+
+    local.command_line(Node::Reserve).extend(mint);
+    local.kill(Node::Reserve).unwrap();
+    local.start_all().unwrap();
+    until_shown(&local, &[], "all 4 guardians are up");
 }
 
 /// Whether `harbormint status` succeeds for guardian 0, and all that it prints.

@@ -14,6 +14,7 @@ mod copies;
 mod crashes;
 mod crowds;
 mod dashboard;
+mod deployment;
 mod false_era;
 mod forgers;
 mod gate;

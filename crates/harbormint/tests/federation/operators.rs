@@ -145,3 +145,14 @@ fn the_guide_says_what_to_do_about_each_alert() {
         assert!(guide.lines().any(explains), "{alert}");
     }
 }
+
+#[test]
+fn dev_takes_its_fee_as_a_wallet_would_and_digits_alone_as_the_smallest_amounts() {
+    let shell = Shell::new();
+    drop(shell.dev("dev --guardians 4 --unit EUR --decimals 2 --note-fee 0.01"));
+    let file = std::fs::read(shell.path("harbormint-dev/federation.json")).unwrap();
+    let federation: harbormint_protocol::Federation = serde_json::from_slice(&file).unwrap();
+    assert_eq!(federation.charter().note_fee.0.0, 1);
+    wait_until(|| shell.fail("dev --note-fee 2").contains("founded with a fee of 0.01 EUR"));
+    assert!(shell.fail("dev --note-fee 2").contains("The fee is 0.02 EUR for each note"));
+}
