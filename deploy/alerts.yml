@@ -1,18 +1,18 @@
-# Prometheus rules, for the jobs of prometheus.yml. docs/monitoring.md says what to do about each.
+# Prometheus rules, for the jobs of prometheus.yml. docs/operating.md says what to do about each.
 
 groups:
-  # A guardian has waited 3 s before it shows an outage, so these wait no longer. Scrape each second.
+  # A guardian has waited 3 s before it shows an outage, so these wait no longer. Two jobs may scrape their metrics.
   - name: harbormint-outages
     interval: 1s
     rules:
       - alert: MintStalled
-        expr: harbormint_outage{reason!="unknown"} == 1
+        expr: max without (job) (harbormint_outage{reason!="unknown"}) == 1
         keep_firing_for: 30s
         labels: { severity: page }
         annotations: { summary: "The mint does not serve, as {{ $labels.instance }} sees it: {{ $labels.reason }}." }
 
       - alert: GuardianStalled
-        expr: harbormint_obstacle{reason!="not_live"} == 1 unless on (instance) harbormint_outage{reason!="unknown"} == 1
+        expr: max without (job) (harbormint_obstacle{reason!="not_live"}) == 1 unless on (instance) harbormint_outage{reason!="unknown"} == 1
         keep_firing_for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is live and does not serve: {{ $labels.reason }}." }
@@ -23,7 +23,7 @@ groups:
         expr: harbormint_health_shortfall > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "The reserve holds {{ $value }} less than the mint owes." }
+        annotations: { summary: "The reserve holds less than the mint owes, by {{ $value }} of the smallest amounts." }
 
       - alert: PayoutsUncovered
         expr: harbormint_health_doubtful == 1
@@ -157,7 +157,7 @@ groups:
         expr: harbormint_health_memory_used_percent > 85
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "The guardian uses over 85% of its machine's or container's memory." }
+        annotations: { summary: "Over 85% of the memory that the guardian may have is in use." }
 
       - alert: CertificateExpiring
         expr: harbormint_tls_expiry_timestamp_seconds - time() < 10 * 86400
@@ -174,3 +174,23 @@ groups:
         for: 1h
         labels: { severity: ticket }
         annotations: { summary: "At this rate the disk is full in a week, and so are the other guardians'." }
+
+  - name: harbormint-shop
+    rules:
+      - alert: ShopCutOff
+        expr: harbormint_shop_mint_up == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The shop at {{ $labels.instance }} cannot reach the mint." }
+
+      - alert: ShopTransfersStuck
+        expr: harbormint_shop_pending_transfers > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} refunds or payouts of {{ $labels.instance }} are not finished." }
+
+      - alert: ShopWebhooksFailing
+        expr: rate(harbormint_shop_webhook_failures_total[1h]) > 0 and harbormint_shop_pending_webhooks > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Events of {{ $labels.instance }} wait for the merchant's program to take them." }

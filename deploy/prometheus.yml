@@ -7,10 +7,19 @@ global:
 
 rule_files: [alerts.yml]
 
+# Alertmanager tells you of an alert. Without it, one only shows on Prometheus's own page.
+alerting:
+  alertmanagers:
+    - static_configs: [{ targets: ["localhost:9093"] }]
+
 scrape_configs:
   - job_name: guardian
-    # The alerts about outages count on this.
+    static_configs: [{ targets: ["localhost:7402"] }]
+  # A page of under 1 kB, so that an outage pages at once. A scrape may take only as long as its
+  # interval, so no alert depends on this one's success.
+  - job_name: guardian-outages
     scrape_interval: 1s
+    metrics_path: /metrics/outages
     static_configs: [{ targets: ["localhost:7402"] }]
   - job_name: gateway
     scrape_interval: 5s

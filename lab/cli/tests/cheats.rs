@@ -156,13 +156,14 @@ async fn a_lying_gateway_only_delays_a_wallet() {
 /// A rule with a mistyped name never fires. Some metrics appear only with traffic and a conviction.
 fn assert_alerts_name_real_metrics(metrics: &str) {
     let rules = include_str!("../../../deploy/alerts.yml");
+    // A shop's are checked with the federation's tests.
+    let (rules, _) = rules.split_once("- name: harbormint-shop").unwrap();
     let expressions = rules.lines().filter_map(|line| line.trim().strip_prefix("expr:"));
     let words = expressions.flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && c != '_'));
     let others = [
         "histogram_quantile",
         "max_over_time",
         "predict_linear",
-        "node_filesystem_avail_bytes",
         // Only a server with a certificate has it.
         "harbormint_tls_expiry_timestamp_seconds",
         "turned_away",
