@@ -1,6 +1,6 @@
 # Attacking the prices
 
-Once [every message had a price](fair-shares.md), we attacked real processes with the [table of costs](../docs/message-costs.md)
+Once [every message had a price](fair-shares.md), we attacked real processes with the [table of costs](../docs/security.md)
 in hand. Thirteen faults were mended, and [two of them](#the-two-that-stopped-a-gateway) changed the design.
 
 ## How

@@ -1,4 +1,4 @@
-// docs/operating.md from its second step on, with the package's configuration files. Four guardians
+// docs/installing.md and the founding in docs/operating.md, with the package's configuration files. Four guardians
 // share one machine, so paths and ports are moved, and the test stands in for systemd and certbot.
 
 import assert from "node:assert/strict";
