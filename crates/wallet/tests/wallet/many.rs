@@ -103,7 +103,9 @@ async fn a_key_pays_once_and_serves_no_other_payment() {
     for (key, to) in
         [Recipient::Bearer, bob, Recipient::Reserve(Destination::Own)].iter().enumerate()
     {
-        let _ = alice.pay_once(&lying, &payment(key, *to, 10)).await.unwrap();
+        // A token's notes are reissued first, so through this route no token is made.
+        let unanswered = alice.pay_once(&lying, &payment(key, *to, 10)).await;
+        assert_eq!(unanswered.is_err(), *to == Recipient::Bearer);
         for _ in 0..2 {
             let paid = alice.pay_once(&network, &payment(key, *to, 10)).await.unwrap();
             let Progress::Done(paid) = paid else { panic!("{paid}") };
@@ -193,7 +195,8 @@ async fn the_words_alone_bring_back_every_unclaimed_wage_and_its_payee_can_take_
     assert_eq!(office.open_payees().unwrap(), []);
     let tokens_of = |member: &Member| -> Vec<_> {
         let history = member.history(u32::MAX).unwrap();
-        history.iter().filter_map(|it| member.locked_token(it.number).ok()).collect()
+        let unclaimed = history.iter().filter(|it| it.status == Status::Unclaimed);
+        unclaimed.filter_map(|it| member.locked_token(it.number).ok()).collect()
     };
     let mut hand_out = async |tokens: &[LockedToken]| {
         for token in tokens {
