@@ -47,7 +47,7 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         check_amount(amount)?;
         let key = self.keys.account();
-        let transfer = Transfer::faucet(key.public(), amount, Nonce(rand::random()));
+        let transfer = Transfer::faucet(key.public(), amount, Nonce(self.store.host.random()));
         let written = self.begin(Kind::Faucet(self.sign(transfer, &key)), amount, |_| Ok(()))?;
         Ok(self.run(network, written).await)
     }
@@ -59,7 +59,7 @@ impl Wallet {
         amount: Amount,
     ) -> Result<Progress, Error> {
         let fee = self.quote_deposit(amount)?;
-        let (payer, nonce) = (self.fund(network, amount).await?, Nonce(rand::random()));
+        let (payer, nonce) = (self.fund(network, amount).await?, Nonce(self.store.host.random()));
         let (from, claim) = (Some(account_of(&payer)), Some(self.keys.claim(nonce).public()));
         let transfer = Transfer { from, to: self.federation.account(), amount, claim, nonce };
         let kind = Kind::Deposit(self.sign(transfer, &payer), DepositStep::Transferring);
@@ -103,7 +103,8 @@ impl Wallet {
         let Funding { payer, moves } = funding(&held, amount, fee).map_err(Error::AccountsShort)?;
         for (index, amount) in moves {
             let (from, to) = (Some(account_of(&keys[index])), account_of(&keys[payer]));
-            let transfer = Transfer { from, to, amount, claim: None, nonce: Nonce(rand::random()) };
+            let transfer =
+                Transfer { from, to, amount, claim: None, nonce: Nonce(self.store.host.random()) };
             if let Some(refusal) = network.transfer(self.sign(transfer, &keys[index])).await? {
                 return Err(Error::Preparing(Failure::Reserve(refusal)));
             }

@@ -10,8 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::IteratorRandom;
-
+use crate::Host;
 use crate::limits::{
     COUNTER_GAP_MAX, FRESH_COUNTERS_MIN, OWN_COUNTER_GAP_MAX, SERIES_COUNT, SHARED_COUNTER_STEP,
 };
@@ -37,9 +36,10 @@ const SERIES_BITS: u32 = 32;
 
 impl Counters {
     /// The start of a random series that is not `taken`. Series 0 is left to the first device.
-    pub fn draw(taken: &BTreeSet<u64>) -> Self {
-        let free = (1..SERIES_COUNT).filter(|series| !taken.contains(series));
-        let first = first_of(free.choose(&mut rand::rng()).unwrap_or(0));
+    pub fn draw(host: &Host, taken: &BTreeSet<u64>) -> Self {
+        let free = Vec::from_iter((1..SERIES_COUNT).filter(|series| !taken.contains(series)));
+        let drawn = (host.random::<u32>() as usize).checked_rem(free.len());
+        let first = first_of(drawn.map_or(0, |at| free[at]));
         Self { next: first, recorded: first }
     }
 
@@ -171,9 +171,9 @@ mod tests {
     #[test]
     fn a_series_that_is_known_to_be_taken_is_never_drawn() {
         let mut taken: BTreeSet<_> = (0..SERIES_COUNT).filter(|series| *series != 77).collect();
-        assert_eq!(Counters::draw(&taken).take_own(), 77 << 32);
+        assert_eq!(Counters::draw(&Host::default(), &taken).take_own(), 77 << 32);
         taken.insert(77);
-        assert_eq!(Counters::draw(&taken), Counters::default());
+        assert_eq!(Counters::draw(&Host::default(), &taken), Counters::default());
     }
 
     #[test]

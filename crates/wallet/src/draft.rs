@@ -62,7 +62,7 @@ impl Wallet {
         let is_contested = operation.kind.is_contested();
         let take = if is_contested { Counters::take_contested } else { Counters::take_own };
         // A token pays once: no other operation can make a request with this salt, and share its receipt.
-        let salt = Salt(rand::random());
+        let salt = Salt(self.store.host.random());
         self.draft_as(operation, (self.store.count(take)?, salt), inputs, wanted)
     }
 

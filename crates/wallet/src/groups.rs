@@ -32,7 +32,7 @@ impl Wallet {
         let mut taken = BTreeSet::from_iter(known.iter().copied().chain([main]));
         let mut drawn = Vec::new();
         for _ in known.len()..wanted {
-            let counters = Counters::draw(&taken);
+            let counters = Counters::draw(&self.store.host, &taken);
             taken.insert(series_of(counters.next));
             drawn.push(counters);
         }

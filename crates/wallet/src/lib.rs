@@ -28,6 +28,7 @@ mod genuine;
 mod given_up;
 mod groups;
 mod held;
+mod host;
 mod join;
 mod json;
 mod keyed;
@@ -39,6 +40,7 @@ mod linking;
 mod locked;
 mod network;
 mod notices;
+mod open;
 mod operation;
 mod pasted;
 mod pay;
@@ -66,12 +68,13 @@ mod wallet;
 pub use delivery::ShopRefusal;
 pub use error::{Error, Party};
 pub use genuine::GenuineToken;
+pub use host::{Host, now_s};
 pub use join::{fetch_federation, fetch_federation_at, fetch_federation_via};
 pub use json::quote_large_numbers;
 pub use keyed::{Label, Payment, Recipient};
 pub use network::Network;
 pub use operation::{
-    Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status, now_s,
+    Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status,
 };
 pub use pasted::{AnyToken, Backup, WordsError};
 pub use pay::Delivery;

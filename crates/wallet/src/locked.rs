@@ -29,7 +29,7 @@ impl Wallet {
     }
 
     pub(crate) fn draw_address(&self) -> Result<(), Error> {
-        self.store.set_salt(Salt(rand::random()))?;
+        self.store.set_salt(Salt(self.store.host.random()))?;
         self.store.forget_own_requests()?;
         self.store.forget_retired_salts()?;
         self.store.anchor_anew()
@@ -39,7 +39,7 @@ impl Wallet {
     /// once. An exact copy of these files may have accepted such a token, and only the mint can tell.
     pub(crate) fn retire_address(&self) -> Result<(), Error> {
         self.store.retire_salts()?;
-        Ok(self.store.set_salt(Salt(rand::random()))?)
+        Ok(self.store.set_salt(Salt(self.store.host.random()))?)
     }
 
     /// Makes a token for exactly `amount` that only `payee` can spend. It cannot be taken back.

@@ -1,7 +1,5 @@
 //! One thing that a member asked for, and how far it has come. `docs/wallet.md` has the table.
 
-use std::time::SystemTime;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
     Account, Amount, Conflict, KeysetId, Payee, Payout, Receipt, Request, TrySum,
@@ -202,10 +200,10 @@ impl Operation {
         }
     }
 
-    pub(crate) fn new(number: u64, kind: Kind, amount: Amount) -> Self {
+    pub(crate) fn new(number: u64, began_at_s: u64, kind: Kind, amount: Amount) -> Self {
         Self {
             number,
-            began_at_s: now_s(),
+            began_at_s,
             kind,
             amount,
             status: if kind == Kind::Send { Status::Unclaimed } else { Status::Pending },
@@ -216,12 +214,6 @@ impl Operation {
             is_shared: false,
         }
     }
-}
-
-/// Unix time, as the history and the expiry of requests have it.
-#[expect(clippy::disallowed_methods, reason = "people and payees go by wall time")]
-pub fn now_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 impl Kind {

@@ -12,7 +12,6 @@ use crate::{
     delivery::{self, ShopRefusal},
     gather::Fit,
     keyed::Purpose,
-    operation::now_s,
 };
 
 /// How a token's delivery to a shop has ended.
@@ -142,7 +141,7 @@ impl Wallet {
         if let Some(first) = known.into_iter().flatten().find(Operation::stands) {
             return Err(Error::PaidBefore(first.into()));
         }
-        if terms.expires.is_some_and(|at_s| at_s <= now_s()) {
+        if terms.expires.is_some_and(|at_s| at_s <= self.store.host.now_s()) {
             return Err(Error::Expired);
         }
         match terms.origin() {

@@ -141,7 +141,12 @@ impl Wallet {
                 self.store.move_note(note.serial, State::Pending, op.number)?;
             }
             let counter = self.store.count_in(series, Counters::take_own)?;
-            self.draft_as(op, (counter, Salt(rand::random())), Inputs::Notes(exact), wanted)
+            self.draft_as(
+                op,
+                (counter, Salt(self.store.host.random())),
+                Inputs::Notes(exact),
+                wanted,
+            )
         })
     }
 }

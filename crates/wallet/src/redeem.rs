@@ -139,7 +139,7 @@ impl Wallet {
             (1..notes.len().div_ceil(INPUTS_MAX)).fold(first, |last, _| counters.take_after(last));
             first
         })?;
-        self.draft_part(operation, to, (counter, Salt(rand::random())))
+        self.draft_part(operation, to, (counter, Salt(self.store.host.random())))
     }
 
     /// Drafts the part that follows the accepted one with this counter and id.

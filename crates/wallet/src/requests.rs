@@ -115,7 +115,7 @@ impl Wallet {
         deliver_to: Option<String>,
     ) -> Result<PaymentRequest, Error> {
         self.check_outlasts_fees(amount, 1)?;
-        let salt = Salt(rand::random());
+        let salt = Salt(self.store.host.random());
         let terms =
             PaymentTerms { payee: self.keys.payee(salt), amount, id, memo, expires, deliver_to };
         Ok(PaymentRequest::sign(terms, &self.keys.payee_key(salt))?)

@@ -4,15 +4,15 @@
 //! notes are reissued as a token's are, since a payee or another device may have them too. That goes
 //! for the notes that the wallet held as well, and for those that its unfinished operations end with.
 
-use std::{collections::BTreeSet, path::Path};
+use std::collections::BTreeSet;
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Deposit, Digest, Federation, Note, Payee, Serial};
+use harbormint_protocol::{Amount, Deposit, Digest, Note, Payee, Serial};
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
-    Cause, DepositStep, Error, Failure, Kind, Network, Operation, Progress, RestoreStep, Seed,
-    Status, Wallet, Written,
+    Cause, DepositStep, Error, Failure, Kind, Network, Operation, Progress, RestoreStep, Status,
+    Wallet, Written,
     accounts::account_of,
     counters::{Counters, series_of},
     network::at_once,
@@ -24,20 +24,6 @@ use crate::{
 };
 
 impl Wallet {
-    /// [`Self::join`] for words that may have been used before. Call [`Self::restore`] next.
-    pub fn recall(
-        folder: &Path,
-        federation: &Federation,
-        gateways: &[String],
-        seed: &Seed,
-    ) -> Result<Self, Error> {
-        let wallet = Self::join_at(folder, federation, gateways, seed, Counters::draw(&[].into()))?;
-        match wallet.confirm_backup(seed) {
-            Err(Error::Words(_)) => Err(Error::OtherWords(folder.into())),
-            confirmed => confirmed.map(|()| wallet),
-        }
-    }
-
     /// Finds all that these words own, and reissues it, so that only this device can spend it.
     ///
     /// It also brings back the locked payments. For those of releases that wrote no memo, it
@@ -195,7 +181,7 @@ impl Wallet {
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
             let taken = past.iter().map(|past| series_of(past.counter)).collect();
-            self.store.count_anew(Counters::draw(&taken))?;
+            self.store.count_anew(Counters::draw(&self.store.host, &taken))?;
             let mut gone = self.store.notes_of(operation.number, State::Received)?;
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| spent.contains(&note.serial));

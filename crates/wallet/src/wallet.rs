@@ -1,6 +1,6 @@
 //! The wallet, and all that it can do without a network.
 
-use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use harbormint_protocol::{Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TrySum};
 use tokio::sync::Mutex;
@@ -8,11 +8,10 @@ use tokio::sync::Mutex;
 use crate::{
     Error, GenuineToken, Keys, Kind, Operation, Seed, Status, WordsError, Written,
     change::{Selection, nearest, select},
-    counters::Counters,
     gather::Fit,
     keyed::Purpose,
     limits::AMOUNT_MAX,
-    store::{Membership, State, Store},
+    store::{State, Store},
 };
 
 /// A member's money at one mint. Only one process can have a wallet open.
@@ -20,7 +19,7 @@ pub struct Wallet {
     pub(crate) store: Store,
     pub(crate) federation: Arc<Federation>,
     pub(crate) keys: Keys,
-    seed: Seed,
+    pub(crate) seed: Seed,
     pub(crate) invite_gateways: Vec<String>,
     /// Held by a call that spends while others may use the wallet.
     pub(crate) spending: Mutex<()>,
@@ -44,58 +43,6 @@ pub struct Balance {
 }
 
 impl Wallet {
-    /// Makes a wallet in `folder`, from a `seed` that is new. Old words go to [`Self::recall`].
-    ///
-    /// If this mint's wallet is there already, it keeps its own seed and takes the new addresses.
-    pub fn join(
-        folder: &Path,
-        federation: &Federation,
-        gateways: &[String],
-        seed: &Seed,
-    ) -> Result<Self, Error> {
-        Self::join_at(folder, federation, gateways, seed, Counters::default())
-    }
-
-    /// [`Self::join`], where a new wallet begins with these counters.
-    pub(crate) fn join_at(
-        folder: &Path,
-        federation: &Federation,
-        gateways: &[String],
-        seed: &Seed,
-        start: Counters,
-    ) -> Result<Self, Error> {
-        let store = Store::open(folder)?;
-        store.transact(|| {
-            // The id leaves out later keysets, and an invite must not bring in keys of its own.
-            let is_same = |old: &Federation| {
-                old.id() == federation.id() && old.keyset_specs() == federation.keyset_specs()
-            };
-            match store.membership()? {
-                None => {
-                    store.found(seed)?;
-                    store.count_anew(start)?;
-                }
-                Some(old) if is_same(&old.federation) => {}
-                Some(_) => return Err(Error::OtherWallet(folder.into())),
-            }
-            Ok(store.set_mint(federation, gateways)?)
-        })?;
-        Self::load(store, folder)
-    }
-
-    /// Whether `folder` has a wallet. A command that was killed as it made one may have left none.
-    pub fn exists(folder: &Path) -> bool {
-        !matches!(Self::open(folder), Err(Error::NoWallet(_)))
-    }
-
-    /// Opens the wallet in `folder`.
-    pub fn open(folder: &Path) -> Result<Self, Error> {
-        if !Store::exists(folder) {
-            return Err(Error::NoWallet(folder.into()));
-        }
-        Self::load(Store::open(folder)?, folder)
-    }
-
     /// The mint that it belongs to.
     pub fn federation(&self) -> &Arc<Federation> {
         &self.federation
@@ -299,22 +246,6 @@ impl Wallet {
             return Err(Error::NoChange { below, above });
         }
         Ok(taken)
-    }
-
-    fn load(store: Store, folder: &Path) -> Result<Self, Error> {
-        let Membership { seed, federation, gateways } =
-            store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
-        let keys = seed.keys(federation.id());
-        federation.follow(&store.amendments()?.0);
-        Ok(Self {
-            store,
-            federation: Arc::new(federation),
-            keys,
-            seed,
-            invite_gateways: gateways,
-            spending: Mutex::default(),
-            finishing: Default::default(),
-        })
     }
 }
 

@@ -71,7 +71,8 @@ impl Store {
     /// [`Self::count_anew`], in a random series that is none of the present ones.
     pub fn leave_series(&self) -> Result<()> {
         let main = self.count(|counters| series_of(counters.next))?;
-        self.count_anew(Counters::draw(&self.side_series()?.into_iter().chain([main]).collect()))
+        let taken = self.side_series()?.into_iter().chain([main]).collect();
+        self.count_anew(Counters::draw(&self.host, &taken))
     }
 
     /// The stored checksum, and the one that is due. SQLite keeps none, and with other words or

@@ -28,10 +28,11 @@ use rusqlite::{
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Error, Seed, takeover::Takeover};
+use crate::{Error, Host, Seed, takeover::Takeover};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
+    pub host: Host,
     connection: ReentrantMutex<Connection>,
     folder: PathBuf,
     is_in_transaction: AtomicBool,
@@ -70,7 +71,7 @@ impl Store {
     }
 
     /// Makes the folder and the file if they are missing, for their owner's eyes only.
-    pub fn open(folder: &Path) -> Result<Self, Error> {
+    pub fn open(host: &Host, folder: &Path) -> Result<Self, Error> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let private =
             |name| File::options().append(true).create(true).mode(0o600).open(folder.join(name));
@@ -89,6 +90,7 @@ impl Store {
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
         connection.set_prepared_statement_cache_capacity(64);
         let store = Self {
+            host: host.clone(),
             connection: ReentrantMutex::new(connection),
             folder: folder.into(),
             is_in_transaction: AtomicBool::new(false),
@@ -162,7 +164,7 @@ impl Store {
     pub fn found(&self, seed: &Seed) -> Result<(), Error> {
         self.connection.lock().execute_batch(SCHEMA)?;
         let query = "INSERT INTO wallet (words, federation, gateways, salt) VALUES (?, '', x'', ?)";
-        self.write(query, (seed.words().as_str(), rand::random::<[u8; 16]>()))?;
+        self.write(query, (seed.words().as_str(), self.host.random::<[u8; 16]>()))?;
         self.write_checksum()?;
         self.anchor_anew()?;
         Ok(self.connection.lock().pragma_update(None, "user_version", VERSION)?)

@@ -18,7 +18,7 @@ impl Store {
     pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
         let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
         let number = self.connection.lock().query_row(query, (), |row| row.get(0))?;
-        let operation = Operation::new(number, kind, amount);
+        let operation = Operation::new(number, self.host.now_s(), kind, amount);
         self.save(&operation)?;
         Ok(operation)
     }

@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use axum::{Json, Router, routing::get};
 use harbormint_protocol::{Federation, Invite};
-use harbormint_wallet::{Seed, Wallet, fetch_federation};
+use harbormint_wallet::{Wallet, fetch_federation};
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -14,9 +14,7 @@ use crate::{Member, fake::World};
 fn a_wallet_is_private_has_one_user_and_is_never_replaced() {
     let (world, parent) = (World::new(1), tempfile::tempdir().unwrap());
     let folder = parent.path().join("wallet");
-    let join = |world: &World| {
-        Wallet::join(&folder, &world.dealt.federation, &[], &Seed::random(&mut rand::rng()))
-    };
+    let join = |world: &World| Wallet::join(&folder, &world.dealt.federation, &[], &crate::words());
     let code = |result: Result<Wallet, harbormint_wallet::Error>| result.err().unwrap().code();
     assert_eq!(code(Wallet::open(&folder)), 701);
 
@@ -33,7 +31,7 @@ fn a_wallet_is_private_has_one_user_and_is_never_replaced() {
     let (ours, thiefs) = (&world.dealt.federation, &World::new(2).dealt.federation);
     let keysets = [ours.keyset_specs(), thiefs.keyset_specs()].concat();
     let widened = Federation::new(ours.charter().clone(), keysets).unwrap();
-    assert_eq!(code(Wallet::join(&folder, &widened, &[], &Seed::random(&mut rand::rng()))), 702);
+    assert_eq!(code(Wallet::join(&folder, &widened, &[], &crate::words())), 702);
     assert_eq!(join(&world).unwrap().seed().words(), words);
 }
 

@@ -186,9 +186,10 @@ async fn a_payrolls_backup_is_short_enough_for_a_restore_to_read() {
     let rows = file.transaction().unwrap();
     for _ in 0..8_000 {
         lock.number += 1;
-        lock.kind = Kind::Lock(Payee { salt: Salt(rand::random()), ..first });
+        lock.kind = Kind::Lock(Payee { salt: Salt(crate::host().random()), ..first });
         let insert = "INSERT INTO operations VALUES (?, ?, ?, 0)";
-        let token = "INSERT INTO locked_tokens SELECT ?, token, telltale FROM locked_tokens LIMIT 1";
+        let token =
+            "INSERT INTO locked_tokens SELECT ?, token, telltale FROM locked_tokens LIMIT 1";
         rows.execute(token, [lock.number]).unwrap();
         rows.execute(insert, (lock.number, encode(&lock.status), encode(&lock))).unwrap();
     }

@@ -3,7 +3,7 @@
 use futures::future::join;
 use harbormint_protocol::{Amount, Digest, LockedToken, Serial, Token};
 use harbormint_wallet::{
-    AnyToken, Destination, GenuineToken, Label, Offer, Payment, Progress, Recipient,
+    AnyToken, Destination, GenuineToken, Label, Offer, Payment, Progress, Recipient, Status,
 };
 
 use crate::{

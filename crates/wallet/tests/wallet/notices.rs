@@ -11,7 +11,10 @@ use crate::{
 };
 
 pub fn others_restore(world: &World, count: usize) {
-    let notice = |_| RestoreNotice { id: NoticeId(rand::random()), mac: NoticeMac(rand::random()) };
+    let notice = |_| RestoreNotice {
+        id: NoticeId(crate::host().random()),
+        mac: NoticeMac(crate::host().random()),
+    };
     world.state().notices.extend((0..count).map(notice));
 }
 

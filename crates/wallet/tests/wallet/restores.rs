@@ -207,7 +207,7 @@ async fn one_token_pays_only_one_of_the_tills_that_share_words() {
 #[tokio::test(start_paused = true)]
 async fn a_device_whose_first_requests_were_refused_is_found_and_so_is_a_copy_of_it() {
     let world = World::new(1);
-    let (network, words) = (world.honest(), Seed::random(&mut rand::rng()));
+    let (network, words) = (world.honest(), crate::words());
     let mut phone = restored(&world, &words, None).await;
     phone.receive(&world.network(&[Races], Honest), &token(&world, &[0])).await.unwrap_err();
     let mut copy = phone.copy();
@@ -336,7 +336,7 @@ async fn a_late_answer_whose_notes_a_restore_has_taken_is_noticed() {
 fn other_words_never_replace_a_wallet() {
     let (world, folder) = (World::new(1), tempfile::tempdir().unwrap());
     let recall = |seed| Wallet::recall(folder.path(), &world.dealt.federation, &[], seed).map(drop);
-    let [ours, other] = [(); 2].map(|()| Seed::random(&mut rand::rng()));
+    let [ours, other] = [(); 2].map(|()| crate::words());
     recall(&ours).unwrap();
     assert_eq!(recall(&other).unwrap_err().code(), 705);
     recall(&ours).unwrap();

@@ -1,7 +1,6 @@
 //! A token pays once, whatever a payer does to devices that share words.
 
 use harbormint_protocol::Amount;
-use harbormint_wallet::Seed;
 
 use crate::{Member, fake::World, restores::restored, token};
 
@@ -10,7 +9,7 @@ use crate::{Member, fake::World, restores::restored, token};
 async fn a_token_pays_one_of_two_tills_that_stand_at_the_same_counter() {
     let world = World::new(1);
     let (network, paid) = (world.honest(), token(&world, &[0]));
-    let mut first = restored(&world, &Seed::random(&mut rand::rng()), None).await;
+    let mut first = restored(&world, &crate::words(), None).await;
     let mut second = first.copy();
     // The payer holds both requests until both are made.
     world.state().withheld.push(paid.notes[0].note.serial);
@@ -36,7 +35,7 @@ async fn one_payout_is_not_reported_by_two_copies() {
 #[tokio::test(start_paused = true)]
 async fn a_till_that_meets_its_own_tag_stays_in_its_series() {
     let world = World::new(1);
-    let (network, words) = (world.honest(), Seed::random(&mut rand::rng()));
+    let (network, words) = (world.honest(), crate::words());
     let mut till = restored(&world, &words, None).await;
     let bait = token(&world, &[0]);
     world.state().withheld.push(bait.notes[0].note.serial);
