@@ -402,7 +402,7 @@ All are mended unless they say otherwise.
 - [465](bug-465-ctrl-c-spares-the-script.md): Ctrl-C at a prompt did not stop the script around it.
 - [466](bug-466-spent-paste-ends-the-request.md): a spent token ended `request --wait`.
 - [467](bug-467-restore-buries-a-lock.md): after a restore, `history` hid an unclaimed lock.
-- [468](bug-468-script-is-asked.md): a script that runs the wallet with `exec` is asked. **Partly mended.**
+- [468](bug-468-script-is-asked.md): a script that runs the wallet with `exec` is asked, unless it gives `--yes`.
 - [469](bug-469-ctrl-c-after-a-wrong-paste.md): after a wrong paste, Ctrl-C did not stop a bash script.
 - [470](bug-470-node-store-grew-in-a-loop.md): the fix of 282 let a loop of calls fill the memory.
 - [471](bug-471-upgrade-cancels-a-restored-shops-requests.md): the upgrade cancels a restored shop's open requests. **Kept on purpose.**
@@ -482,7 +482,7 @@ All are mended unless they say otherwise.
 - [741](bug-741-waiting-deposit-counted-twice.md): a deposit that waited was counted twice.
 - [742](bug-742-small-differences-of-the-wallets.md): small differences between the two wallets.
 - [743](bug-743-rush-silences-a-shop.md): a rush silenced a shop for minutes.
-- [744](bug-744-three-prices-with-a-fee.md): with a fee, a fresh deposit may not pay three prices offline. **Open.**
+- [744](bug-744-three-prices-with-a-fee.md): with a fee, a fresh deposit could not pay three prices offline.
 - [760](bug-760-link-with-a-percent-sign.md): a link failed for a password with `%`, and the error printed the password.
 - [761](bug-761-false-alarms-of-a-full-disk.md): a guardian in `disk_full` raised the wrong alerts.
 - [762](bug-762-draft-of-a-key-file.md): a killed founder left a hidden copy of its keys.

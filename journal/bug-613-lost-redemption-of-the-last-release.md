@@ -13,6 +13,6 @@ The change cannot just be dropped, since the reissue after the loss has replaced
 
 **Cost.** The dropped notes stay unspent. A restore into a new wallet finds them, as it finds [all that a loss revives](bug-252-wallet-after-a-loss.md).
 
-**Still open.** If no notes make that sum, as when the change is spent, the redemption stays pending. A restore after the wallet has got more small notes ends it.
+**If no notes make that sum,** as when the change is spent, the smallest revived note that covers the rest is reissued as that rest and a surplus, which is dropped in the same write. To put the whole note in the balance and drop the surplus later was rejected: it could be spent in between. At a closed keyset no note can be cut, and the rest is lost.
 
 **Tests.** [`losses.rs`](../crates/wallet/tests/wallet/losses.rs) and `web/test/losses.test.ts`. The first, and `web/test/known-bugs.test.ts`, have what is open.

@@ -1,6 +1,6 @@
 # Bug 744: With a fee, a fresh deposit may not pay three prices offline
 
-**Found by** a separate test of the wallets. **Open.**
+**Found by** a separate test of the wallets. **Mended for large deposits. For small ones the promise is amended.**
 
 **How it showed.** At a fee of 1, a fresh deposit of 600 could not pay 99 offline, in either wallet. One of 6,000 could not pay 999 three times. That is error 713, and no money is lost.
 
@@ -16,6 +16,13 @@ The first contradicts each of the others, and the wallets keep those.
 - **A large one.** Here 1% would do, if the wallet bought three of each denomination and not one of each in three rounds. But the vectors pin the rounds. For 20,000 at a fee of 2, their notes
   below 4,096 are worth 7,630, which cannot pay 3,333 three times.
 
-**Fix.** None keeps all three. Buying three of each wherever 1% allows it would mend large deposits alone. It needs new vectors, and guardians could then tell wallets of two releases apart.
+**Fix.** None keeps all three, so the vectors changed, and the first promise now holds only where 1% buys its notes. A stock is first tried as three of each denomination, within the 1%. It is taken if it can pay three prices, and otherwise the rounds stay.
 
-**Test.** "a small fresh deposit at a mint with a fee" in `web/test/known-bugs.test.ts` is expected to fail.
+| rule | the last deposit that it fails, at a fee of 1, 2 and 10 |
+|---|---|
+| three of each up to a sixth, or nothing | none: it does not fit just above 3 × 2^k, such as 3,072 and 49,152 |
+| three of each as far as 1% allows, if that is enough (chosen) | 3,097, 6,452 and 41,344 |
+
+**Cost.** Guardians can tell a stock of `1de76c81` from a new one. The linking experiment finds 14 of 100 locks to one shop at a fee of 1, where it found 13.
+
+**Tests.** `with_a_fee_a_large_deposit_pays_any_three_prices_of_a_sixth` in `crates/wallet/src/plan.rs`, and `web/test/fees.test.ts`.

@@ -33,6 +33,9 @@ export const SERIES_LENGTH = 2 ** 32;
 export const FRESH_COUNTERS_MIN = 48;
 export const STOCK_PER_DENOMINATION = 3;
 export const STOCK_FEE_PARTS = 100n;
+
+/** A stock is meant to pay three prices, each of up to one part in so many of what bought it. */
+export const STOCK_PRICE_PARTS = 6n;
 export const REORDER_PAYMENTS = 2n;
 export const SPLIT_FACTOR = 8n;
 export const LOT_NOTES = 4;

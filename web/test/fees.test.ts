@@ -91,3 +91,12 @@ test("large online sends at no fee pile up no notes", async (t) => {
   for (let count = 0; count < 8; count++) await world.run(ada.wallet.send(2n ** 31n));
   assert((await ada.purse()).notes.length < 300);
 });
+
+test("a deposit pays three prices offline if 1% buys their notes, and otherwise keeps to 1%", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const [large, small] = [await world.member(6000n), await world.member(600n)];
+  large.network = without(/./);
+  for (let i = 0; i < 3; i++) assert((await world.run(large.wallet.send(999n))).token);
+  // Three prices of 63 take 18 notes. The fewest for 600 cost 5 with the deposit's fee.
+  assert((await small.spendable()) >= 600n - 5n - 6n);
+});

@@ -18,17 +18,6 @@ test("known bug: a request that was paid offline is paid again after a restore",
   stillFails(() => assert.equal(again.code, 731));
 });
 
-test("known bug: a small fresh deposit at a mint with a fee cannot pay three prices offline", async (t) => {
-  const world = new Simulation(t, { noteFee: 1n });
-  const ada = await world.member(600n);
-  ada.network = without(/./);
-  const codes: (number | undefined)[] = [];
-  for (let i = 0; i < 3; i++)
-    codes.push((await world.run(ada.wallet.send(63n)).catch((error) => error)).code);
-  assert(codes.every((code) => code === undefined || code === 713));
-  stillFails(() => assert(!codes.includes(713)));
-});
-
 test("known bug: a lock that is ordered after a takeover pays its request again", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(), await world.member()];

@@ -7,11 +7,13 @@ use std::{cmp::Reverse, iter};
 
 use harbormint_client::Mint;
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Account, Address, Amount, Digest, Nonce, Payout};
+use harbormint_protocol::{Account, Address, Amount, Digest, Nonce, Payout, Rejection};
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
-    DepositStep, Error, Failure, Kind, Network, Progress, Wallet, network::at_once,
+    DepositStep, Error, Failure, Kind, Network, Progress, Wallet,
+    network::at_once,
+    search::{Past, look_up},
     wallet::check_amount,
 };
 
@@ -34,7 +36,7 @@ impl Wallet {
         Ok(self.account_keys()?.iter().map(|key| Address(account_of(key))).collect())
     }
 
-    /// Whether another device may have had payouts, to accounts that only a restore finds.
+    /// Whether another device may have had payouts, to accounts that only [`Self::find_accounts`] or a restore finds.
     pub fn may_lack_accounts(&self) -> Result<bool, Error> {
         Ok(self.store.has_met_other_device()?)
     }
@@ -65,6 +67,57 @@ impl Wallet {
         let kind = Kind::Deposit(self.sign(transfer, &payer), DepositStep::Transferring);
         let written = self.begin(kind, amount, |op| Ok(self.store.add_quote(op.number, fee)?))?;
         Ok(self.run(network, written).await)
+    }
+
+    /// Pays `to` from the member's accounts.
+    ///
+    /// The mint has no part in it, so this is how redeemed money gets to another mint.
+    pub async fn transfer(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        Address(to): Address,
+    ) -> Result<Progress, Error> {
+        // The mint would keep it, and issue no notes.
+        if to == self.federation.account() {
+            return Err(Rejection::BadPayout.into());
+        }
+        if amount == Amount::ZERO {
+            return Err(Error::BadAmount);
+        }
+        let (payer, nonce) = (self.fund(network, amount).await?, Nonce(self.store.host.random()));
+        let transfer = Transfer { from: Some(account_of(&payer)), to, amount, claim: None, nonce };
+        let written =
+            self.begin(Kind::Transfer(self.sign(transfer, &payer)), amount, |_| Ok(()))?;
+        Ok(self.run(network, written).await)
+    }
+
+    /// The most that [`Self::transfer`] can pay. It fails if that is nothing.
+    pub async fn transferable(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Amount, Error> {
+        let (keys, fee) = (self.account_keys()?, network.transfer_fee().await?);
+        let held = at_once(keys.iter().map(|key| network.balance(account_of(key)))).await?;
+        let most = funding(&held, Amount(u64::MAX), fee).err().filter(|it| *it > Amount::ZERO);
+        most.ok_or(Error::AccountsShort(Amount::ZERO))
+    }
+
+    /// Adds the accounts to which other devices on these words have redeemed, and takes nothing from them.
+    ///
+    /// Like a restore, it shows the guardians the member's whole past.
+    pub async fn find_accounts(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let past = look_up(&network.for_questions(), &self.keys, &[], None).await?;
+        self.store.transact(|| self.note_payouts(&past))
+    }
+
+    pub(crate) fn note_payouts(&self, past: &[Past]) -> Result<(), Error> {
+        past.iter().try_for_each(|Past { record, .. }| {
+            self.note_payout(record.inputs_digest, record.acceptance.payout)
+        })
     }
 
     /// Remembers the account that a request with this digest has paid, if it is a payout account.

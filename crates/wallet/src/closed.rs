@@ -25,6 +25,11 @@ impl Wallet {
         for note in &own {
             self.store.move_note(note.serial, State::Held, operation.number)?;
         }
+        if operation.kind == Kind::CUTTING {
+            // Only a part of its note is the member's, and that cannot be had without change.
+            operation.status = self.failure(conflict, terms.keyset);
+            return self.forget(inputs.notes());
+        }
         let comes_in = operation.kind.is_incoming() || matches!(inputs, Inputs::Deposit(_));
         if comes_in && conflict == Conflict::KeysetClosed {
             if !own.is_empty() {

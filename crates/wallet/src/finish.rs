@@ -76,7 +76,7 @@ impl Wallet {
             return self.apply(operation, outcomes);
         }
         match operation.kind {
-            Kind::Faucet(transfer) => {
+            Kind::Faucet(transfer) | Kind::Transfer(transfer) => {
                 let refusal = network.transfer(transfer).await?.map(Cause::Reserve);
                 self.end(operation, refusal.map_or(Status::Done, Status::Failed))
             }
@@ -102,7 +102,7 @@ impl Wallet {
                 self.search(&network.for_questions(), operation).await
             }
             Kind::FindDeposits => self.find_deposits(&network.for_questions(), operation).await,
-            Kind::Receive | Kind::Accept | Kind::Restore(RestoreStep::Reissuing { .. }) => {
+            Kind::Receive | Kind::Accept | Kind::Restore(_) => {
                 self.reissue(network, operation).await
             }
             Kind::Redeem(to, RedeemStep::Spending) => {
@@ -263,6 +263,7 @@ impl Wallet {
             }
             Kind::Redeem(to, _) => operation.kind = Kind::Redeem(to, RedeemStep::Delivering),
             Kind::Deposit(..) | Kind::Change => operation.status = Status::Done,
+            Kind::CUTTING => self.drop_surplus(operation, self.fee_of(terms.keyset))?,
             _ => {}
         }
         Ok(())
@@ -366,8 +367,10 @@ impl Wallet {
         let Ok(budget) = surplus(&inputs, Amount::ZERO, self.fee()) else {
             return self.cash_cheaply(operation, inputs);
         };
-        let (notes, _) =
-            self.notes_within_quote(operation, &inputs, &self.store.tally(State::Held)?)?;
+        let notes = match operation.kind {
+            Kind::CUTTING => self.cut_outputs(operation, budget),
+            _ => self.notes_within_quote(operation, &inputs, &self.store.tally(State::Held)?)?.0,
+        };
         let wanted = if notes.is_empty() { Wanted::cash(budget) } else { Wanted::notes(notes) };
         self.draft(operation, inputs, wanted)
     }

@@ -2,14 +2,19 @@
 //!
 //! Its notes are unspent again, but the wallet has had its change too, and has since reissued or spent
 //! that. So the balance may grow by only the amount that was not paid, and the other notes are dropped.
+//! If no notes make just that amount, one is cut in two by a request of its own.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Note};
+use harbormint_protocol::{Amount, Denomination, Note, NoteFee};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Cause, Error, Kind, Network, Operation, RedeemStep, Status, Wallet, change::select,
-    search::Past, store::State, wallet::worth,
+    Cause, Error, Kind, Network, Operation, RedeemStep, Status, Wallet,
+    change::{Selection, buy, fewest, select},
+    search::Past,
+    store::State,
+    tally::Tally,
+    wallet::worth,
 };
 
 pub(crate) struct GivenUp {
@@ -51,7 +56,7 @@ impl Wallet {
         Ok(found)
     }
 
-    /// Adds what was not paid to the `restore`. If no notes make just that sum, the redemption waits on.
+    /// Adds what was not paid to the `restore`.
     pub(crate) fn take_back_given_up(
         &self,
         restore: u64,
@@ -60,14 +65,32 @@ impl Wallet {
         let own = self.store.notes_of(restore, State::Received)?;
         let back = redemption.amount.try_sub(redemption.paid_out())?.min(worth(&revived)?);
         let due = worth(&own)?.try_add(back)?;
-        let selection = select([revived, own].concat(), due);
-        if selection.missing > Amount::ZERO {
-            return Ok(());
-        }
-        for note in selection.taken {
+        let Selection { taken, mut left, missing } = select([revived, own].concat(), due);
+        for note in taken {
             self.store.move_note(note.serial, State::Received, restore)?;
         }
-        self.forget(&selection.left)?;
+        // What is no more than a fee buys no note.
+        if missing > self.fee().0
+            && let Some(smallest) = left.pop()
+        {
+            let cut = self.store.add_operation(Kind::CUTTING, missing)?;
+            self.store.move_note(smallest.serial, State::Received, cut.number)?;
+        }
+        self.forget(&left)?;
         self.end(&mut redemption, Status::Failed(Cause::GivenUp))
+    }
+
+    /// The notes for the amount of a `cut`, and those for the rest of its `budget`.
+    pub(crate) fn cut_outputs(&self, cut: &Operation, budget: Amount) -> Vec<Denomination> {
+        let (kept, mut rest) = (fewest(cut.amount, self.fee()), budget);
+        kept.iter().for_each(|d| _ = buy(&mut rest, *d, self.fee()));
+        [kept, fewest(rest, self.fee())].concat()
+    }
+
+    /// Drops the new notes of a `cut` that are beyond its amount. Their fees are not the member's.
+    pub(crate) fn drop_surplus(&self, cut: &mut Operation, fee: NoteFee) -> Result<(), Error> {
+        let kept = Tally::from_iter(fewest(cut.amount, fee)).worth()?;
+        cut.fee = cut.amount.try_sub(kept)?;
+        self.forget(&select(self.store.notes_of(cut.number, State::Held)?, kept).left)
     }
 }

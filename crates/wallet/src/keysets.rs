@@ -1,7 +1,7 @@
 //! Getting from one keyset to the next: requests that a rotation has overtaken, and old notes.
 
 use harbormint_protocol::{
-    Amount, Conflict, Federation, Inputs, KeysetId, Link, MintUpdate, Note, Record, encode,
+    Amount, Conflict, Federation, Inputs, KeysetId, Link, MintUpdate, Note, NoteFee, Record, encode,
 };
 
 use crate::{
@@ -39,14 +39,20 @@ impl Wallet {
         if operation.kind.is_incoming() || matches!(request.inputs, Inputs::Deposit(_)) {
             return self.exchange(operation, request.inputs);
         }
-        let fee = |id| self.federation.keyset(id).map(|it| it.note_fee());
         // The member has agreed to another fee.
-        if fee(keyset) != fee(request.terms.keyset) && !request.terms.outputs.is_empty() {
+        if self.fee_of(keyset) != self.fee_of(request.terms.keyset)
+            && !request.terms.outputs.is_empty()
+        {
             return self.meet_closed_keyset(operation, request, Conflict::KeysetRetired);
         }
         let wanted =
             Wanted { keyset: Some(keyset), ..Wanted::again(operation.kind, &request.terms) };
         self.draft_exactly(operation, counter, request.inputs, wanted)
+    }
+
+    /// What each note of this keyset costs.
+    pub(crate) fn fee_of(&self, keyset: KeysetId) -> NoteFee {
+        self.federation.keyset(keyset).map_or(self.fee(), |it| it.note_fee())
     }
 
     /// Has a deposit paid back that a new fee exceeds. Any keyset serves a request without outputs.

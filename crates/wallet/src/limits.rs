@@ -18,6 +18,9 @@ pub const DELIVERED_NOTES_MAX: usize = 128;
 /// without a network.
 pub const STOCK_NOTES: usize = 3;
 
+/// Those payments may each be for one part in so many of what bought the stock.
+pub const STOCK_PRICE_PARTS: u64 = 6;
+
 /// A request asks for a stock if the wallet's small notes would not last for so many payments.
 pub const REORDER_PAYMENTS: u64 = 2;
 

@@ -95,7 +95,7 @@ fn amounts_link_requests_as_often_as_documented() {
         ("one payment, then all is redeemed", payers_found(OURS, same, 1, all), 99.0),
         ("a deposit of any amount, then ten payments", payers_found(OURS, any, 10, nothing), 52.0),
         ("locked to empty wallets", locks_found(OURS, |payee, _| payee.held.clear()), 99.0),
-        ("locked to one shop, with a fee of 1", locks_found(with_fee(1), |_, _| ()), 13.0),
+        ("locked to one shop, with a fee of 1", locks_found(with_fee(1), |_, _| ()), 14.0),
         ("locked to one shop, with a fee of 10", locks_found(with_fee(10), |_, _| ()), 61.0),
     ] {
         println!("{story}: {found:.1} of {CROWD} found");

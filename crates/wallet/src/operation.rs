@@ -62,6 +62,8 @@ pub enum Kind {
     /// Drops spent notes of a token that an overdrawn mint did not reissue. Anyone who had the token
     /// can have spent them, so they do not show that another device has these words.
     Gone,
+    /// Pays an account at the reserve from the member's accounts there.
+    Transfer(SignedTransfer),
 }
 
 /// The steps of a deposit.
@@ -92,6 +94,8 @@ pub enum RestoreStep {
         /// What was locked to payees whose addresses are not known. It may or may not be claimed.
         untraced: Amount,
     },
+    /// One note is reissued, and all but the operation's amount is dropped: see `given_up.rs`.
+    Cutting,
 }
 
 /// Where a payout goes.
@@ -219,6 +223,8 @@ impl Operation {
 impl Kind {
     /// A restore that has yet to find its notes.
     pub const SEARCHING: Self = Self::Restore(RestoreStep::Searching);
+
+    pub(crate) const CUTTING: Self = Self::Restore(RestoreStep::Cutting);
 
     /// Whether it reissues notes that are new to the wallet, keeping those that are not spent.
     pub(crate) fn is_incoming(self) -> bool {

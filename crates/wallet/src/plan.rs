@@ -15,7 +15,7 @@ use crate::{
     change::{Selection, buy, cover, fewest, price, select},
     limits::{
         LOT_NOTES, REORDER_PAYMENTS, SPARE_NOTES_MAX, SPLIT_FACTOR, STOCK_FEE_PARTS, STOCK_NOTES,
-        SWEPT_NOTES_MAX, TOKEN_EXTRA_NOTES_MAX,
+        STOCK_PRICE_PARTS, SWEPT_NOTES_MAX, TOKEN_EXTRA_NOTES_MAX,
     },
     tally::Tally,
     wallet::worth,
@@ -210,30 +210,44 @@ fn stock(budget: Amount, fee: NoteFee) -> Vec<Denomination> {
 
 /// The small notes of a stock, and what is left of `budget`.
 ///
-/// The rest may fall into many pieces, so the fees of those count towards what a stock may cost.
+/// If fees allow too few for [`STOCK_NOTES`] prices, one of each pays more than several of the smallest.
 fn small_notes(budget: Amount, fee: NoteFee) -> (Vec<Denomination>, Amount) {
-    let value = |notes: &[Denomination]| worth_up_to(notes, Denomination::LARGEST);
-    let least = value(&fewest(budget, fee)).saturating_sub(budget.0 / STOCK_FEE_PARTS);
-    let most = affordable(budget, fee).min(STOCK_NOTES * Denomination::all().count());
-    let mut choices = (1..=most).rev().map(|count_max| buy_small(budget, fee, count_max));
-    let choice = choices.find(|(small, rest)| value(small) + value(&fewest(*rest, fee)) >= least);
-    choice.unwrap_or((Vec::new(), budget))
+    let together = Vec::from_iter(Denomination::all().flat_map(|d| [d; STOCK_NOTES]));
+    let (small, rest) = buy_within_fees(budget, fee, &together);
+    let notes = [&small[..], &fewest(rest, fee)].concat();
+    // A deposit's budget is one fee less than its amount.
+    let price = budget.0.saturating_add(fee.0.0) / STOCK_PRICE_PARTS;
+    let is_enough = |d: Denomination| {
+        worth_up_to(&notes, d) >= STOCK_NOTES as u64 * price.min(2 * d.amount().0 - 1)
+    };
+    let mut needed = Denomination::all().filter(|d| d.amount().0 <= price);
+    if fee == NoteFee::default() || needed.all(is_enough) {
+        return (small, rest);
+    }
+    buy_within_fees(
+        budget,
+        fee,
+        &Vec::from_iter((0..STOCK_NOTES).flat_map(|_| Denomination::all())),
+    )
 }
 
-/// Buys [`STOCK_NOTES`] of each denomination from the smallest upwards, and returns what is left.
-fn buy_small(budget: Amount, fee: NoteFee, count_max: usize) -> (Vec<Denomination>, Amount) {
-    let (mut wanted, mut rest) = (Vec::new(), budget);
-    // If fees allow only a few, one of each pays more prices than several of the smallest.
-    let (rounds, each) =
-        if fee == NoteFee::default() { (1, STOCK_NOTES) } else { (STOCK_NOTES, 1) };
-    for denomination in (0..rounds).flat_map(|_| Denomination::all()) {
-        for _ in 0..each {
-            if wanted.len() < count_max && buy(&mut rest, denomination, fee) {
-                wanted.push(denomination);
-            }
-        }
-    }
-    (wanted, rest)
+/// Buys in this `order` as far as a stock's fees allow, and returns what is left.
+///
+/// The rest may fall into many pieces, so the fees of those count towards what a stock may cost.
+fn buy_within_fees(
+    budget: Amount,
+    fee: NoteFee,
+    order: &[Denomination],
+) -> (Vec<Denomination>, Amount) {
+    let value = |notes: &[Denomination]| worth_up_to(notes, Denomination::LARGEST);
+    let least = value(&fewest(budget, fee)).saturating_sub(budget.0 / STOCK_FEE_PARTS);
+    let mut choices = (1..=affordable(budget, fee).min(order.len())).rev().map(|count_max| {
+        let mut rest = budget;
+        let fitting = order.iter().copied().filter(|d| buy(&mut rest, *d, fee));
+        (Vec::from_iter(fitting.take(count_max)), rest)
+    });
+    let choice = choices.find(|(small, rest)| value(small) + value(&fewest(*rest, fee)) >= least);
+    choice.unwrap_or((Vec::new(), budget))
 }
 
 /// How many notes a request for `amount` may have beyond those that it needs.
@@ -316,6 +330,20 @@ pub(crate) mod tests {
             let mut held = notes(restock(Amount(50_000), &Tally::EMPTY, FREE));
             for price in prices {
                 let Selection { left, missing, .. } = select(held, Amount(price));
+                prop_assert_eq!(missing, Amount::ZERO);
+                held = left;
+            }
+        }
+
+        #[test]
+        fn with_a_fee_a_large_deposit_pays_any_three_prices_of_a_sixth(
+            fee in 1..=10u64, fees in 4_200..200_000u64, odd in 0..10u64, parts in [0.0..=1.0, 0.9..=1.0, 0.5..=1.0],
+        ) {
+            let (deposit, fee) = (fee * fees + odd, NoteFee(Amount(fee)));
+            let mut held = notes(restock(Amount(deposit - fee.0.0), &Tally::EMPTY, fee));
+            for part in parts {
+                let price = Amount(((deposit / 6) as f64 * part) as u64);
+                let Selection { left, missing, .. } = select(held, price);
                 prop_assert_eq!(missing, Amount::ZERO);
                 held = left;
             }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Deposit, Digest, Note, Payee, Serial};
+use harbormint_protocol::{Amount, Deposit, Digest, Note, Payee, Serial, TrySum};
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
@@ -251,12 +251,6 @@ impl Wallet {
         Ok(each.map(|(transfer, key)| self.sign(transfer, key)).collect())
     }
 
-    fn note_payouts(&self, past: &[Past]) -> Result<(), Error> {
-        past.iter().try_for_each(|Past { record, .. }| {
-            self.note_payout(record.inputs_digest, record.acceptance.payout)
-        })
-    }
-
     /// Takes up the deposits among `transfers` that no request has claimed, and no operation is claiming.
     fn add_deposits(&self, mut transfers: Vec<SignedTransfer>, past: &[Past]) -> Result<(), Error> {
         let claimed: BTreeSet<_> = past.iter().map(|past| past.record.inputs_digest).collect();
@@ -330,8 +324,8 @@ impl Wallet {
     ) -> Result<(), Error> {
         let mut payment = self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
         payment.receipts.push(receipt);
-        let keyset = token.notes.first().and_then(|it| self.federation.keyset(it.lock.keyset));
-        payment.fee = keyset.map_or(self.fee(), |it| it.note_fee()).times(token.notes.len())?;
+        let fees = token.notes.iter().map(|it| self.fee_of(it.lock.keyset).0);
+        payment.fee = fees.try_sum()?;
         self.store.add_locked_token(payment.number, &token)?;
         self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })
     }

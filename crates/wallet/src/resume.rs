@@ -151,13 +151,13 @@ fn needs(operation: &Operation) -> impl Iterator<Item = Service> + use<> {
     let services: &[Service] = match operation.kind {
         Kind::Redeem(_, RedeemStep::Spending) => &[Redeeming],
         _ if !operation.in_flight.is_empty() => &[Reissuing],
-        Kind::Faucet(_) | Kind::Redeem(_, RedeemStep::Delivering) => &[Reserve],
+        Kind::Faucet(_) | Kind::Transfer(_) | Kind::Redeem(_, RedeemStep::Delivering) => &[Reserve],
         Kind::Deposit(_, DepositStep::Transferring | DepositStep::Claiming) => {
             &[Attesting, Reserve]
         }
         Kind::FindDeposits => &[Searching, Reserve],
         Kind::Restore(RestoreStep::Searching) => &[Searching],
-        Kind::Restore(RestoreStep::Reissuing { .. }) | Kind::Receive | Kind::Accept => &[Reissuing],
+        Kind::Restore(_) | Kind::Receive | Kind::Accept => &[Reissuing],
         Kind::Send | Kind::Lock(_) | Kind::Change | Kind::Overtaken | Kind::Gone => &[],
     };
     services.iter().copied()

@@ -13,6 +13,7 @@ import {
   SPLIT_FACTOR,
   STOCK_FEE_PARTS,
   STOCK_PER_DENOMINATION,
+  STOCK_PRICE_PARTS,
   SWEPT_NOTES_MAX,
 } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
@@ -159,8 +160,27 @@ function stock(budget: bigint, fee: bigint): number[] {
 /** Buys a stock of each denomination, from the smallest upwards, as far as its fees allow. */
 function smallNotes(budget: bigint, fee: bigint): { bought: number[]; rest: bigint } {
   const rounds = Array<number[]>(STOCK_PER_DENOMINATION).fill(ALL).flat();
+  const together = buyWithinFees(
+    budget,
+    fee,
+    [...rounds].sort((a, b) => a - b),
+  );
+  const notes = coins([...together.bought, ...fewest(together.rest, fee)]);
+  // A deposit's budget is one fee less than its amount.
+  const dearest = (budget + fee) / STOCK_PRICE_PARTS;
+  const isEnough = (largest: number) =>
+    worth(notes.filter(({ denomination }) => denomination <= largest)) >=
+    BigInt(STOCK_PER_DENOMINATION) * least(dearest, 2n * value(largest) - 1n);
+  if (fee === 0n || ALL.filter((it) => value(it) <= dearest).every(isEnough)) return together;
   // If fees allow only a few, one of each pays more prices than several of the smallest.
-  const order = fee > 0n ? rounds : rounds.sort((a, b) => a - b);
+  return buyWithinFees(budget, fee, rounds);
+}
+
+function buyWithinFees(
+  budget: bigint,
+  fee: bigint,
+  order: number[],
+): { bought: number[]; rest: bigint } {
   const [bought, countMax] = [[] as number[], affordable(budget, fee)];
   let rest = budget;
   for (const denomination of order) {

@@ -158,7 +158,22 @@ pub enum Action {
         offline: bool,
     },
     /// Show your address at the reserve, and what your accounts hold.
-    Account,
+    Account {
+        /// Also find the accounts that other devices with your words have redeemed to. This shows the
+        /// guardians all that the words have ever done.
+        // Gain: the whole sum after a restore elsewhere (not measured). Off, since it links the member's
+        // past. Turn it on when the wallet says "at least". See journal/what-wallets-know.md.
+        #[arg(long)]
+        all: bool,
+    },
+    /// Pay an address at the reserve from your accounts there, such as yours at another mint.
+    Transfer {
+        /// Such as 1250, 12.50 at a mint with a unit, or `all`.
+        amount: String,
+        /// The account to pay.
+        #[arg(long, value_name = "ADDRESS")]
+        to: String,
+    },
     /// Show your backup: the 12 words, and what else a restore needs.
     Words {
         /// Read the words back from standard input, to show that you have written them down.
@@ -255,7 +270,9 @@ impl Action {
     /// The amount that it names, or zero.
     pub fn amount(&self, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
         match self {
+            Self::Transfer { .. } if self.transfers_all() => Ok(Amount::ZERO),
             Self::Faucet { amount }
+            | Self::Transfer { amount, .. }
             | Self::Deposit { amount }
             | Self::Send { amount, .. }
             | Self::Lock { amount, .. }
@@ -263,6 +280,10 @@ impl Action {
             | Self::Request(Asking { amount, .. }) => parse_amount(amount, unit),
             _ => Ok(Amount::ZERO),
         }
+    }
+
+    pub fn transfers_all(&self) -> bool {
+        matches!(self, Self::Transfer { amount, .. } if amount.trim().eq_ignore_ascii_case("all"))
     }
 
     /// Whether it uses a network at all.
@@ -302,7 +323,8 @@ impl Action {
                 | Self::History(_)
                 | Self::Token { .. }
                 | Self::Faucet { .. }
-                | Self::Account
+                | Self::Account { .. }
+                | Self::Transfer { .. }
                 | Self::Check { payment: Some(_), .. }
         );
         self.reads_notices() && !only_looks

@@ -24,8 +24,8 @@ pub struct Proposal {
 }
 
 impl Audience {
-    pub fn new(wants_json: bool) -> Self {
-        match (wants_json, input::is_typed()) {
+    pub fn new(wants_json: bool, has_agreed: bool) -> Self {
+        match (wants_json, !has_agreed && input::is_typed()) {
             (true, _) => Self::Program,
             (false, true) => Self::Person,
             (false, false) => Self::Script,
@@ -77,6 +77,11 @@ impl Proposal {
                 let fee = wallet.quote_redeem(amount)?;
                 Some(paying(format!("The reserve will pay {amount} to {to}."), amount, fee)?)
             }
+            Action::Transfer { ref to, .. } => {
+                let to: Address = to.parse()?;
+                let text = format!("The reserve will move {amount} from your accounts to {to}.");
+                Some(Self { text, has_fee: false })
+            }
             Action::Lock { ref to, .. } => {
                 let to: Payee = to.parse()?;
                 let what = format!("This locks {amount} to {to}, and cannot be taken back.");
@@ -125,12 +130,12 @@ impl Proposal {
             .after("These files are a copy or a backup, and need a restore first.")
     }
 
-    /// Adds what the reserve charges for the transfer of a deposit.
+    /// Adds what the reserve charges for a transfer, or for that of a deposit.
     pub fn with_transfer_fee(deposit: Option<Self>, fee: Amount) -> Option<Self> {
         let text = format!("The reserve takes {fee} from each of your accounts that pays.");
         match deposit {
             _ if fee == Amount::ZERO => deposit,
-            Some(deposit) => Some(deposit.after(&text)),
+            Some(deposit) => Some(Self { has_fee: true, ..deposit.after(&text) }),
             None => Some(Self { text, has_fee: true }),
         }
     }

@@ -56,6 +56,10 @@ pub struct Command {
     #[arg(long, global = true)]
     json: bool,
 
+    /// Ask nothing, as when a script runs the command. A script that uses `exec` needs this.
+    #[arg(long, short, global = true)]
+    yes: bool,
+
     /// Talk to the guardians, not to a gateway.
     // Gain: no wait of 2 s for each silent gateway. The gain was not measured otherwise. Off, since
     // the guardians then see the member's network address, and in a crowd of k addresses such a
@@ -153,7 +157,7 @@ impl Command {
         {
             network.check_routes()?;
         }
-        let audience = Audience::new(self.json);
+        let audience = Audience::new(self.json, self.yes);
         let is_mint_silent = false;
         Visit { wallet, network, proxy, audience, amount, awaited, backup, is_mint_silent, news }
             .perform(&self.action)

@@ -101,7 +101,11 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
     if let Some(WindDown { notice, successor }) = &news.wind_down {
         let (notice, successor) = (&**notice, successor.as_deref());
         report.json["winding_down"] = json!({ "notice": notice, "successor": successor });
-        let next = successor.map(|invite| format!(" They recommend the mint {invite}"));
+        let next = successor.map(|invite| format!(
+            "\nThey recommend the mint {invite}\nTo move there, join it in another --folder, and give \
+             the address that this prints to `redeem AMOUNT --to ADDRESS` here. `transfer all --to \
+             ADDRESS` moves what you have redeemed already. Then `deposit` it there."
+        ));
         report = report.adding(&format!(
             "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}",
             next.unwrap_or_default()

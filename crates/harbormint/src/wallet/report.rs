@@ -224,24 +224,27 @@ pub fn account(
     wallet: &Wallet,
     accounts: &[Address],
     held: Result<Vec<Amount>, Error>,
+    are_all: bool,
 ) -> Result<Report, Error> {
     let text = accounts[0].to_string();
     let mut json = json!({ "address": text, "amount": null });
     let aside = match held {
         // The original may have had payouts since, to accounts that a copy does not know.
-        _ if wallet.is_copy()? => format!("What your accounts hold is not known. {STALE_COPY}"),
+        _ if !are_all && wallet.is_copy()? => {
+            format!("What your accounts hold is not known. {STALE_COPY}")
+        }
         Ok(held) => {
             let total = held.iter().copied().try_sum()?;
             let rows = accounts.iter().zip(held).filter(|(_, amount)| *amount > Amount::ZERO);
             let row_json = |(address, amount): (&Address, _)| json!({ "address": address.to_string(), "amount": amount });
             json["accounts"] = rows.clone().map(row_json).collect();
             let rows = rows.map(|(address, amount)| format!("  {address} {amount}"));
-            let is_partial = wallet.may_lack_accounts()?;
+            let is_partial = !are_all && wallet.may_lack_accounts()?;
             (json["amount"], json["is_partial"]) = (json!(total), is_partial.into());
             let sum = match is_partial {
                 true => format!(
                     "Your accounts at the reserve hold at least {total}. Another device has used your \
-                     12 words, and what it has redeemed shows there, or after a restore here."
+                     12 words, and `harbormint wallet account --all` finds what it has redeemed."
                 ),
                 false => format!("Your accounts at the reserve hold {total}."),
             };
@@ -320,7 +323,7 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
     let balance = wallet.balance().ok().map(balance_json);
     let mut json = json!({ "operation": operation_json(operation), "balance": balance });
     let text = match (operation.kind, operation.status) {
-        (Kind::Faucet(_), _) => sentence(operation, wallet.fee()),
+        (Kind::Faucet(_) | Kind::Transfer(_), _) => sentence(operation, wallet.fee()),
         (Kind::Receive, Status::Pending) => {
             let warning = "The token can still be double-spent until it is reissued: the payer \
                            can spend it again, and may have done so already.";

@@ -216,13 +216,16 @@ impl Visit<'_> {
         if let Some(report) = self.take_update(action)? {
             return Ok(report);
         }
+        if action.transfers_all() {
+            self.amount = self.wallet.transferable(&self.network).await?;
+        }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline);
         if let Some((key, to)) = action.keyed()? {
             return self.pay_once(key, to, proposal).await;
         }
         let (wallet, network, mut proposal) = (&mut self.wallet, &self.network, proposal?);
-        if let Action::Deposit { .. } = action {
+        if let Action::Deposit { .. } | Action::Transfer { .. } = action {
             proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
         }
         self.audience.agree(proposal).await?;
@@ -261,7 +264,10 @@ impl Visit<'_> {
             Action::Check { payment: None, all } => return self.check(all).await,
             Action::Check { payment: Some(ref it), .. } => return self.check_payment(it).await,
             Action::Balance { .. } => return report::balance(wallet),
-            Action::Account => return self.account().await,
+            Action::Account { all } => return self.account(all).await,
+            Action::Transfer { ref to, .. } => {
+                wallet.transfer(network, amount, to.parse()?).await?
+            }
             Action::Faucet { .. } => wallet.faucet(network, amount).await?,
             Action::Deposit { .. } => wallet.deposit(network, amount).await?,
             Action::Recover { ref token } => wallet.recover(network, &token.parse()?).await?,
@@ -376,10 +382,14 @@ impl Visit<'_> {
         })
     }
 
-    async fn account(&mut self) -> Result<Report, Error> {
+    async fn account(&mut self, all: bool) -> Result<Report, Error> {
+        if all {
+            self.wallet.find_accounts(&self.network).await?;
+        }
         let accounts = self.wallet.accounts()?;
         self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
-        report::account(&self.wallet, &accounts, self.network.reserve_balances(&accounts).await)
+        let held = self.network.reserve_balances(&accounts).await;
+        report::account(&self.wallet, &accounts, held, all)
     }
 
     async fn check_payment(&mut self, payment: &str) -> Result<Report, Error> {

@@ -52,7 +52,9 @@ pub fn unfinished(operation: &Operation) -> String {
                 "Operation {number} (restore) is not finished. It is still looking for your money, so there may be more."
             );
         }
-        Kind::Faucet(_) | Kind::Deposit(_, DepositStep::Transferring) => "It waits for the reserve",
+        Kind::Faucet(_) | Kind::Transfer(_) | Kind::Deposit(_, DepositStep::Transferring) => {
+            "It waits for the reserve"
+        }
         Kind::Deposit(_, DepositStep::Claiming) => {
             "The money has left your account, and waits for the mint"
         }
@@ -135,6 +137,12 @@ pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
             }
         ),
         Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
+        Kind::Transfer(signed) => {
+            format!(
+                "The reserve moved {amount} from your accounts to {}.",
+                Address(signed.transfer.to)
+            )
+        }
         Kind::Deposit(..) => format!("Deposited {amount}."),
         Kind::Lock(_) if operation.status == Status::Unclaimed => {
             format!("Locked {amount}. `harbormint wallet token {}` prints it.", operation.number)
@@ -186,6 +194,7 @@ pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
 pub fn kind(operation: &Operation) -> &'static str {
     match operation.kind {
         Kind::Faucet(_) => "faucet",
+        Kind::Transfer(_) => "transfer",
         Kind::Deposit(..) => "deposit",
         Kind::Send => "send",
         Kind::Lock(_) => "lock",

@@ -137,6 +137,12 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     assert!(alice.says("balance --offline").contains("Thank you!"));
     alice.succeeds(&format!("redeem {}", 1000 + credited));
     assert_eq!(alice.succeeds("account")["amount"], 2000);
+
+    // Any address will do, such as the member's own at the next mint.
+    let next = Member::join(&local, folder.path().join("next"));
+    let to = next.succeeds("account")["address"].as_str().unwrap().to_string();
+    assert_eq!(alice.succeeds(&format!("transfer all --to {to}"))["operation"]["amount"], 2000);
+    assert_eq!([&alice, &next].map(|it| it.succeeds("account --all")["amount"].clone()), [0, 2000]);
 }
 
 #[test]

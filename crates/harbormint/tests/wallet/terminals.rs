@@ -235,7 +235,7 @@ fn a_spent_token_leaves_the_request_waiting_and_one_that_is_taken_ends_it() {
 }
 
 #[test]
-fn a_script_is_not_asked_in_the_background_or_after_exec() {
+fn a_script_is_not_asked_in_the_background_or_with_yes() {
     let folder = tempfile::tempdir().unwrap();
     let (_local, alice, bob) = alice_and_bob(folder.path());
     let mut shell = Shell::open(&alice);
@@ -250,5 +250,15 @@ fn a_script_is_not_asked_in_the_background_or_after_exec() {
     let pay = format!("'{PROGRAM}' wallet --timeout 600 pay < request");
     run(format!("( {pay} & ) | cat"));
     assert_eq!(alice.spendable(), 700);
-    harbormint_known_bug::fails(468, "Go on?", || run(format!("exec {pay}")));
+    run(format!("exec {pay} --yes"));
+    assert_eq!(alice.spendable(), 400);
+
+    // Without that, nothing tells it from a launcher that a person has typed, who must be asked.
+    fs::write(folder.path().join("request"), bob.request(300)).unwrap();
+    fs::write(folder.path().join("script"), format!("exec {pay}")).unwrap();
+    shell.types("sh script\n");
+    shell.shows("Go on?");
+    shell.types("n\n");
+    shell.ends();
+    assert_eq!(alice.spendable(), 400);
 }

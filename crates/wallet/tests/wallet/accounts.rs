@@ -7,7 +7,7 @@ use harbormint_reserve::Accounts;
 
 use crate::{
     Member,
-    fake::{Call, World},
+    fake::{Call, Conduct, World},
     restores::restored,
 };
 
@@ -57,4 +57,38 @@ async fn a_restore_claims_a_deposit_that_came_from_a_payout_account() {
     let heir = restored(&world, alice.seed(), None).await;
     assert_eq!(heir.at_reserve(&world).await, 30);
     heir.prove(&world, 970).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_device_finds_the_accounts_that_the_other_has_redeemed_to() {
+    let world = World::new(1);
+    let (network, alice) = (world.honest(), Member::funded(&world, 100).await);
+    let mut heir = restored(&world, alice.seed(), None).await;
+    heir.redeem(&network, Amount(8), alice.address()).await.unwrap();
+    alice.read_notices(&network).await.unwrap();
+    assert!(alice.may_lack_accounts().unwrap() && alice.accounts().unwrap().len() == 1);
+    alice.find_accounts(&network).await.unwrap();
+    assert_eq!(alice.accounts().unwrap(), heir.accounts().unwrap());
+    heir.prove(&world, 92).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn redeemed_money_is_transferred_once_although_the_answer_is_lost() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (own, bob) = (alice.address(), Member::new(&world));
+    for amount in [30, 70] {
+        alice.redeem(&network, Amount(amount), own).await.unwrap();
+    }
+    let mint = harbormint_protocol::Address(world.dealt.federation.account());
+    assert!(alice.transfer(&network, Amount(1), mint).await.is_err());
+    let lying = world.network(&[Conduct::Honest], Conduct::OrdersAndDenies);
+    let unanswered = alice.transfer(&lying, Amount(10), bob.address()).await.unwrap();
+    assert_eq!(unanswered.code(), Some(722));
+    alice.resume(&network).await.unwrap();
+    assert_eq!(bob.at_reserve(&world).await, 10);
+    let all = alice.transferable(&network).await.unwrap();
+    assert_eq!(alice.transfer(&network, all, bob.address()).await.unwrap().code(), None);
+    assert_eq!([alice.at_reserve(&world).await, bob.at_reserve(&world).await], [0, 100]);
+    assert_eq!(alice.transferable(&network).await.unwrap_err().code(), 602);
 }

@@ -51,17 +51,6 @@ async fn a_disk_image_does_not_show_what_its_original_has_paid_offline() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overtaken_device_knows_the_accounts_that_the_other_has_redeemed_to() {
-    let world = World::new(1);
-    let (network, alice) = (world.honest(), Member::funded(&world, 100).await);
-    let mut heir = restored(&world, alice.seed(), None).await;
-    heir.redeem(&network, Amount(8), alice.address()).await.unwrap();
-    alice.read_notices(&network).await.unwrap();
-    let known = alice.accounts().unwrap();
-    fails(255, "left out", || assert_eq!(known, heir.accounts().unwrap(), "left out"));
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_image_whose_next_tag_was_left_free_does_not_pay_again() {
     let world = World::new(1);
     let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);

@@ -236,17 +236,31 @@ async fn a_restore_takes_back_a_redemption_of_an_earlier_release_only_if_it_was_
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_takes_back_such_a_redemption_after_its_change_is_spent() {
-    let world = World::new(1);
-    let (network, (mut alice, _)) = (world.honest(), left_unpaid(&world, 37, true).await);
-    Member::new(&world).receive(&network, &alice.send(Amount(963)).unwrap().1).await.unwrap();
-    alice.restore(&network, None).await.unwrap();
-    let back = alice.holds().spendable.0;
-    assert!(back <= 37, "it has made money");
-    harbormint_known_bug::fails(613, "left out", || assert_eq!(back, 37, "left out"));
+    for amount in [1, 37, 255, 513, 999] {
+        let world = World::new(1);
+        let (network, (mut alice, _)) = (world.honest(), left_unpaid(&world, amount, true).await);
+        let (_, rest) = alice.send(Amount(1000 - amount)).unwrap();
+        Member::new(&world).receive(&network, &rest).await.unwrap();
+        for _ in 0..2 {
+            alice.restore(&network, None).await.unwrap();
+            assert_eq!((alice.holds().spendable.0, alice.pending().unwrap().len()), (amount, 0));
+        }
+        Member::new(&world)
+            .receive(&network, &alice.send(Amount(amount)).unwrap().1)
+            .await
+            .unwrap();
+    }
+}
 
-    alice.receive(&network, &token(&world, &[8])).await.unwrap();
+#[tokio::test(start_paused = true)]
+async fn with_a_fee_that_costs_only_the_notes_that_it_keeps() {
+    let world = World::with_fee(1, 2);
+    let (network, (mut alice, _)) = (world.honest(), left_unpaid(&world, 37, true).await);
+    let rest = alice.holds().spendable;
+    Member::new(&world).receive(&network, &alice.send(rest).unwrap().1).await.unwrap();
     alice.restore(&network, None).await.unwrap();
-    assert_eq!((alice.holds().spendable.0, alice.pending().unwrap().len()), (256 + 37, 0));
+    let Amount(back) = alice.holds().spendable;
+    assert!((37 - 3 * 2..37).contains(&back) && alice.pending().unwrap().is_empty(), "{back}");
 }
 
 #[tokio::test(start_paused = true)]
