@@ -165,7 +165,10 @@ impl Story {
         check(won.len() == 1, "Exactly one wins, and she has gained nothing.")?;
         finished(
             self.alice
-                .receive(&self.network, &Token { federation: federation.id(), notes: won })
+                .receive(
+                    &self.network,
+                    &Token { root: None, federation: federation.id(), notes: won },
+                )
                 .await?,
         )?;
         Ok(())

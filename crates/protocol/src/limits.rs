@@ -85,6 +85,9 @@ pub const EPOCH_BATCH_BYTES_MAX: u64 = 768 << 20;
 /// Notes in one token.
 pub const TOKEN_NOTES_MAX: usize = 4096;
 
+/// A shop refuses a token or a cheque with more notes.
+pub const DELIVERED_NOTES_MAX: usize = 128;
+
 /// An invite, token or address as text. The largest token has about 583,000 characters.
 pub const TEXT_CHARS_MAX: usize = 1 << 20;
 

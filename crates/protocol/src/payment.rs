@@ -9,7 +9,7 @@ use harbormint_crypto::{
 };
 
 use crate::{
-    Amount, Digest, Lock, LockedNote, LockedToken, Payee, Token, hash,
+    Amount, Digest, Lock, LockedNote, LockedToken, Payee, Serial, Token, hash,
     limits::{
         ORDER_ID_BYTES_MAX, PAYMENT_AMOUNT_MAX, PAYMENT_EXPIRY_MAX_S, PAYMENT_TEXT_BYTES_MAX,
         TOKEN_NOTES_MAX,
@@ -173,13 +173,16 @@ impl LockedToken {
 impl Token {
     /// The same for all tokens that hold the same notes.
     pub fn id(&self) -> Digest {
-        struct Uncounted(BTreeSet<[u8; 32]>);
-        impl BorshSerialize for Uncounted {
-            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-                self.0.iter().try_for_each(|serial| writer.write_all(serial))
-            }
-        }
-        let serials = self.notes.iter().map(|owned| owned.note.serial.0).collect();
-        hash("harbormint/1/wallet/token", &Uncounted(serials))
+        token_id(self.notes.iter().map(|owned| owned.note.serial))
     }
+}
+
+pub(crate) fn token_id(serials: impl Iterator<Item = Serial>) -> Digest {
+    struct Uncounted(BTreeSet<Serial>);
+    impl BorshSerialize for Uncounted {
+        fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+            self.0.iter().try_for_each(|serial| writer.write_all(&serial.0))
+        }
+    }
+    hash("harbormint/1/wallet/token", &Uncounted(serials.collect()))
 }

@@ -143,7 +143,11 @@ impl Wallet {
             is_restoring |= self.store.exposure(note.serial)? == Exposure::OtherDevice;
         }
         Ok(match kind {
-            Kind::Lock(payee) => Inputs::WithMemo(notes, salt, self.keys.memo(salt, Some(&payee))),
+            Kind::Lock(payee) => Inputs::WithMemo(
+                notes,
+                salt,
+                self.keys.memo(salt, Some(crate::Pointer::to_payee(&payee))),
+            ),
             _ if is_restoring => Inputs::Restoring(notes, salt, self.keys.notice(tag.notice_id())),
             // A memo would mark a request as a lock if only locks had one.
             _ if wanted.could_be_a_lock() => {

@@ -84,5 +84,5 @@ pub use receive_many::Offer;
 pub use requests::{Order, Waiting};
 pub use retries::{Miss, Routes};
 pub use route::Route;
-pub use seed::{Keys, Seed};
+pub use seed::{Keys, Pointer, Seed};
 pub use wallet::{Balance, Wallet};

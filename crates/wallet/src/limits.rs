@@ -1,6 +1,7 @@
 //! Every limit of the wallet.
 
 use harbormint_protocol::Amount;
+pub use harbormint_protocol::limits::DELIVERED_NOTES_MAX;
 
 /// One deposit, payment or redemption. Its notes always fit one request, with room for change.
 pub const AMOUNT_MAX: Amount = harbormint_protocol::limits::PAYMENT_AMOUNT_MAX;
@@ -10,9 +11,6 @@ pub const SHOP_ANSWER_BYTES_MAX: usize = 16 << 10;
 
 /// The most payees that a backup lists, so that a restore can read it whole, also as UTF-16.
 pub const BACKUP_PAYEES_MAX: usize = 3_000;
-
-/// A shop refuses a token with more notes.
-pub const DELIVERED_NOTES_MAX: usize = 128;
 
 /// Notes of each small denomination in a stock, and so about the number of payments that it makes
 /// without a network.

@@ -80,7 +80,8 @@ impl FromStr for AnyToken {
 
     fn from_str(text: &str) -> Result<Self, TextError> {
         match Pasted::new(text)?.only(&[TextKind::Token, TextKind::LockedToken])? {
-            (TextKind::Token, code) => code.parse().map(Self::Open),
+            // Its root is a code of its own.
+            (TextKind::Token, _) => text.parse().map(Self::Open),
             (_, code) => code.parse().map(Self::Locked),
         }
     }

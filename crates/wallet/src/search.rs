@@ -141,7 +141,7 @@ impl Collecting<'_> {
             requests.iter().map(|it| (it.tag, it.record.acceptance.position)).collect();
         let memos = network.memos(&accepted).await?;
         let lock_of = |(past, memo): (&&Past, Option<Memo>)| {
-            let payee = self.keys.read_memo(memo?)?;
+            let payee = self.keys.read_memo(memo?)?.payee(self.federation.id())?;
             Some((payee, self.telltale(past, &payee)?))
         };
         let locks: Vec<_> = requests.par_iter().zip(memos).map(lock_of).collect();

@@ -3,11 +3,11 @@
 use std::array;
 
 use bip39::Mnemonic;
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
 use harbormint_protocol::{
     Denomination, Digest, FederationId, KeysetId, LockedSecret, Memo, Nonce, NoticeId, NoticeMac,
-    OutputSecret, Payee, Salt, decode, encode,
+    OutputSecret, Payee, Root, Salt, Tag, decode, encode,
 };
 use rand::CryptoRng;
 use rayon::prelude::*;
@@ -23,6 +23,41 @@ pub struct Seed(Mnemonic);
 pub struct Keys {
     root: Zeroizing<[u8; 32]>,
     federation: FederationId,
+}
+
+/// What a memo holds: a payee's address, or a request's tag that the member claims.
+///
+/// A restore follows it to the records that are outside the series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pointer {
+    /// The address's salt. Beside a tag it is a [stamp](Keys::stamp), or zeros.
+    pub salt: Salt,
+    /// The address's key, or the tag.
+    pub key: Tag,
+}
+
+impl Pointer {
+    const BLANK: Self = Self::to_tag(Tag([0; 32]));
+
+    /// A payer's.
+    pub fn to_payee(payee: &Payee) -> Self {
+        Self { salt: payee.salt, key: payee.tag() }
+    }
+
+    /// A payee's, before it has taken a token.
+    pub const fn to_tag(key: Tag) -> Self {
+        Self { salt: Salt([0; 16]), key }
+    }
+
+    /// The address, if it could be one.
+    pub(crate) fn payee(self, federation: FederationId) -> Option<Payee> {
+        decode(&encode(&(federation, self))).ok().filter(|_| self != Self::to_tag(self.key))
+    }
+
+    /// Its key, if that is a tag. To ask for any other would show the guardians whom the member has paid.
+    pub fn tag(self) -> Option<Tag> {
+        (self.salt.is_marked() || self == Self::to_tag(self.key)).then_some(self.key)
+    }
 }
 
 impl Seed {
@@ -73,15 +108,31 @@ impl Keys {
     }
 
     /// The memo of the request with this salt. Without the words it is random bytes.
-    pub fn memo(&self, Salt(salt): Salt, payee: Option<&Payee>) -> Memo {
-        let address = payee.map_or(vec![0; 48], |payee| encode(&(payee.salt, payee.key.encode())));
-        let plain = [&salt[..8], &address].concat();
+    pub fn memo(&self, Salt(salt): Salt, pointer: Option<Pointer>) -> Memo {
+        let plain = [&salt[..8], &encode(&pointer.unwrap_or(Pointer::BLANK))].concat();
         Memo(self.mask(array::from_fn(|at| plain[at])))
     }
 
-    /// The payee in a memo. Zeros are no key, so a blank one has none.
-    pub fn read_memo(&self, Memo(memo): Memo) -> Option<Payee> {
-        decode(&[&self.federation.0, &self.mask(memo)[8..]].concat()).ok()
+    /// What a memo of these words points to, unless it is blank.
+    pub fn read_memo(&self, Memo(memo): Memo) -> Option<Pointer> {
+        decode(&self.mask(memo)[8..]).ok().filter(|it| *it != Pointer::BLANK)
+    }
+
+    /// What the payment of a request with this address follows from, on every device of these words.
+    pub fn root(&self, payee: &Payee) -> Root {
+        Root(*self.derive("payment", payee))
+    }
+
+    /// Says in a memo which token these words have taken for a request's `tag`.
+    pub fn stamp(&self, tag: Tag, token_id: Digest) -> Pointer {
+        let stamp = self.derive("stamp", (tag, token_id));
+        Pointer { salt: Salt(array::from_fn(|at| stamp[at])).marked(), key: tag }
+    }
+
+    /// The salt of a request that files a restore notice. Other devices can try every `draw`.
+    pub fn restore_salt(&self, counter: u64, draw: [u8; 2]) -> Salt {
+        let salt = self.derive("restore-salt", (counter, draw));
+        Salt(array::from_fn(|at| salt[at]))
     }
 
     /// Claims the deposit with this nonce, which the reserve's journal keeps for a restore.
@@ -105,6 +156,20 @@ impl Keys {
     ) -> Vec<OutputSecret> {
         let secret = |(index, denomination): (u32, _)| {
             let seed = self.derive("output", (counter, inputs_digest, index));
+            OutputSecret::from_seed(denomination, &seed)
+        };
+        for_each_output(denominations, secret)
+    }
+
+    /// [`Self::outputs`], for a request under the `tag` of a payment to the member.
+    pub fn claimed(
+        &self,
+        tag: Tag,
+        inputs_digest: Digest,
+        denominations: impl IntoIterator<Item = Denomination>,
+    ) -> Vec<OutputSecret> {
+        let secret = |(index, denomination): (u32, _)| {
+            let seed = self.derive("claimed", (tag, inputs_digest, index));
             OutputSecret::from_seed(denomination, &seed)
         };
         for_each_output(denominations, secret)

@@ -58,7 +58,8 @@ impl Wallet {
         let mut unlisted = Vec::new();
         for (past, memo) in past.iter().zip(network.memos(&accepted).await?) {
             let amount = past.record.denominations.iter().map(|it| it.amount()).try_sum()?;
-            if let Some(payee) = memo.and_then(|memo| self.keys.read_memo(memo))
+            if let Some(payee) =
+                memo.and_then(|memo| self.keys.read_memo(memo)?.payee(self.federation.id()))
                 && self.locks_to(&payee, amount)?.is_empty()
             {
                 unlisted.push(past);

@@ -147,7 +147,7 @@ impl Wallet {
         purpose: Purpose,
     ) -> Result<Written<(Operation, Token)>, Error> {
         let amount = worth(taken)?;
-        let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
+        let mut token = Token { root: None, federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
             self.hand_out(operation.number, taken)?;
             token = self.token(operation.number)?;
@@ -182,7 +182,7 @@ impl Wallet {
         }
         let own = |note: Note| Ok(OwnedNote { note, key: self.store.key(note.serial)? });
         let notes = notes.into_iter().map(own).collect::<Result<_, Error>>()?;
-        Ok(Token { federation: self.federation.id(), notes })
+        Ok(Token { root: None, federation: self.federation.id(), notes })
     }
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.

@@ -40,7 +40,7 @@ fn with_known_keys(folder: &Path) -> (Local, Dealt) {
 fn forge(dealt: &Dealt, exponent: u8) -> String {
     let key = harbormint_crypto::ed25519::SigningKey::random(&mut rand::rng());
     let notes = vec![dealt.mint(Denomination::new(exponent).unwrap(), key)];
-    Token { federation: dealt.federation.id(), notes }.to_string()
+    Token { root: None, federation: dealt.federation.id(), notes }.to_string()
 }
 
 fn guardian(number: u8) -> Node {

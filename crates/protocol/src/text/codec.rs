@@ -46,6 +46,8 @@ pub enum TextKind {
     PaymentRequest,
     PaymentProof,
     MintUpdate,
+    TokenRoot,
+    Cheque,
 }
 
 impl TextError {
@@ -84,7 +86,7 @@ impl Checksum for LongBech32m {
 }
 
 impl TextKind {
-    pub(super) const ALL: [Self; 9] = [
+    pub(super) const ALL: [Self; 11] = [
         Self::Invite,
         Self::Token,
         Self::Address,
@@ -94,6 +96,8 @@ impl TextKind {
         Self::PaymentRequest,
         Self::PaymentProof,
         Self::MintUpdate,
+        Self::TokenRoot,
+        Self::Cheque,
     ];
 
     pub(super) fn prefix(self) -> &'static str {
@@ -107,6 +111,8 @@ impl TextKind {
             Self::PaymentRequest => "hmrequest",
             Self::PaymentProof => "hmproof",
             Self::MintUpdate => "hmupdate",
+            Self::TokenRoot => "hmroot",
+            Self::Cheque => "hmcheque",
         }
     }
 
@@ -121,6 +127,8 @@ impl TextKind {
             Self::PaymentRequest => "payment request",
             Self::PaymentProof => "proof of payment",
             Self::MintUpdate => "mint update",
+            Self::TokenRoot => "end of the token",
+            Self::Cheque => "cheque",
         }
     }
 
@@ -135,6 +143,8 @@ impl TextKind {
             Self::PaymentRequest => "a payment request",
             Self::PaymentProof => "a proof of payment",
             Self::MintUpdate => "a mint update",
+            Self::TokenRoot => "only the end of a token",
+            Self::Cheque => "a cheque for a shop",
         }
     }
 

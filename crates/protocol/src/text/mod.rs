@@ -8,13 +8,14 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
     bls::CompressedPoint,
-    ed25519::{PublicKey, SigningKey},
+    ed25519::{PublicKey, Signature, SigningKey},
 };
 
 use crate::{
-    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Link, Lock,
-    LockedToken, Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TrySum,
-    limits::TOKEN_NOTES_MAX,
+    Account, Amount, Cheque, Denomination, Digest, Federation, FederationId, KeysetId, Link, Lock,
+    LockedToken, Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TokenRoot,
+    TrySum,
+    limits::{DELIVERED_NOTES_MAX, PAYMENT_AMOUNT_MAX, TOKEN_NOTES_MAX},
 };
 pub use codec::{TextError, TextKind};
 pub use search::{Pasted, Sighting};
@@ -38,6 +39,8 @@ pub struct Token {
     pub federation: FederationId,
     /// The notes, not yet verified.
     pub notes: Vec<OwnedNote>,
+    /// Names the request that it answers, if its payer was offline and in person.
+    pub root: Option<TokenRoot>,
 }
 
 /// An [`Account`] as people write it. A payout cannot be taken back, so a typo must not parse.
@@ -106,7 +109,7 @@ macro_rules! text_form {
     )*};
 }
 
-text_form!(Invite, Payee, GuardianCode, PaymentRequest, PaymentProof, MintUpdate);
+text_form!(Invite, Payee, GuardianCode, PaymentRequest, PaymentProof, MintUpdate, TokenRoot);
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -114,7 +117,9 @@ impl fmt::Display for Token {
             (note.keyset, note.denomination, *key.seed(), note.signature.compress())
         };
         let notes: Vec<_> = self.notes.iter().map(pack).collect();
-        TextKind::Token.write(f, &(self.federation, notes))
+        TextKind::Token.write(f, &(self.federation, notes))?;
+        // The letter is outside Bech32's alphabet, so a wallet that knows no roots stops there.
+        self.root.map_or(Ok(()), |root| write!(f, "o{root}"))
     }
 }
 
@@ -132,7 +137,51 @@ impl FromStr for Token {
             Some(OwnedNote { note, key })
         };
         let notes = notes.into_iter().map(unpack).collect::<Option<_>>();
-        Ok(Self { federation, notes: notes.ok_or(TextError::Malformed(TextKind::Token))? })
+        let root = match text.parse() {
+            Err(TextError::WrongKind { .. }) => None,
+            root => Some(root?),
+        };
+        Ok(Self { federation, notes: notes.ok_or(TextError::Malformed(TextKind::Token))?, root })
+    }
+}
+
+impl fmt::Display for Cheque {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { payee, root, amount, keyset, salt, memo, notes } = self;
+        let pack = |(note, witness): &(Note, Signature)| -> WitnessedNote {
+            (note.keyset, note.denomination, note.serial, note.signature.compress(), *witness)
+        };
+        let notes: Vec<_> = notes.iter().map(pack).collect();
+        TextKind::Cheque.write(f, &(payee, root, amount, keyset, salt, memo, notes))
+    }
+}
+
+impl FromStr for Cheque {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        let (payee, root, amount, keyset, salt, memo, notes): (
+            _,
+            _,
+            _,
+            _,
+            _,
+            _,
+            Vec<WitnessedNote>,
+        ) = TextKind::Cheque.read(text)?;
+        let malformed = TextError::Malformed(TextKind::Cheque);
+        let is_sound = (1..=DELIVERED_NOTES_MAX).contains(&notes.len())
+            && notes.is_sorted_by(|a, b| a.2 < b.2)
+            && (Amount(1)..=PAYMENT_AMOUNT_MAX).contains(&amount);
+        is_sound.then_some(()).ok_or(malformed)?;
+        let unpack = |(keyset, denomination, serial, signature, witness): WitnessedNote| {
+            Some((
+                Note { keyset, denomination, serial, signature: signature.decompress()? },
+                witness,
+            ))
+        };
+        let notes = notes.into_iter().map(unpack).collect::<Option<_>>().ok_or(malformed)?;
+        Ok(Self { payee, root, amount, keyset, salt, memo, notes })
     }
 }
 
@@ -169,6 +218,8 @@ impl FromStr for LockedToken {
 /// A token leaves out the serial, which follows from the key, and compresses the signature.
 type PackedNote = (KeysetId, Denomination, [u8; 32], CompressedPoint);
 
+type WitnessedNote = (KeysetId, Denomination, Serial, CompressedPoint, Signature);
+
 #[cfg(test)]
 mod tests {
     use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
@@ -190,7 +241,11 @@ mod tests {
                 key,
             }
         };
-        Token { federation: FederationId([1; 32]), notes: (0..notes).map(note).collect() }
+        Token {
+            federation: FederationId([1; 32]),
+            notes: (0..notes).map(note).collect(),
+            root: None,
+        }
     }
 
     fn invite() -> Invite {

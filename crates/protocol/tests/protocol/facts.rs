@@ -75,7 +75,7 @@ fn the_fee_is_what_neither_outputs_nor_payout_take() {
 #[test]
 fn a_token_claims_the_sum_of_its_notes() {
     let notes = MINT.draft("token", &[3, 1], &[]).notes;
-    let token = Token { federation: MINT.federation().id(), notes: notes.clone() };
+    let token = Token { root: None, federation: MINT.federation().id(), notes: notes.clone() };
     assert_eq!(token.plain_notes(), [notes[0].note, notes[1].note]);
     assert_eq!(token.amount(), Ok(Amount(10)));
 }

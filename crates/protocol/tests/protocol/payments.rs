@@ -58,8 +58,9 @@ fn only_its_payee_can_make_a_request() {
 
 #[test]
 fn an_acknowledgement_is_the_payees_word_on_one_token() {
-    let token =
-        |name| Token { notes: SMALL.draft(name, &[0], &[]).notes, federation: SMALL.id() }.id();
+    let token = |name| {
+        Token { root: None, notes: SMALL.draft(name, &[0], &[]).notes, federation: SMALL.id() }.id()
+    };
     let signature = request().acknowledge(token("a"), &key("payee"));
     assert!(request().is_acknowledged(token("a"), &signature));
     assert!(!request().is_acknowledged(token("b"), &signature));

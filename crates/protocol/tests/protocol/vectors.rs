@@ -117,7 +117,7 @@ fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
     let mut invite = Invite::new(federation, vec!["http://gateway".into()]);
     invite.guardians.truncate(federation.f() + 1);
     out.text("text.invite", invite);
-    out.text("text.token", Token { federation: federation.id(), notes: vec![input] });
+    out.text("text.token", Token { root: None, federation: federation.id(), notes: vec![input] });
     out.text("text.address", Address(account));
     Arc::new(out.bytes("request", request))
 }

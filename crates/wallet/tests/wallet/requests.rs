@@ -1,9 +1,12 @@
 //! The vectors of `docs/payments.md`, which the TypeScript wallet made.
 
 use harbormint_protocol::{
-    Amount, FederationId, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
+    Amount, Cheque, Denomination, Digest, FederationId, KeysetId, OutputSecret, PaymentEvidence,
+    PaymentProof, PaymentRequest, PaymentTerms, Salt, Tag, Token, TokenRoot,
 };
-use harbormint_wallet::Seed;
+use harbormint_wallet::{AnyToken, Pointer, Seed};
+
+use crate::{fake::World, token};
 
 #[test]
 fn requests_and_proofs_are_those_of_the_document() {
@@ -32,4 +35,42 @@ fn requests_and_proofs_are_those_of_the_document() {
 
     let forged = PaymentRequest::sign(terms, &keys.payee_key(Salt([5; 16]))).unwrap();
     assert_eq!(forged.to_string().parse::<PaymentRequest>().unwrap_err().code(), 154);
+}
+
+#[test]
+fn fixed_tags_and_cheques_are_those_of_the_shared_vectors() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../spec/payment-vectors.json")).unwrap();
+    let text = |name: &str| vectors[name].as_str().unwrap();
+    let is = |name: &str, bytes: &[u8]| assert_eq!(hex::encode(bytes), text(name), "{name}");
+    let keys = Seed::from_words(text("words")).unwrap().keys(FederationId([1; 32]));
+    let (payee, salt) = (keys.payee(Salt([4; 16])), Salt([8; 16]));
+    let (root, digest) = (keys.root(&payee), Digest([2; 32]));
+    let (tag, notes) = (Tag::of(&root.tag_key()), [Denomination::new(4).unwrap(); 2]);
+    let stamp = keys.stamp(tag, Digest([6; 32]));
+    is("root", &root.0);
+    is("payment_tag", &tag.0);
+    is("locked_serial", &root.locked(&payee, digest, KeysetId([5; 8]), notes)[1].serial().0);
+    let seed = hex::decode(text("claimed_seed")).unwrap().try_into().unwrap();
+    let claimed = OutputSecret::from_seed(notes[1], &seed);
+    assert_eq!(keys.claimed(tag, digest, notes)[1].serial(), claimed.serial());
+    assert!(text("stamp").starts_with(&hex::encode(&stamp.salt.0[..12])) && stamp.salt.is_marked());
+    is("payer_pointer", &keys.memo(salt, Some(Pointer::to_payee(&payee))).0);
+    is("payee_pointer", &keys.memo(salt, Some(Pointer::to_tag(tag))).0);
+    is("marked_salt", &payee.salt.marked().0);
+    is("restore_salt", &keys.restore_salt(7, [1, 2]).0);
+
+    let named = TokenRoot { salt: payee.salt, key: payee.key.encode(), root };
+    assert_eq!(named.to_string(), text("root_text"));
+    let cheque: Cheque = text("cheque_text").parse().unwrap();
+    assert_eq!((cheque.to_string().as_str(), cheque.root), (text("cheque_text"), root));
+    is("cheque_request_id", &cheque.endorse(&keys.payee_key(payee.salt)).id(payee.federation).0);
+    is("cheque_token_id", &cheque.token_id().0);
+
+    let whole = Token { root: Some(named), ..token(&World::new(1), &[3]) }.to_string();
+    let Ok(AnyToken::Open(read)) = format!("Here: {whole}.").to_uppercase().parse() else {
+        panic!()
+    };
+    assert_eq!(read.root, Some(named));
+    assert_eq!(whole[..whole.len() - 1].parse::<Token>().unwrap_err().code(), 152);
 }

@@ -56,7 +56,10 @@ fn the_document_has_the_true_vectors() {
         format!("locked, blinded  {}", locked.output().blinded),
         format!("payout key       {}", keys.payout(Digest([2; 32])).public()),
         format!("notice MAC       {}", keys.notice(Tag::of(&keys.tag(7)).notice_id())),
-        format!("memo             {}", keys.memo(Salt([4; 16]), Some(&payee))),
+        format!(
+            "memo             {}",
+            keys.memo(Salt([4; 16]), Some(harbormint_wallet::Pointer::to_payee(&payee)))
+        ),
         Address(Account(keys.account().public().0)).to_string(),
     ];
     let document = include_str!("../../../../docs/wallet.md");

@@ -161,7 +161,7 @@ fn history_files() {
 }
 
 fn token() -> Token {
-    Token { federation: federation().id(), notes: notes() }
+    Token { root: None, federation: federation().id(), notes: notes() }
 }
 
 fn payee() -> Payee {

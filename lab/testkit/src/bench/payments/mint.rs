@@ -104,6 +104,7 @@ impl Mint {
         let note =
             |denomination| self.keys.mint(denomination, SigningKey::random(&mut rand::rng()));
         Token {
+            root: None,
             federation: self.keys.federation.id(),
             notes: Amount(amount).denominations().map(note).collect(),
         }
