@@ -1,5 +1,7 @@
 //! Taking in a token that is not locked, also one of the wallet's own.
 
+use std::collections::BTreeSet;
+
 use harbormint_client::Mint;
 use harbormint_protocol::{Note, PaymentRequest, Token};
 use harbormint_reserve::{Accounts, Reserve};
@@ -64,7 +66,9 @@ impl Wallet {
         self.begin(Kind::Receive, amount, |operation| {
             self.store.add_quote(operation.number, fee)?;
             self.record(operation.number, shown.map_or(Purpose::None, Purpose::Request))?;
+            let mut holders = BTreeSet::new();
             for owned in &token.notes {
+                holders.extend(self.store.holder(owned.note.serial)?.map(|it| it.number));
                 // A payee has the key of a note that we sent, and can have its serial signed again.
                 if self.store.is_known_unless(&owned.note, State::Sent)? {
                     return Err(Error::SeenBefore);
@@ -72,7 +76,7 @@ impl Wallet {
                 self.store.add_note(owned, State::Received, operation.number)?;
                 self.store.move_note(owned.note.serial, State::Received, operation.number)?;
             }
-            self.close_payments(&token.plain_notes(), Status::Returning(operation.number))
+            self.close_payments(holders, Status::Returning(operation.number))
         })
     }
 

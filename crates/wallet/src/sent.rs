@@ -1,5 +1,7 @@
 //! What becomes of the wallet's own tokens. A payee can spend any part of one.
 
+use std::collections::BTreeSet;
+
 use harbormint_protocol::Note;
 
 use crate::{
@@ -25,14 +27,18 @@ impl Wallet {
         Ok(())
     }
 
-    /// Gives this status to the payments that had one of `notes`, and have none left to claim.
-    pub(crate) fn close_payments(&self, notes: &[Note], status: Status) -> Result<(), Error> {
-        for note in notes {
-            for mut payment in self.store.unclaimed_with(note.serial)? {
-                let left = self.store.notes_of(payment.number, State::Sent)?;
-                if payment.kind == Kind::Send && left.is_empty() {
-                    self.end(&mut payment, status)?;
-                }
+    /// Gives this status to those of `holders` that are payments with no note left to claim.
+    pub(crate) fn close_payments(
+        &self,
+        holders: BTreeSet<u64>,
+        status: Status,
+    ) -> Result<(), Error> {
+        for number in holders {
+            if let Some(mut payment) = self.store.operation(number)?
+                && (payment.kind, payment.status) == (Kind::Send, Status::Unclaimed)
+                && self.store.notes_of(number, State::Sent)?.is_empty()
+            {
+                self.end(&mut payment, status)?;
             }
         }
         Ok(())
