@@ -49,6 +49,8 @@ impl Wallet {
     ///
     /// Unlike other calls, this one **may have paid some when it fails**. [`Self::paid_before`] tells
     /// which, and to repeat the call pays only the others.
+    ///
+    /// A token for the bearer is made of the notes at hand, as by [`Self::send`].
     pub async fn pay_many(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,

@@ -50,8 +50,8 @@ fn a_request_is_paid_once_and_the_payee_sees_what_is_missing() {
 
     let payee = text.parse::<PaymentRequest>().unwrap().terms().payee;
     let short = alice.token(&format!("lock 7.04 --to {payee}"));
-    let unpaid = bob.exits(1, &format!("receive {short}"))["error"].to_string();
-    assert!(unpaid.contains("0.36 EUR of the 7.40 EUR is missing"), "{unpaid}");
+    let unpaid = bob.exits(1, &format!("receive {short}"));
+    assert!(unpaid["error"]["code"] == 735 && unpaid["missing"] == 36, "{unpaid}");
     let link = bob.succeeds("request 1 --wallet-url https://wallet.example")["link"].take();
     assert!(link.as_str().unwrap().starts_with("https://wallet.example/#hmrequest1"));
     assert!(bob.says("request 1 --qr").contains("█▀▀▀▀▀█"));
