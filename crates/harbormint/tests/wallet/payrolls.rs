@@ -80,3 +80,21 @@ fn a_payroll_that_is_killed_and_edited_pays_each_row_once_and_the_history_adds_u
     fs::remove_file(office.0.join(office.anchor())).unwrap();
     assert_eq!(office.exits(1, "send 1 --key tip")["error"]["code"], 727);
 }
+
+#[test]
+fn columns_can_be_named_a_row_of_zero_is_skipped_and_the_payers_own_account_is_no_payee() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_local, office, bob) = euros(folder.path());
+    let [own, account] = [&office, &bob].map(|it| it.succeeds("account")["address"].take());
+    let file = folder.path().join("wages.csv");
+    let command = format!("pay-many {} --key may", file.display());
+    fs::write(&file, format!("Account,Beneficiary,Amount\n{own},DE02 1203,5\n")).unwrap();
+    assert_eq!(office.exits(1, &command)["error"]["code"], 737);
+
+    fs::write(&file, format!("Von;An;Lohn\n{own};{account};12,50\n{own};{account};0,00\n"))
+        .unwrap();
+    assert_eq!(office.exits(1, &command)["error"]["code"], 737);
+    let paid = office.succeeds(&format!("{command} --payee-column An --amount-column lohn"));
+    assert_eq!([0, 1].map(|at| &paid["payments"][at]["status"]), ["paid", "skipped"]);
+    assert_eq!(bob.succeeds("account")["amount"], 1250);
+}

@@ -229,3 +229,39 @@ fn a_running_shop_takes_old_and_new_notes_and_none_that_overdraw_their_keyset() 
     assert_eq!(order(&shop.api, "64", 64)["status"], "paid");
     assert_eq!(order(&shop.api, "new", 64)["error"]["code"], 710);
 }
+
+#[test]
+fn a_refund_that_waits_while_the_fee_changes_is_made() {
+    use super::shop_server::{sell, settled};
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let (alice, mut shop) =
+        (Member::funded(&local, folder.path()), LocalShop::new(&local).unwrap());
+    shop.restart().unwrap();
+    sell(&shop.api, &alice, "A", 900);
+    let (api, refund) =
+        (shop.api.clone(), serde_json::json!({ "amount": 333, "to": address(&alice) }));
+    let ask = || api.post("/v1/orders/A/refunds", Some("first"), &refund);
+    let stopped = [Node::Gateway(0), guardian(1), guardian(2)];
+    stopped.iter().for_each(|node| local.kill(*node).unwrap());
+    assert_eq!(ask().unwrap()["status"], "pending");
+    shop.kill();
+    stopped.iter().rev().for_each(|node| local.start(*node).unwrap());
+    rotate(&local, &["--note-fee", "3"]);
+    shop.restart().unwrap();
+    let made = settled(ask);
+    assert!(made["status"] == "done" && made["paid"] == 333, "{made}");
+}
+
+#[test]
+fn a_paid_wage_that_the_new_fee_exceeds_is_printed_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, file) = (Member::funded(&local, folder.path()), folder.path().join("wages.csv"));
+    fs::write(&file, format!("payee,amount\n{},7\n", address(&alice))).unwrap();
+    let command = format!("pay-many {} --key may", file.display());
+    let first = alice.succeeds(&command)["payments"].take();
+    rotate(&local, &["--note-fee", "10"]);
+    alice.succeeds("balance");
+    assert_eq!(alice.succeeds(&command)["payments"], first);
+}

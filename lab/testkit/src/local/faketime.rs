@@ -75,6 +75,7 @@ fn clean_up(pid: u32) {
     }
 }
 
+/// The library that `LD_PRELOAD` takes to give a process another wall clock.
 pub fn find_libfaketime() -> Result<PathBuf> {
     let debian = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
     let folders = [&debian, "/usr/lib64", "/usr/lib", "/usr/local/lib"];

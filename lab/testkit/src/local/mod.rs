@@ -11,9 +11,10 @@ pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
 pub use self::{
     cheats::Cheats,
     dealer::{dealt, enlist_worker, write_keys},
+    faketime::find_libfaketime,
     programs::{companion, version},
 };
 pub(crate) use self::{
     cheats::orders_file,
-    faketime::{FakeClocks, find_libfaketime},
+    faketime::FakeClocks,
 };

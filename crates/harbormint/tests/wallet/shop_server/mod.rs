@@ -1,8 +1,12 @@
 //! `harbormint shop`, as its owner's program and its payers see it.
 
+mod books;
+mod webhooks;
+
 use std::{
     collections::BTreeSet,
     sync::{
+        Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
@@ -37,6 +41,34 @@ pub fn settled(call: impl Fn() -> anyhow::Result<Value>) -> Value {
             _ => thread::sleep(Duration::from_millis(10)),
         }
     }
+}
+
+pub fn sell(api: &ShopApi, payer: &Member, id: &str, amount: u64) {
+    payer.succeeds(&format!("pay {}", order(api, id, amount)["request"].as_str().unwrap()));
+}
+
+/// Restarts the shop with its wall clock off by so much, such as `+20m`.
+fn restart_ahead(shop: &mut LocalShop, offset: &str) {
+    shop.launch.environment = vec![
+        ("LD_PRELOAD", harbormint_testkit::local::find_libfaketime().unwrap().into()),
+        ("FAKETIME", offset.into()),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+    ];
+    shop.restart().unwrap();
+}
+
+/// Loses the shop's folder, and brings it back as the manual says: from its words, and perhaps a `backup`.
+fn lose_and_restore(local: &Local, shop: &mut LocalShop, backup: Option<&Path>) {
+    shop.kill();
+    let lost = shop.folder.with_extension("lost");
+    fs::rename(&shop.folder, &lost).unwrap();
+    let (heir, _) = Member(lost.join("wallet")).restore(local, "--direct");
+    fs::create_dir(&shop.folder).unwrap();
+    fs::rename(heir.0, shop.folder.join("wallet")).unwrap();
+    fs::remove_dir_all(lost).unwrap();
+    backup.inspect(|it| _ = fs::copy(it, shop.folder.join("shop.sqlite")).unwrap());
+    shop.api.key = shop.command("key add owner").unwrap();
+    shop.restart().unwrap();
 }
 
 fn events(api: &ShopApi, kind: &str) -> usize {
@@ -305,7 +337,7 @@ fn a_mints_link_is_taken_and_a_wrong_field_folder_gateway_or_invite_is_named() {
 fn the_sale_in_the_manual_works_as_printed() {
     let folder = tempfile::tempdir().unwrap();
     let local = federation(folder.path());
-    let manual = include_str!("../../../../docs/shop.md").split("```").nth(1).unwrap();
+    let manual = include_str!("../../../../../docs/shop.md").split("```").nth(1).unwrap();
     let address = local.ports().shop().to_string();
     let script = manual.strip_prefix("sh").unwrap().replace("127.0.0.1:7420", &address);
     let programs = Path::new(PROGRAM).parent().unwrap().display();
