@@ -189,6 +189,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} refunds or payouts of {{ $labels.instance }} are not finished." }
 
+      - alert: ShopPaymentsStuck
+        expr: harbormint_shop_pending_orders > 0 and rate(harbormint_shop_payment_seconds_count[2m]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} payments wait at {{ $labels.instance }}, and none is finishing." }
+
+      - alert: ShopWebhookGivenUp
+        expr: rate(harbormint_shop_webhooks_given_up_total[1d]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} no longer posts some events. Read them from /v1/events." }
+
       - alert: ShopWebhooksFailing
         expr: rate(harbormint_shop_webhook_failures_total[1h]) > 0 and harbormint_shop_pending_webhooks > 0
         for: 15m
