@@ -277,6 +277,19 @@ fn posts(numbers: std::ops::Range<u8>, is_whole: bool) -> Vec<u8> {
     numbers.flat_map(|it| [0, 0, 3, 1, flags, 0, 0, 0, 2 * it + 1, 0x83, 0x86, 0x85]).collect()
 }
 
+#[tokio::test]
+async fn a_first_call_that_crosses_a_goaway_is_answered() {
+    let router = Router::new().fallback(async || "served");
+    let mut stream = multiplex_from(1, serve(router, 1 << 20, Duration::from_secs(1))).await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(31)).await;
+    tokio::time::resume();
+    let mut heard = [0; 17];
+    stream.read_exact(&mut heard).await.expect("it was hung up on");
+    assert_eq!(heard[..], frame(7, &[0x7f, 0xff, 0xff, 0xff, 0, 0, 0, 0]), "GOAWAY, with no error");
+    assert!(exchange(&mut stream, &posts(0..1, true)).await.contains("served"));
+}
+
 /// They come to twice the room, and each holds less than 20 calls do.
 async fn crowd_at(address: SocketAddr) -> Vec<TcpStream> {
     let mut crowd = Vec::new();

@@ -70,7 +70,7 @@ pub(super) struct Connection {
     memory: Arc<Memory>,
     server: Arc<Server>,
     calls: Arc<Calls>,
-    /// Whether its calls have come in HTTP/2.
+    /// Whether it speaks HTTP/2.
     is_multiplexed: AtomicBool,
     go_away: Notify,
 }
@@ -140,7 +140,9 @@ impl Connection {
         greeting: impl Fn(&HeaderMap) -> T + Send + Sync,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(b"PRI".len(), stream);
-        self.memory.open(stream.fill_buf().await?, stream_bytes);
+        let opening = stream.fill_buf().await?;
+        self.is_multiplexed.store(opening == b"PRI", Relaxed);
+        self.memory.open(opening, stream_bytes);
         let stream = Toll::new(stream, self.allowance.clone(), self.memory.clone());
         let site = &self.server.site;
         let router = TowerToHyperService::new(site.router.clone());
