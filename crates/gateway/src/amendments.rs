@@ -1,9 +1,12 @@
 //! Keeps up with the mint's amendments, which the gateway needs itself and passes on to wallets.
 
 use std::{
-    fs, mem,
+    fs,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use harbormint_client::{
@@ -72,18 +75,24 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
     if let Some(file) = receipt_file {
         tokio::spawn(keep(file.with_added_extension("amendments"), federation.clone()));
     }
-    let (mut turns, mut heard) = (interval(AMENDMENTS_INTERVAL), true);
+    let (mut turns, heard) = (interval(AMENDMENTS_INTERVAL), Arc::new(AtomicBool::new(true)));
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     for guardian in (0..federation.n()).cycle() {
         turns.tick().await;
         let (url, proxy) = (federation.roster().swap_remove(guardian).url, Proxy::default());
-        let answer = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
-        // All guardians may have moved, or be in reach only at the addresses that it was given.
-        let hears = matches!(answer, Ok(Ok(())))
-            || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
-        if mem::replace(&mut heard, hears) && !hears {
-            tracing::warn!("cannot ask for amendments, at the guardians' pages or at the reserve");
-        }
+        let (federation, heard) = (federation.clone(), heard.clone());
+        // A guardian that hangs must not hold up the news of a rotation from the next.
+        tokio::spawn(async move {
+            let answer = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
+            // All guardians may have moved, or be in reach only at the addresses that it was given.
+            let hears = matches!(answer, Ok(Ok(())))
+                || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
+            if heard.swap(hears, Relaxed) && !hears {
+                tracing::warn!(
+                    "cannot ask for amendments, at the guardians' pages or at the reserve"
+                );
+            }
+        });
     }
 }
 
