@@ -170,7 +170,7 @@ struct Machines {
     /// Add no delay, loss or limit from the workload, because the network has its own.
     // Gain: the delay is not paid twice (not measured). Off, since machines in one room have too
     // little of their own. Turn it on if the guardians are really far apart. It has no journal
-    // entry, but docs/benchmarking.md has its use.
+    // entry, but docs/benchmarks.md has its use.
     #[arg(long, requires = "parts")]
     real_network: bool,
 

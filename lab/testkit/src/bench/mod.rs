@@ -13,7 +13,7 @@
 //! - `cores` is a benchmark of its own, which leaves out the curves.
 //! - `report` turns the [`Results`] of all parts into figures and a verdict.
 //!
-//! `docs/benchmarking.md` gives the commands, and `workloads/README.md` the meaning of each figure.
+//! `docs/benchmarks.md` gives the commands, and `workloads/README.md` the meaning of each figure.
 
 #![expect(clippy::disallowed_methods, reason = "the machines of a run agree on time by wall clock")]
 

@@ -55,11 +55,10 @@ impl FakeClocks for Local {
             || SystemTime::UNIX_EPOCH.elapsed().map(|now| (now.as_secs_f64() + ahead_s) * 1e3);
         let (before, metrics, after) =
             (expected_ms()?, self.get(guardian, "/metrics")?, expected_ms()?);
-        let shown =
-            metrics.lines().find_map(|line| line.strip_prefix("harbormint_wall_clock_seconds "));
+        let shown = metrics.lines().find_map(|line| line.strip_prefix("harbormint_wall_clock_ms "));
         let shown: f64 = shown.context("it does not show its wall clock")?.parse()?;
         // The offset and the metric are each rounded to a millisecond.
-        Ok((before - 2.0..=after + 2.0).contains(&(shown * 1e3)))
+        Ok((before - 2.0..=after + 2.0).contains(&shown))
     }
 }
 
