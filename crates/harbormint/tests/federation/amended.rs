@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// What the last of three operators is told.
-fn carry(local: &Local, options: &str) -> String {
+pub fn carry(local: &Local, options: &str) -> String {
     let amend = |operator, step: &str| {
         let keys = local.layout().keys(guardian(operator));
         Shell::new().succeed(&format!("amend {step} --keys {}", keys.display()))
@@ -124,7 +124,7 @@ fn last_name(local: &Local) -> String {
     local.federation().charter().guardians[3].name.clone()
 }
 
-fn get(url: &str) -> Option<Vec<u8>> {
+pub fn get(url: &str) -> Option<Vec<u8>> {
     ureq::get(url).config().proxy(None).build().call().ok()?.body_mut().read_to_vec().ok()
 }
 
@@ -576,6 +576,25 @@ fn a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down() {
 
 /// Returns the mint's first link, which a restart has then lost.
 async fn carry_and_lose(local: &mut Local, member: &Member, change: &str) -> Link {
+    let (link, mut lost) = (local.url(guardian(3)) + "/amendments/1", None);
+    let amend = async |local: &mut Local| {
+        carry(local, change);
+        wait_until(|| get(&link).is_some());
+        lost = Some(decode(&get(&link).unwrap()).unwrap());
+    };
+    lose(local, member, amend, async || {}).await;
+    lost.unwrap()
+}
+
+/// Has a signed restart lose the amendments that `amend` makes, while the reserve is down.
+///
+/// `meanwhile` runs before that restart, when the reserve is back and no guardian is up.
+pub async fn lose(
+    local: &mut Local,
+    member: &Member,
+    amend: impl AsyncFnOnce(&mut Local),
+    meanwhile: impl AsyncFnOnce(),
+) {
     let mut notes = member.deposit(&[0]).await;
     local.kill(Node::Reserve).unwrap();
     local.settled_status().unwrap();
@@ -583,10 +602,7 @@ async fn carry_and_lose(local: &mut Local, member: &Member, change: &str) -> Lin
     save(local, 0..1, "old");
     start(local, 0..1);
     local.wait_until_ready(guardian(0)).unwrap();
-    carry(local, change);
-    let link = local.url(guardian(3)) + "/amendments/1";
-    wait_until(|| get(&link).is_some());
-    let lost = decode(&get(&link).unwrap()).unwrap();
+    amend(local).await;
     let epoch = local.settled_status().unwrap().epoch;
     while local.status(guardian(3)).unwrap().certified_epoch <= epoch + 1 {
         notes = member.reissue(&notes).await;
@@ -598,12 +614,12 @@ async fn carry_and_lose(local: &mut Local, member: &Member, change: &str) -> Lin
     load(local, 0..1, "old");
     empty(local, 1..3);
     local.start(Node::Reserve).unwrap();
+    meanwhile().await;
     start(local, 0..3);
     crate::restart::restart(local, 0, 0..3, "--accept-loss --without 3");
     start(local, 3..4);
     local.wait_until_ready(guardian(3)).unwrap();
-    assert_eq!(get(&link), None);
-    lost
+    assert_eq!(get(&(local.url(guardian(3)) + "/amendments/1")), None);
 }
 
 /// Stand-ins show a ledger in which the third ballot came before the first was withdrawn.

@@ -134,6 +134,11 @@ impl Member {
         DIRECT.with_borrow_mut(|direct| direct.get_or_insert_with(|| self.new_quorum()).clone())
     }
 
+    /// The same member, with amendments of its own.
+    pub fn apart(&self) -> Self {
+        Self { federation: Arc::new(Federation::clone(&self.federation)), ..self.clone() }
+    }
+
     /// A client that remembers nothing.
     pub fn new_quorum(&self) -> Quorum {
         Quorum::start(self.context.child("another"), Config::new(self.federation.clone()))

@@ -24,6 +24,7 @@ mod keeper;
 mod line;
 mod link;
 mod lost_block;
+mod lost_rotation;
 mod muting;
 mod notes;
 mod notices;

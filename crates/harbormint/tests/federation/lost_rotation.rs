@@ -1,0 +1,121 @@
+//! A signed restart loses a rotation of keys, which the reserve still shows to all who ask.
+
+use std::{cell::OnceCell, fs, time::Duration};
+
+use harbormint_client::{Mint, amendments::follow};
+use harbormint_protocol::*;
+use harbormint_reserve::Board;
+use harbormint_testkit::local::{Local, Node};
+use tokio::time::sleep;
+
+use crate::{
+    amended::{carry, get, lose, set},
+    audit::SHORT_EPOCHS,
+    backups::{empty, log},
+    gate::{start, stop},
+    harness::{Member, guardian, issued, persist, with_rules},
+    line::Heard,
+    shell::{Shell, wait_until},
+};
+
+/// Rotates until the new keyset is active. Returns a member who has learnt only of this history.
+async fn rotate(local: &Local, member: &Member) -> Member {
+    carry(local, "--rotate-keys --notice 0s --overlap 1d");
+    // The order, the announcement and the activation.
+    wait_until(|| local.guardians().all(|it| get(&(local.url(it) + "/amendments/3")).is_some()));
+    let member = member.apart();
+    member.federation.rely_on(&Chain::default());
+    follow(&member.federation, &local.url(guardian(3)), &Default::default()).await.unwrap();
+    member
+}
+
+/// Into the newest keyset that `member` knows, with no gateway between.
+async fn renew(member: &Member, notes: &[OwnedNote]) -> Vec<OwnedNote> {
+    let (draft, quorum) = (member.replacing(notes), member.new_quorum());
+    let request = draft.spend(notes);
+    let answer = persist(|| quorum.submit(request.clone())).await.unwrap();
+    let notes = draft.notes(&issued(answer).unwrap().signatures).unwrap();
+    assert_eq!(notes[0].note.keyset, member.federation.active_keyset().id());
+    notes
+}
+
+/// Returns notes that are still unspent, the lost notes that they became, and the member who got those.
+async fn lose_a_rotation(
+    local: &mut Local,
+    member: &Member,
+) -> (Vec<OwnedNote>, Vec<OwnedNote>, Member) {
+    let (old, lost) = (member.deposit(&[0]).await, OnceCell::new());
+    let amend = async |local: &mut Local| {
+        let misled = rotate(local, member).await;
+        _ = lost.set((renew(&misled, &old).await, misled));
+    };
+    let tell_the_reserve = async || {
+        for (count, link) in (1..).zip(&lost.get().unwrap().1.federation.amendments().0) {
+            while member.reserve.amend(link.clone()).await != Ok(count) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        }
+    };
+    lose(local, member, amend, tell_the_reserve).await;
+    let (void, misled) = lost.into_inner().unwrap();
+    (old, void, misled)
+}
+
+#[test]
+fn no_guardian_takes_a_keyset_that_a_restart_has_lost_and_a_later_rotation_works() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let (old, void, misled) = lose_a_rotation(local, &member).await;
+        let first = member.apart();
+        first.federation.rely_on(&Chain::default());
+        let requests = [first.replacing(&void).spend(&void), misled.replacing(&old).spend(&old)];
+        let assert_rejected = async || {
+            for (number, request) in (0..4).flat_map(|it| requests.iter().map(move |r| (it, r))) {
+                let mut line = member.line(GuardianId(number)).await;
+                let (id, rejection) = (member.id(request), Rejection::UnknownKeyset);
+                let heard = line.ask(Query::Submit(request.clone())).await;
+                assert_eq!(heard, Heard::Notice(Notice::Rejected { id, rejection }));
+            }
+        };
+        assert_rejected().await;
+
+        let member = rotate(local, &member).await;
+        assert_ne!(member.federation.active_keyset().id(), void[0].note.keyset);
+        let notes = renew(&member, &old).await;
+        let notes = renew(&member, &notes).await;
+
+        // Alone, an empty guardian takes the reserve's links, which nothing shows. It asks every 2 s.
+        stop(local, 0..4);
+        empty(local, 2..3);
+        start(local, 2..3);
+        sleep(Duration::from_secs(5)).await;
+        start(local, 0..2);
+        start(local, 3..4);
+        local.guardians().for_each(|it| local.wait_until_ready(it).unwrap());
+        assert_rejected().await;
+        // No note is signed without its shares.
+        stop(local, 0..1);
+        renew(&member, &notes).await;
+        assert!(local.guardians().all(|it| !log(local, it).contains("malformed batch")));
+    });
+}
+
+#[test]
+fn a_gateway_that_has_followed_a_lost_rotation_serves_the_next_one() {
+    let mut is_served = false;
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let (old, _, misled) = lose_a_rotation(local, &member).await;
+        let (shell, gateway) = (Shell::new(), Node::Gateway(0));
+        fs::write(shell.path("receipt.amendments"), encode(&*misled.federation.amendments()))
+            .unwrap();
+        set(local, gateway, "--receipt-file", shell.path("receipt").to_str().unwrap());
+        local.start(gateway).unwrap();
+        wait_until(|| get(&(local.url(gateway) + "/amendments/3")).is_some());
+
+        let member = rotate(local, &member).await;
+        let request = member.replacing(&old).spend(&old);
+        is_served = persist(|| member.gateway.submit(request.clone())).await.is_ok();
+    });
+    harbormint_known_bug::fails(876, "is rejected", || {
+        assert!(is_served, "a sound request is rejected")
+    });
+}
