@@ -125,6 +125,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that landed a release late, and the bugs that they found.
 - [merging-the-late-work](merging-the-late-work.md): how that work met 430 commits of fixes, and what stayed out.
+- [keysets-from-the-ledger](keysets-from-the-ledger.md): why a guardian verifies with no keyset that its own ledger lacks.
 
 **Bugs**
 
@@ -525,3 +526,4 @@ All are mended unless they say otherwise.
 - [873](bug-873-short-copy-gives-nothing.md): a segment that was cut short gave nothing of its last chunk.
 - [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
 - [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again. **Open.**
+- [876](bug-876-clients-keep-a-lost-rotation.md): a client that has followed a lost rotation follows no later one. **Open.**

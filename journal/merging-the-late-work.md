@@ -19,6 +19,8 @@ The late work took `c2d3a44` for unreleased, and changed formats without new ver
 | The wallet's tables changed at version 6. | No released wallet would have had them. | A migration from 9 to 10, and of the web wallet's records from 3 to 4. |
 | `Federation::rely_on` swapped the amendments, and the list of keysets only grew. | After a restart that lost a rotation, its notes would have been taken as genuine, and a ledger's new keyset would have been unknown. | It adds and hides keysets. Work that has begun still finds a hidden one, so nothing panics. |
 | `parse_amount` was rewritten. | `1.250` would have been refused with three decimals, as in [251](bug-251-amounts-with-three-decimals.md). | It passes both sides' cases. |
+| A guardian took links from the reserve before it had caught up, and links now held keysets. | After a restart that lost a rotation, a replay could have skipped a valid batch. | It [takes keysets only from its ledger](keysets-from-the-ledger.md). |
+| A guardian with a damaged segment showed its checkpoint's amendments early, and keys were opened only when those changed. | It could have lacked the later keysets until the next amendment. | One function does both. |
 
 ## What stayed out
 
@@ -32,3 +34,15 @@ The first two patches apply to `c2d3a44`.
 | `give_back_freed_memory` | `33119515` had tried it, and it cost service. | `c3c8d428` |
 | Renaming `_ms` metrics to `_seconds` | It breaks operators' queries. | `c3c8d428` |
 | `cargo package`, and a symbolic link to the web wallet | The build scripts read sibling crates, and a copy in place of the link would have served a stale wallet. | `c3c8d428` |
+
+## The cold cache
+
+With a billion notes and a cold cache, the late work had a p99 of 1,211 ms, where `c02b97b` had 683. Reading its store, `apply.rs` and `read_set.rs` showed no cause.
+Its reports show that it read no more pages: 0.189 for a request, against 0.193. So each read waited longer, or something else did. The two never ran on one host. The suspects, likeliest first:
+
+1. That host's disk. At 2,000 a second, a run with 11% stolen gave 1,277 ms.
+2. Up to six stretches of each of two blocks now read at once, and compete with clients' look-ups for the disk. A seal makes each repeat its look-up, one after another. `STRETCHES_AHEAD_MAX = 1` would tell.
+3. `allow_huge_pages` turns huge pages off below 8 GB, and this guardian probes a gigabyte of filters at random. That would slow a warm run too, whose p99 was 873 ms.
+4. `give_back_freed_memory`, which stayed out. It acts within 400 MB of the memory setting, and the largest guardian was seen 447 MB below it.
+
+To measure, run this on `1de76c81` and on the merge in turn, with 55 GB free in `FOLDER`: `COLD=1 lab/memory/measure.sh mint FOLDER 1000`.
