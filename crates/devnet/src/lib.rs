@@ -223,7 +223,7 @@ impl Local {
         self.wait_until(node, |it, node| it.get(node, "/ready").is_ok() || it.only_redeems(node))
     }
 
-    /// After an overdraft no guardian is ever ready again.
+    /// After an overdraft no guardian is ready until the keys are rotated.
     fn only_redeems(&self, node: Node) -> bool {
         matches!(node, Node::Guardian(_))
             && self

@@ -51,7 +51,7 @@ pub(crate) async fn run<E: Runtime>(
             is_disk_stuck: monitor.pulse.is_disk_stuck.load(Relaxed),
             is_short_of_disk: monitor.is_short_of_disk.load(Relaxed),
             is_turning_away: shortage(&guardian).is_some(),
-            is_keyset_closed: !before.closed.is_empty(),
+            is_keyset_closed: before.closed.contains(&federation.active_keyset().id()),
             finalized_height: lanes.finalized_height,
             applied: (before.height, before.mark.position),
             peers: heard.borrow().iter().flatten().copied().collect(),

@@ -33,7 +33,11 @@ use crate::{
     shell::{Shell, wait_until},
 };
 
+<<<<<<< HEAD
 /// What the last of three operators is told.
+=======
+/// What the last of t operators is told.
+>>>>>>> 1eb8f518 (Be ready again once keys are rotated after an overdraft)
 pub fn carry(local: &Local, options: &str) -> String {
     let amend = |operator, step: &str| {
         let keys = local.layout().keys(guardian(operator));
@@ -41,8 +45,8 @@ pub fn carry(local: &Local, options: &str) -> String {
     };
     let said = amend(0, &format!("propose {options}"));
     let approve = format!("approve {}", said.split_whitespace().last().unwrap());
-    amend(1, &approve);
-    amend(2, &approve)
+    let mut said = Vec::from_iter((1..local.federation().t() as u8).map(|it| amend(it, &approve)));
+    said.pop().unwrap()
 }
 
 #[test]

@@ -16,6 +16,8 @@ use harbormint_protocol::*;
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
 use crate::{
+    amended::carry,
+    dashboard::until_shown,
     harness::{
         Folder, Member, PATIENCE, PROGRAM, guardian, lose_direct_client, payout, with_federation,
         with_new_member,
@@ -71,6 +73,12 @@ fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
         wallet("alice", "redeem 40").unwrap();
         local.settled_status().unwrap();
         assert_eq!(wallet("alice", "account").unwrap()["amount"], 60);
+
+        // With new keys the mint serves again, and says so.
+        carry(local, "--rotate-keys --notice 3s");
+        wait_until(|| [guardian(0), GATEWAY].iter().all(|node| local.get(*node, "/ready").is_ok()));
+        assert_eq!(wallet("alice", "deposit 20").unwrap()["balance"]["spendable"], 20);
+        until_shown(local, &[], "open with new keys, after an overdraft");
     });
 }
 

@@ -269,6 +269,11 @@ fn gravest(
     } else if verdict == Some(Verdict::Doubtful) {
         let doubt = "The reserve may not cover the payouts that wait: run `harbormint audit`.";
         (Health::Degraded, doubt.into())
+    } else if !status.closed.is_empty() {
+        (
+            Health::Degraded,
+            "The mint is open with new keys, after an overdraft of older ones.".into(),
+        )
     } else if !status.convicted.is_empty() {
         (Health::Degraded, "The mint is open, but there is proof of cheating.".into())
     } else if guardians.iter().any(|peer| peer.muted) {
