@@ -208,7 +208,7 @@ impl Story {
             "Posted again, the token pays nothing more.",
         )?;
 
-        let refund = api.post("/v1/orders/A-1/refunds", Some("cold"), &json!({}))?;
+        let refund = api.post("/v1/orders/A-1/refunds", Some("cold"), &json!({ "all": true }))?;
         let id = refund["id"].as_str().unwrap_or_default();
         let refund = api.get(&format!("/v1/orders/A-1/refunds/{id}?wait=60"))?;
         let token = refund["token"].as_str().unwrap_or_default().parse()?;

@@ -19,8 +19,9 @@ use crate::{
 const FIRST: &[u8] = b"hmnt\x01\0\0\0";
 const SECOND: &[u8] = b"hmnt\x02\0\0\0";
 const THIRD: &[u8] = b"hmnt\x03\0\0\0";
-/// Guardians of version 2 keep other books. Clients speak version 1.
-const OF_A_PEER: &str = "speaks protocol version 2, and this program version 3";
+const FOURTH: &[u8] = b"hmnt\x04\0\0\0";
+/// Guardians of version 3 keep other books. Clients speak version 1.
+const OF_A_PEER: &str = "speaks protocol version 3, and this program version 4";
 const OF_A_CLIENT: &str = "speaks protocol version 2, and this program version 1";
 
 #[test]
@@ -29,7 +30,7 @@ fn guardians_and_gateways_refuse_another_version_and_serve_on() {
         // A caller is told our version, and then nothing.
         let [peers, clients, _] = local.ports().guardian(GuardianId(1));
         let path = local.layout().log(guardian(1));
-        for (address, ours, theirs) in [(peers, THIRD, SECOND), (clients, FIRST, SECOND)] {
+        for (address, ours, theirs) in [(peers, FOURTH, THIRD), (clients, FIRST, SECOND)] {
             let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), Vec::new());
             stream.set_read_timeout(Some(PATIENCE)).unwrap();
             stream.write_all(theirs).unwrap();
@@ -49,7 +50,7 @@ fn guardians_and_gateways_refuse_another_version_and_serve_on() {
         let paths = [guardian(0), Node::Gateway(0)].map(|node| local.layout().log(node));
         let identity = local.federation().charter().guardians[3].identity.to_string();
         local.kill(guardian(3)).unwrap();
-        answer_with(peers, SECOND);
+        answer_with(peers, THIRD);
         answer_with(clients, SECOND);
         wait_until(|| logs(&paths[0], &identity, OF_A_PEER));
         wait_until(|| logs(&paths[1], "guardian 3", OF_A_CLIENT));
