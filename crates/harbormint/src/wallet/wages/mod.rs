@@ -80,6 +80,8 @@ impl WageFile {
                 // A title or a comment may say what all the amounts count.
                 let word = row.cells.iter().find_map(|it| currencies::foreign_word(it, unit));
                 word.map_or(Ok(()), |word| Err(at(&row, currencies::refusal(word, unit))))?;
+            } else if row.cells.iter().any(|cell| cell.lines().skip(1).any(has_address)) {
+                return Err(at(&row, "a quote is not closed".into()));
             } else if row.cells.iter().skip(header.cells.len()).any(|cell| !cell.is_empty()) {
                 let why = "it has more cells than the header. Put an amount with a comma in quotes";
                 return Err(at(&row, why.into()));
@@ -116,9 +118,6 @@ pub fn at(row: &Row, why: String) -> Error {
 impl Layout<'_> {
     fn payment(&self, row: &Row) -> Result<Option<Payment>, String> {
         let (cells, Columns { payee, amount, memo, .. }) = (&row.cells, &self.columns);
-        if cells.iter().any(|cell| cell.lines().skip(1).any(has_address)) {
-            return Err("a quote is not closed".into());
-        }
         if self.delimiter == b','
             && let [first, next, ..] = &cells[*amount..]
             && [self.unit, None]
