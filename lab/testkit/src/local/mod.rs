@@ -14,7 +14,4 @@ pub use self::{
     faketime::find_libfaketime,
     programs::{companion, version},
 };
-pub(crate) use self::{
-    cheats::orders_file,
-    faketime::FakeClocks,
-};
+pub(crate) use self::{cheats::orders_file, faketime::FakeClocks};

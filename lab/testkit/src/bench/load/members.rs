@@ -14,7 +14,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{self as reserve, Accounts, HttpReserve};
 use rand::RngExt;
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 
 use super::{
     Ending,
@@ -44,6 +44,8 @@ pub struct Members {
     pub gateways: Gateways,
     pub direct: Direct,
     pub reserve: HttpReserve,
+    /// A deposit holds one while it calls the reserve. The wait counts towards its latency.
+    pub reserve_sockets: Semaphore,
     pub verifier: Verifier,
     pub diary: Diary,
     pub scores: Arc<Scores>,
@@ -125,6 +127,7 @@ impl Members {
         let amount = terms.issued().expect("a pattern is worth little");
         let transfers = prepare::deposit(federation, &owner, amount, claim.public());
         let pay = async |reserve: &HttpReserve| {
+            let _socket = self.reserve_sockets.acquire().await;
             let unknown = |error: reserve::Error| Error::Unknown(error.to_string());
             reserve.transfer(transfers[0]).await.map_err(unknown)?;
             reserve.transfer(transfers[1]).await.map_err(unknown)

@@ -21,6 +21,7 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result};
 use harbormint_protocol::{Amount, Federation};
 use harbormint_reserve::HttpReserve;
+use harbormint_transport::descriptors_max;
 use tokio::{
     runtime::Runtime,
     sync::Semaphore,
@@ -39,7 +40,10 @@ use super::{
     Machine, Part, Setup,
     clock::Clock,
     folder::Folder,
-    limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK},
+    limits::{
+        DESCRIPTORS_PER_RESERVE_CALL, JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL,
+        RATE_PER_MEMBER_THREAD, SEND_TICK,
+    },
     links::Site,
     prepare::{self, Outputs, tape},
     progress::{Progress, say},
@@ -111,10 +115,14 @@ impl<'a> Generator<'a> {
         let Self { around, jobs, flood, diary, gateways, direct, verifier, runtime } = self;
         let Surroundings { setup, federation, watch, .. } = around;
         let scores = Arc::new(Scores::new((*setup).clone(), clock));
+        let reserve_sockets = descriptors_max()
+            .div_ceil(DESCRIPTORS_PER_RESERVE_CALL * usize::from(setup.generators))
+            .min(JOBS_OPEN_MAX);
         let members = Arc::new(Members {
             setup: (*setup).clone(),
             federation: federation.clone(),
             reserve: HttpReserve::new(federation, None),
+            reserve_sockets: Semaphore::new(reserve_sockets),
             patience: Patience::new(around, clock, scores.clone()),
             keysets: Keysets::new(setup.seed, federation.clone()),
             memory: Default::default(),
