@@ -1,4 +1,5 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
+//! `cargo xtask test NAME...`: only the tests with such a name, in any language.
 //! `cargo xtask quick`: the lints, the unit tests and the short suites. It installs no system package.
 //! `cargo xtask setup`: only installs the Debian packages that the tests lack.
 //! `cargo xtask bench`: builds both programs for release, and runs `harbormint-lab bench`.
@@ -15,6 +16,7 @@
 mod edges;
 mod mutants;
 mod outside;
+mod pool;
 mod prerequisites;
 mod probe;
 mod seeds;
@@ -23,7 +25,7 @@ mod unlocked;
 mod web;
 
 use std::{
-    env, fs,
+    env,
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
     thread,
@@ -38,7 +40,7 @@ const CARGO_DENY_VERSION: &str = "0.22.3";
 /// The files and folders of `tests/` that `quick` runs, besides all unit tests.
 const QUICK_SUITES: [&str; 7] =
     ["disk", "history", "protocol", "quorum", "rules", "store", "threshold"];
-const USAGE: &str = "usage: cargo xtask test | quick | lint | setup | arm | unlocked \
+const USAGE: &str = "usage: cargo xtask test [NAME...] | quick | lint | setup | arm | unlocked \
                      | simulate [--seeds A..B] [--ordeal NAME] \
                      | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
@@ -46,7 +48,7 @@ const USAGE: &str = "usage: cargo xtask test | quick | lint | setup | arm | unlo
 
 fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
-        Some("test") => test(),
+        Some("test") => test(&env::args().skip(2).collect::<Vec<_>>()),
         Some("quick") => quick(),
         Some("setup") => prerequisites::require_all(),
         Some("lint") => lint(),
@@ -84,55 +86,47 @@ fn lint() -> Outcome {
     step("dependencies", with_tools(&mut cargo("deny check licenses bans sources")))
 }
 
-fn test() -> Outcome {
-    let target = program().with_file_name("");
-    fs::create_dir_all(&target).map_err(|error| format!("{}: {error}", target.display()))?;
-    for (_, path) in notes() {
-        fs::write(&path, "").map_err(|error| format!("{}: {error}", path.display()))?;
-    }
-    let outcome = build_and_test();
-    let [skipped, known_bugs] =
-        notes().map(|(_, path)| fs::read_to_string(path).unwrap_or_default());
-    eprint!("{skipped}{known_bugs}");
-    eprintln!("Tests of open bugs, which are expected to fail: {}", known_bugs.lines().count());
-    outcome
+/// With arguments it lints nothing, and runs the tests that they select for cargo-nextest.
+fn test(arguments: &[String]) -> Outcome {
+    let is_whole = arguments.is_empty();
+    let if_whole = |check: fn() -> Outcome| if is_whole { check() } else { Ok(()) };
+    prerequisites::require_all()?;
+    // Nothing else runs beside the pool, whose budget is all cores.
+    together(&[
+        &|| {
+            step("building", &mut cargo("test --workspace --locked --no-run"))
+                .and_then(|()| if_whole(doctests))
+        },
+        &|| if_whole(lint),
+        &|| web::prepare().and_then(|()| if_whole(web::lint)),
+        &|| outside::prepare().and_then(|()| if_whole(outside::lint)),
+        &pool::require,
+    ])?;
+    pool::run(arguments)
+}
+
+fn doctests() -> Outcome {
+    step("examples in comments", &mut cargo("test --workspace --locked --doc --quiet"))
 }
 
 /// It builds nothing that `test` would not, since it names tests and not packages.
 fn quick() -> Outcome {
-    let mut tests = cargo("test --workspace --locked --no-fail-fast --lib --bins");
-    tests.args(QUICK_SUITES.iter().flat_map(|suite| ["--test", suite]));
-    beside(lint, || step("quick tests", &mut tests))
+    let suites = QUICK_SUITES.iter().flat_map(|suite| ["--test", suite]);
+    let tests = || {
+        let mut tests = cargo("test --workspace --locked --no-fail-fast --lib --bins");
+        step("quick tests", tests.args(suites.clone()))
+    };
+    together(&[&lint, &tests])
 }
 
-fn build_and_test() -> Outcome {
-    let tests = "test --workspace --locked --no-fail-fast";
-    prerequisites::require_all()?;
-    beside(web::prepare, || beside(lint, || step("building", cargo(tests).arg("--no-run"))))?;
-    let against_the_program = || web::test_in_browser().and(outside::test());
-    beside(against_the_program, || {
-        // The tests have built it. `cargo run` would do so again, with fewer features.
-        let simulator = program().with_file_name("simulate");
-        step("tests", cargo(tests).envs(notes()))
-            .and(step("simulation", command(simulator).args(["--seeds", "0..200"])))
+/// Does all at once, and each to its end.
+fn together(jobs: &[&(dyn Fn() -> Outcome + Sync)]) -> Outcome {
+    thread::scope(|scope| {
+        let running = Vec::from_iter(jobs.iter().map(|job| scope.spawn(job)));
+        let failures =
+            running.into_iter().filter_map(|it| it.join().expect("no step panics").err());
+        failures.reduce(|all, next| format!("{all}; {next}")).map_or(Ok(()), Err)
     })
-}
-
-/// The files in which tests say that they cannot run on this machine, or that they show an open
-/// bug, each with the variable that names it.
-fn notes() -> [(&'static str, PathBuf); 2] {
-    [
-        ("HARBORMINT_SKIPPED_FILE", "skipped-tests.txt"),
-        ("HARBORMINT_KNOWN_BUGS_FILE", "known-bugs.txt"),
-    ]
-    .map(|(variable, name)| (variable, program().with_file_name(name)))
-}
-
-/// Does both at once, and both to their end.
-fn beside(background: fn() -> Outcome, foreground: impl FnOnce() -> Outcome) -> Outcome {
-    let background = thread::spawn(background);
-    let outcome = foreground();
-    outcome.and(background.join().expect("no step panics"))
 }
 
 /// Paths among the arguments are taken from the caller's folder.

@@ -2,22 +2,20 @@
 
 use std::process::Command;
 
-use crate::{Outcome, command, notes, program, quiet_step, root};
+use crate::{Outcome, command, quiet_step, root};
 
-/// Installs its packages, and checks all that needs no federation.
+/// Installs its packages, and builds its tests.
 pub fn prepare() -> Outcome {
     quiet_step("web packages", &mut npm("ci --no-audit --no-fund"))?;
-    quiet_step("web lints", &mut npm("run lint"))?;
-    quiet_step("web tests", &mut npm("test"))
+    quiet_step("building the web tests", &mut npm("run build -- --tests"))
 }
 
-/// Needs the tests to have been built.
-pub fn test_in_browser() -> Outcome {
-    quiet_step("browser tests", npm("run test:browser").env("HARBORMINT_PROGRAM", program()))
+pub fn lint() -> Outcome {
+    quiet_step("web lints", &mut npm("run lint"))
 }
 
 fn npm(arguments: &str) -> Command {
     let mut npm = command("npm");
-    npm.args(arguments.split(' ')).current_dir(root().join("web")).envs(notes());
+    npm.args(arguments.split(' ')).current_dir(root().join("web"));
     npm
 }
