@@ -215,6 +215,7 @@ class Upgrade(unittest.TestCase):
         names = [f"{kind}-{fate}" for kind in ("deposit", "redeem") for fate in FATES]
         wallets = [Wallet.command_line(mint, name) for name in names]
         together(partial(wallet, "join", invite) for wallet in wallets)
+        together(partial(wallet, "restore") for wallet in wallets)
         together(partial(finish, wallet) for wallet in wallets)
         paid = together(partial(redeem_all, wallet) for wallet in wallets)
         self.assertEqual(paid, [FUNDS] * len(names))
@@ -269,7 +270,8 @@ class Upgrade(unittest.TestCase):
             (made["paid request"], made["payment"]),
             (made["open request"], payer("pay", made["open request"])["token"]),
         ]:
-            payee("receive", token, *([request] if is_web else []))
+            # The web wallet of that release kept no request once it was closed.
+            payee("recover" if is_web else "receive", token)
             self.assertNotEqual(payer.attempt("pay", request)[0], 0)
 
     def assert_spent(self, wallet: Wallet, tokens: list[str]) -> None:
@@ -281,7 +283,6 @@ class Upgrade(unittest.TestCase):
 def open_shop(mint: Mint, invite: str) -> Callable[..., Any]:
     """Returns a call of its API."""
     key = mint.run("shop", "--data=shop", "key", "add", "test")
-    headers = {"Authorization": f"Bearer {key}", "Idempotency-Key": "once"}
     mint.start(
         "shop", "shop", "--data=shop", f"--invite={invite}", f"--listen={mint.address(SHOP)}"
     )
@@ -289,6 +290,7 @@ def open_shop(mint: Mint, invite: str) -> Callable[..., Any]:
 
     def call(path: str, body: object = None) -> Any:
         url, data = f"http://{mint.address(SHOP)}/v1/{path}", json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {key}", "Idempotency-Key": path}
         request = urllib.request.Request(url, data if body else None, headers)
         with HTTP.open(request, timeout=PATIENCE_S) as answer:
             return json.load(answer)
