@@ -33,11 +33,7 @@ use crate::{
     shell::{Shell, wait_until},
 };
 
-<<<<<<< HEAD
-/// What the last of three operators is told.
-=======
 /// What the last of t operators is told.
->>>>>>> 1eb8f518 (Be ready again once keys are rotated after an overdraft)
 pub fn carry(local: &Local, options: &str) -> String {
     let amend = |operator, step: &str| {
         let keys = local.layout().keys(guardian(operator));
