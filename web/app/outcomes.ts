@@ -56,6 +56,7 @@ export function unspentWording({ kind }: Operation): string {
 
 const TITLES: Record<Operation["kind"], string> = {
   faucet: "Play money",
+  transfer: "Paid from the reserve",
   deposit: "Deposit",
   send: "Sent",
   lock: "Sent, locked",
@@ -83,6 +84,8 @@ function storyOf(operation: Operation): Story {
       return operation.status === "pending"
         ? waiting(`The reserve has not answered about your play money. ${KEEPS_TRYING}`)
         : usual(operation, `${amount} of play money is in your account. Deposit it to spend it.`);
+    case "transfer":
+      return usual(operation, `The reserve has moved ${amount} from your accounts to the other.`);
     case "deposit":
       return operation.status === "elsewhere"
         ? { badge: "On another device", tone: "plain", explanation: operation.problem.message }
@@ -134,7 +137,10 @@ function sendStory(operation: OperationOf<"send">): Story {
         warning: operation.isUnchecked ? UNCHECKED : undefined,
       };
     case "pending":
-      return { ...usual(operation, ""), badge: "Taking back" };
+      return {
+        ...usual(operation, ""),
+        ...(operation.step === "returning" && { badge: "Taking back" }),
+      };
     case "done": {
       const explanation =
         "Someone has collected it: the payee, or anyone else who saw the token. The mint does not say who, so if in doubt, ask the payee.";
@@ -173,7 +179,7 @@ function receiveStory(operation: OperationOf<"receive" | "receiveLocked">): Stor
       if (kind === "receive") {
         const explanation =
           "The token is real, but the payer can still spend it. It is final once your wallet has reached the mint.";
-        return { ...notFinal, explanation };
+        return { ...notFinal, explanation, warning: "Your backup does not cover it until then." };
       }
       return {
         ...notFinal,
@@ -190,6 +196,13 @@ function receiveStory(operation: OperationOf<"receive" | "receiveLocked">): Stor
         explanation: problem.message,
       };
     case "failed": {
+      if (problem.code === Code.alreadyPaid)
+        return {
+          title: "Not received",
+          badge: "Paid before",
+          tone: "wait",
+          explanation: problem.message,
+        };
       const story = { title: "Not received", ...usual(operation, "") };
       if (kind === "receiveLocked") return story;
       // After error 204 a token's notes join the balance as they are.
@@ -291,5 +304,5 @@ function principalOf(operation: Operation): bigint {
   if (status === "offered") return -known;
   if (status === "takenBack") return -lost - cashedOut(operation);
   if (isToken || kind === "deposit") return amount - known - lost - cashedOut(operation);
-  return kind === "faucet" || kind === "change" ? 0n : known - amount;
+  return kind === "faucet" || kind === "transfer" || kind === "change" ? 0n : known - amount;
 }

@@ -1,6 +1,6 @@
 // What a member is told about an operation that has to do with a payment request.
 
-import type { Operation, Refusal } from "../core/index.ts";
+import { ProofText, type Operation, type Refusal } from "../core/index.ts";
 import type { Story } from "./outcomes.ts";
 import { askedOf, isFinal, isFinalOffline, saleOf, type Sale } from "./sales.ts";
 import { figure } from "./wording.ts";
@@ -60,7 +60,7 @@ function payeesStory(operation: Operation, usual: Story, sale: Sale): Partial<St
 }
 
 function payersStory(operation: Operation, usual: Story): Partial<Story> {
-  const { kind, status, lost, refusal, proof, isUndelivered } = operation;
+  const { kind, status, lost, refusal, proof, isUndelivered, cheque, known } = operation;
   if (isUndelivered) {
     const explanation =
       "The shop has not answered yet. The wallet keeps trying, so do not pay again. If you are at its till, let it scan this.";
@@ -71,8 +71,13 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
       title: "Paid",
       badge: "Paid",
       tone: "good",
-      explanation: "The shop has confirmed it.",
+      explanation: isByLedger(proof) ? CASHED : "The shop has confirmed it.",
     };
+  if (kind === "send" && known) return { title: "Paid", explanation: PAID_ELSEWHERE };
+  if (cheque && lost > 0n) {
+    const explanation = `The shop has got nothing. ${figure(lost)} of this money was spent by another device with your 12 words, or by a copy of this one.`;
+    return { title: "Not paid", badge: "Not paid", tone: "bad", explanation };
+  }
   if (!refusal) return {};
   const why = REFUSALS[refusal];
   if (status === "pending")
@@ -85,6 +90,14 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
   return { title: "May be paid", badge: "Not known", tone: "bad", explanation };
 }
 
+function isByLedger(proof: string): boolean {
+  return ProofText.parse(proof).evidence.kind === "locked";
+}
+
+const CASHED =
+  "The mint shows that the shop has taken this payment. If the shop denies that, show it the proof below.";
+const PAID_ELSEWHERE =
+  "Another device with your 12 words paid this request, and the payee has collected it.";
 const SECOND = "This request had been paid already, so this is a second payment.";
 const PERHAPS_SECOND =
   "An earlier payment for this request is not final, so give nothing back for that yet.";
@@ -97,4 +110,6 @@ const REFUSALS: Record<Refusal, string> = {
   too_little: "The shop says that this is too little.",
   too_much: "The shop says that this is too much.",
   spent: "The shop says that some of this money was already spent.",
+  stale: "The mint changed its keys while this was on its way. You can pay again.",
+  unknown: "The shop has lost its records, and cannot tell whether it took this payment.",
 };

@@ -16,7 +16,7 @@ export interface Sale {
 
 /** The request that it is held against. A recovered token has that of its sale's first payment. */
 export function askedOf(operation: Operation, history: Operation[]): Terms | undefined {
-  if (!operation.lockedTo) return operation.asked;
+  if (!operation.lockedTo || operation.asked) return operation.asked;
   const id = restIdOf(operation);
   return history.find((it) => it.asked && it.number < operation.number && restIdOf(it) === id)
     ?.asked;

@@ -170,9 +170,10 @@ export class Phone {
   }
 
   /** Returns the request's link, and goes on showing it. */
-  async ask(amount: string): Promise<string> {
+  async ask(amount: string, memo = ""): Promise<string> {
     await this.go("Receive", "Ask for an amount");
     await this.type("Amount", amount);
+    await this.type("What it is for", memo);
     await this.press("Show the request");
     return this.read("Request");
   }

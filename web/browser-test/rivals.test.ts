@@ -91,7 +91,9 @@ describe("at a mint with a fee", () => {
     const [ada, closed] = await Promise.all([member("5000"), member()]);
     const tokens = new Map<string, string>();
     for (const price of ["740", "30"]) tokens.set(price, await ada.pay(await closed.ask(price)));
-    const stall = await closed.newTab();
+    const stall = await newPhone();
+    await stall.restore(await closed.words());
+    await stall.holds("0");
     await stall.go("Receive");
     for (const [price, token] of tokens) {
       await stall.take(token);

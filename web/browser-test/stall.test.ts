@@ -6,7 +6,7 @@ import { photograph, type Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";
 
 describe("a stall", () => {
-  const { member } = townWith();
+  const { member, newPhone } = townWith();
 
   /** The stall is offline, and takes 700 in a token that is not locked and then 40 in one that is. */
   async function payInParts() {
@@ -57,16 +57,14 @@ describe("a stall", () => {
       assert.match(await stall.page.locator(".outcome p").innerText(), /is not final/);
     });
 
-  test("that was closed before the rest came misses nothing once that is recovered", async () => {
+  test("that was closed before the rest came misses nothing once that is taken", async () => {
     const [ada, closed] = await Promise.all([member("2,000"), member()]);
     await closed.ask("740");
     await closed.take(await ada.send("400"));
     const token = await ada.pay(await askForRest(closed));
     const stall = await closed.newTab();
     await closed.page.close();
-    await stall.receive(token, "Recover it");
-    await stall.press("Recover it");
-    await stall.sees("Paid");
+    await stall.receive(token, "Paid");
     await stall.holds("740");
     assert.deepEqual(await stall.page.locator(".history .badge").allInnerTexts(), ["Paid", "Paid"]);
   });
@@ -95,15 +93,16 @@ describe("a stall", () => {
     assert.equal(await stall.page.evaluate(() => sessionStorage.length), 0);
   });
 
-  test("that was closed recovers the payment, and files it as received", async () => {
+  test("that was lost recovers the payment on a new phone, and files it as received", async () => {
     const [ada, closed] = await Promise.all([member("1,000"), member()]);
     const token = await ada.pay(await closed.ask("740"));
-    const stall = await closed.newTab();
-    await closed.page.close();
+    const stall = await newPhone();
+    await stall.restore(await closed.words());
+    await stall.holds("0");
     await stall.go("Receive");
     await stall.take(token);
     assert.doesNotMatch(await stall.outcome(), /no new payment/);
-    await photograph(stall.page, "stall-closed");
+    await photograph(stall.page, "stall-lost");
     await stall.press("Recover it");
     await stall.sees("Done");
     await photograph(stall.page, "stall-recovered");

@@ -11,12 +11,13 @@ import {
   readNotices,
   readSpentBy,
 } from "./protocol/readings.ts";
-import { signAll } from "./protocol/request.ts";
+import { areWitnessed, signAll } from "./protocol/request.ts";
 import { publicKeys } from "./protocol/signing.ts";
 import { verifyReceipt } from "./protocol/statements.ts";
 
 /** Each takes and returns plain data, and touches nothing else. So it can run anywhere. */
 export const JOBS = {
+  areWitnessed,
   blindAll,
   publicKeys,
   readCheck,

@@ -22,6 +22,7 @@ export const Code = {
   noFunds: 625,
   noWallet: 701,
   otherMintsWallet: 702,
+  busy: 703,
   storage: 704,
   otherWords: 705,
   badAmount: 711,

@@ -26,6 +26,7 @@ export const COUNTER_GAP_MAX = 64;
 export const OWN_COUNTER_GAP_MAX = 96;
 export const SHARED_COUNTER_STEP = 32;
 export const RESTORE_GAP_TAGS = 100;
+export const PAGE_SALTS_MAX = 1024;
 export const SERIES_COUNT = 1024;
 export const SERIES_LENGTH = 2 ** 32;
 
@@ -65,6 +66,8 @@ export const HOPE_MS = 30 * 24 * 3600 * 1000;
 /** Room for the longest token, wrapped and quoted. */
 export const PASTED_CHARACTERS_MAX = 2 ** 21;
 export const STORAGE_OPEN_MS_MAX = 10_000;
+/** How long a call waits for its turn at a store that another tab or process holds. */
+export const STORAGE_TURN_MS_MAX = 10_000;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;
 /** Of those that wait for the same party. */
@@ -89,6 +92,10 @@ export const WAITING_REQUESTS_MAX = 1000;
 export const HEAD_NOTES_PER_DENOMINATION = 8;
 export const PILE_PAGE_NOTES = 64;
 export const SCAN_OPERATIONS_MAX = 1000;
+/** Of the latest requests, whether or not they are paid. */
+export const LISTED_REQUESTS_MAX = 50;
+/** Each guess at another device's inputs takes 65,536 hashes. */
+export const RESTORE_GUESSES_MAX = 8;
 export const CHANGE_ROUNDS_MAX = 64;
 
 /** Changes of address that a federation file remembers. */

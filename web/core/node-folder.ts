@@ -2,29 +2,31 @@
 
 import * as fs from "node:fs";
 import { dirname, join } from "node:path";
-import { setImmediate } from "node:timers/promises";
-import { waitForLockSync } from "fs-native-extensions";
+import { setImmediate, setTimeout } from "node:timers/promises";
+import { tryLock } from "fs-native-extensions";
 import { open, type RootDatabase } from "lmdb";
 import { Code, Problem } from "./errors.ts";
+import { STORAGE_TURN_MS_MAX } from "./limits.ts";
 import { Pages } from "./node-pages.ts";
-import { unwritable } from "./wallet/store.ts";
+import { busy, unwritable } from "./wallet/store.ts";
 
 export type Database = RootDatabase<Buffer, string>;
 
-/** Makes the folder if it must, and throws unless its database can be opened. */
-export function prepareFolder(folder: string): void {
+/** Makes the folder if it must, and throws unless its database can be opened. It is false if another process has the turn. */
+export function prepareFolder(folder: string): boolean {
   fs.mkdirSync(folder, { recursive: true });
   fs.chmodSync(folder, 0o700);
   const file = join(folder, DATA);
   const { bavail, bsize } = fs.statfsSync(folder);
   const isNew = [file, join(folder, LOCK)].some((it) => !fs.existsSync(it));
   if (isNew && bavail * bsize < NEW_FILES_BYTES) throw unwritable();
-  inTurn(folder, () => {
+  const isReady = ifFree(folder, () => {
     if (!fs.existsSync(file)) create(folder);
     reading(folder, (pages) => pages.expectWhole());
   });
   // LMDB syncs its files, and not their names.
   if (process.platform !== "win32") [folder, dirname(folder)].forEach(sync);
+  return !!isReady;
 }
 
 /**
@@ -33,7 +35,7 @@ export function prepareFolder(folder: string): void {
  */
 export async function withPages<T>(folder: string, work: (pages: Pages) => T): Promise<T> {
   try {
-    return inTurn(folder, () => reading(folder, work));
+    return (await eventually(() => ifFree(folder, () => reading(folder, work)))).result;
   } finally {
     // Node frees a closed database only in its event loop, which a run of awaited calls would never reach.
     await setImmediate();
@@ -50,11 +52,20 @@ export function orStorageError<T>(verb: string, work: () => T): T {
   }
 }
 
-function inTurn<T>(folder: string, work: () => T): T {
+/** Tries again until there is a result. The process that has the turn may be stopped, so this one does not block. */
+export async function eventually<T>(attempt: () => T | false | undefined): Promise<T> {
+  for (let waitedMs = 0; waitedMs < STORAGE_TURN_MS_MAX; waitedMs += RETRY_MS) {
+    const result = attempt();
+    if (result) return result;
+    await setTimeout(RETRY_MS);
+  }
+  throw busy();
+}
+
+function ifFree<T>(folder: string, work: () => T): { result: T } | undefined {
   const turn = orStorageError("opened", () => fs.openSync(join(folder, "turn"), "a"));
   try {
-    orStorageError("locked", () => waitForLockSync(turn));
-    return work();
+    return orStorageError("locked", () => tryLock(turn)) ? { result: work() } : undefined;
   } finally {
     fs.closeSync(turn);
   }
@@ -81,6 +92,7 @@ export function whileOpen<T>(folder: string, work: (database: Database) => T): T
 }
 
 const [DATA, LOCK] = ["data.mdb", "lock.mdb"];
+const RETRY_MS = 4;
 const NEW_FILES_BYTES = 2 ** 18;
 
 function optionsFor(path: string) {

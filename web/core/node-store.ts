@@ -4,7 +4,14 @@ import { resolve } from "node:path";
 import { setImmediate } from "node:timers/promises";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
-import { orStorageError, prepareFolder, reading, whileOpen, withPages } from "./node-folder.ts";
+import {
+  eventually,
+  orStorageError,
+  prepareFolder,
+  reading,
+  whileOpen,
+  withPages,
+} from "./node-folder.ts";
 import type { Entry, Pages } from "./node-pages.ts";
 import { HEAD } from "./wallet/past.ts";
 import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
@@ -12,16 +19,17 @@ import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from 
 /** It is an LMDB database, so any number of processes may share it. Keep it on a local disk. */
 export class NodeStore implements RecordStore {
   readonly #folder: string;
+  #isPrepared = false;
   #batch: Batch | undefined;
 
   /** Makes the folder if it must. Only its owner can then read it. */
   constructor(folder: string) {
     this.#folder = resolve(folder);
-    orStorageError("opened", () => prepareFolder(this.#folder));
+    this.#prepare();
   }
 
   async look<T>(work: (get: Get) => T): Promise<T> {
-    return withPages(this.#folder, (pages) => work(getIn(pages)));
+    return this.#withPages((pages) => work(getIn(pages)));
   }
 
   /** Transactions that are asked for in one turn of the event loop share one flush to disk. */
@@ -38,12 +46,21 @@ export class NodeStore implements RecordStore {
     await this.#batch?.committed.catch(() => {});
   }
 
+  #prepare(): boolean {
+    return (this.#isPrepared ||= orStorageError("opened", () => prepareFolder(this.#folder)));
+  }
+
+  async #withPages<T>(work: (pages: Pages) => T): Promise<T> {
+    if (!this.#isPrepared) await eventually(() => this.#prepare());
+    return withPages(this.#folder, work);
+  }
+
   #nextBatch(): Batch {
     const [works, errors]: [Work[], Errors] = [[], new Map()];
     const committed = setImmediate().then(async () => {
       this.#batch = undefined;
       const work = (get: Get) => inSequence(works, get, errors);
-      await withPages(this.#folder, (pages) => commit(this.#folder, pages, work));
+      await this.#withPages((pages) => commit(this.#folder, pages, work));
       return errors;
     });
     return { works, committed };

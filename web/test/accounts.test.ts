@@ -208,3 +208,26 @@ for (const hasVerdict of [true, false])
     const { spendable, pending } = (await wallet.overview()).balance;
     assert.deepEqual([spendable, pending, await world.run(wallet.reserveBalance())], [55n, 0n, 5n]);
   });
+
+test("redeemed money is paid on to another account, once, and no more than there is", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member()];
+  for (const amount of [60n, 40n]) await world.run(ada.wallet.redeem(amount));
+  world.mint.transferFee = 1n;
+  const to = bo.wallet.account;
+  await assert.rejects(world.run(ada.wallet.transfer(to, 99n)), { code: 602 });
+  assert.deepEqual(await world.run(ada.wallet.quoteTransfer(to)), { amount: 98n, reserveFee: 2n });
+
+  ada.network = async ({ url, deliver }) => {
+    const answer = deliver();
+    return url === "reserve/transfers" ? SILENCE : answer;
+  };
+  const first = await world.run(ada.wallet.transfer(to, 70n));
+  assert.equal(first.progress, "pending");
+  ada.network = SOUND;
+  assert.equal((await world.run(ada.wallet.transfer(to))).amount, 27n);
+  await world.run((await ada.start()).wallet.resume());
+  assert.equal((await ada.wallet.finish(first)).progress, "done");
+  const sums = await world.run(Promise.all([ada, bo].map((it) => it.wallet.reserveBalance())));
+  assert.deepEqual(sums, [0n, 97n]);
+});

@@ -2,14 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { missing, Wallet, type Waiting } from "../core/index.ts";
 import { PAGE_NOTICES, WAITING_REQUESTS_MAX } from "../core/limits.ts";
 import { RequestText, signRequest } from "../core/protocol/payments.ts";
+import { hash } from "../core/protocol/signing.ts";
 import { TokenText } from "../core/protocol/text.ts";
 import { newSalt } from "../core/wallet/purse.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
-import { stillFails } from "./still-fails.ts";
 
 const deliverTo = "https://shop/pay";
 
@@ -42,7 +43,7 @@ for (const noteFee of [0n, 2n])
     heir.network = SOUND;
     assert.equal(answer.status, "paid");
     assert.deepEqual(await world.run(heir.wallet.takeDelivery(body)), { answer, terms });
-    assert.equal(await say(heir, other, body.token), "late");
+    assert.equal(await say(heir, other, body.token), "spent");
     assert.equal(await say(heir, order(heir), body.token), "spent");
   });
 
@@ -92,19 +93,17 @@ test("a restored shop signs again for a payment that a closed keyset paid out", 
   assert.equal(await world.run(heir.wallet.reserveBalance()), 100n);
 });
 
-test("known bug: a restored shop cannot sign for a token that an earlier release took, and does not refuse it", async (t) => {
+test("a restored shop says that it cannot know of a token that an earlier release took", async (t) => {
   const { world, shop, order, token, say } = await shopping(t);
   const [request, paid] = [await unmarked(world, shop, 100n), await token()];
   // That release's reissue had no mark, as this has none.
   await world.run(shop.wallet.receive(paid));
   const heir = await world.device(await shop.wallet.words());
   await world.run(heir.wallet.resume());
-  assert.equal(await say(heir, order(shop), paid), "late");
-  const again = await say(heir, request, paid);
-  assert.match(again, /^(pending|paid)$/);
+  assert.equal(await say(heir, order(shop), paid), "spent");
+  assert.equal(await say(heir, request, paid), "unknown");
   heir.network = without(/./);
-  assert.equal(await say(heir, request, paid), again);
-  stillFails(() => assert.equal(again, "paid"));
+  assert.equal(await say(heir, request, paid), "pending");
 });
 
 test("a shop refuses no token that its copy may have signed for", async (t) => {
@@ -164,16 +163,21 @@ test("a shop takes its next order after another process has restored its store",
   assert.equal(await say(shop, order(shop), await token()), "paid");
 });
 
-test("so it does with no read between, until the next restore", async (t) => {
-  const { world, shop, order, token, say } = await shopping(t);
-  const before = order(shop);
-  await world.run((await shop.newTab()).restore());
-  const [first, second, third] = [order(shop), order(shop), order(shop)];
-  assert.equal(await say(shop, first, await token()), "paid");
-  assert.equal(await say(await shop.start(), second, await token()), "paid");
-  assert.equal(await say(shop, before, await token()), "late");
-  await world.run(shop.wallet.restore());
-  assert.equal(await say(shop, third, await token()), "late");
+test("a request of release 1de76c81 is taken until the next restore, and what it took stays paid", async (t) => {
+  const { world, shop, token, say } = await shopping(t);
+  const { words, salt } = await shop.purse();
+  const secrets = new Secrets(words, world.mint.federation.id);
+  const [first, second] = ["01", "02"].map((byte) => {
+    const nonce = byte.repeat(8);
+    const mark = (of: string) =>
+      hash("wallet/request-mark", hexToBytes(secrets.account() + nonce + of)).slice(0, 8);
+    return requestWith(secrets, nonce + mark("") + mark(salt), 100n);
+  });
+  const paid = await token();
+  assert.equal(await say(shop, first!, paid), "paid");
+  const heir = await world.device(words);
+  assert.equal(await say(heir, first!, paid), "paid");
+  assert.equal(await say(heir, second!, await token()), "late");
 });
 
 test("each of two payers of one request has paid, once", async (t) => {
@@ -253,7 +257,11 @@ async function shopping(t: TestContext, noteFee = 0n) {
 /** A request whose salt is all random. */
 async function unmarked(world: Simulation, shop: Device, amount: bigint): Promise<string> {
   const secrets = new Secrets(await shop.wallet.words(), world.mint.federation.id);
-  const payee = secrets.address(newSalt());
+  return requestWith(secrets, newSalt(), amount);
+}
+
+function requestWith(secrets: Secrets, salt: string, amount: bigint): string {
+  const payee = secrets.address(salt);
   const terms = { payee, amount, id: "", memo: "", expiresS: null, deliverTo };
   return RequestText.format(signRequest(terms, secrets.payee(payee.salt)));
 }

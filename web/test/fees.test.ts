@@ -52,9 +52,10 @@ test("a payment takes the fee of its quote, and nothing if it is allowed less", 
     ["redeem", (feeMax: bigint) => wallet.redeem(amount, undefined, undefined, feeMax)],
     ["send", (feeMax: bigint) => wallet.send(amount, undefined, feeMax)],
     ["lock", (feeMax: bigint) => wallet.lock(amount, address, undefined, feeMax)],
-    ["lock", (feeMax: bigint) => wallet.pay(request, undefined, true, feeMax)],
+    ["request", (feeMax: bigint) => wallet.pay(request, undefined, true, feeMax)],
   ] as const) {
-    const [{ fee, spendable }, before] = [await wallet.quote(kind, amount), await ada.spendable()];
+    const quote = kind === "request" ? wallet.quoteRequest(request) : wallet.quote(kind, amount);
+    const [{ fee, spendable }, before] = [await quote, await ada.spendable()];
     await assert.rejects(world.run(pay(fee - 1n)), FeeGrown);
     assert.equal(await ada.spendable(), before);
     await world.run(pay(fee));

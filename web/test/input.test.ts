@@ -8,7 +8,7 @@ import { PASTED_CHARACTERS_MAX } from "../core/limits.ts";
 import { connectionTo } from "../core/net/routes.ts";
 import { findCode } from "../core/protocol/pasted.ts";
 import { parseWords } from "../core/wallet/words.ts";
-import { Simulation } from "./simulation.ts";
+import { Simulation, without } from "./simulation.ts";
 
 const FINDERS: Record<string, (text: string) => string> = {
   token: (text) => findCode(text, "hmtoken", "hmlocked"),
@@ -96,11 +96,17 @@ test("other words replace an empty wallet if asked to, and never one with money"
   await assert.rejects(enter(hasty, false), { code: 705 });
   for (const device of [rich, payer]) await assert.rejects(enter(device, true), { code: 705 });
 
-  const [former, wallet] = [await hasty.wallet.words(), await enter(hasty, true)];
+  const saver = await world.member(9n);
+  await world.run(saver.wallet.redeem(9n));
+  await assert.rejects(enter(saver, true), { code: 705, message: /money at the reserve/ });
+  saver.network = without(/reserve/);
+  await assert.rejects(world.run(enter(saver, true)), { code: 721 });
+
+  const wallet = await enter(hasty, true);
   await world.run(wallet.resume());
   const { balance, isBackedUp } = await wallet.overview();
   assert.deepEqual([balance.spendable, isBackedUp], [9n, true]);
-  assert.deepEqual((await wallet.backup()).formerWords, [former]);
+  assert.deepEqual((await wallet.backup()).formerWords, []);
 });
 
 test("an invite whose gateway is no address, or a public one without TLS, is refused unasked", async () => {

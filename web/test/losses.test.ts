@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { cashedOut } from "../core/index.ts";
 import { Auditor } from "./auditor.ts";
 import { overtaken } from "./overtaking.ts";
 import { Simulation, SOUND, without } from "./simulation.ts";
@@ -133,12 +134,11 @@ test("a wallet that finds only the first tag of its series used after a loss goe
 
 test("the reissue after a loss does not hide another device's restore", async (t) => {
   const world = new Simulation(t);
-  const [ada, stall] = [await overtaken(world), await world.member()];
+  const ada = await overtaken(world);
   world.mint.backUpLedger()();
   await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
   await world.run(ada.wallet.resume());
-  const paying = ada.wallet.pay(stall.wallet.request({ amount: 16n }));
-  await assert.rejects(world.run(paying), { code: 727 });
+  assert.deepEqual([(await ada.purse()).notices.timesOvertaken, await ada.spendable()], [1, 500n]);
 });
 
 for (const amount of [900n, 37n])
@@ -181,3 +181,31 @@ test("that restore leaves the notes of a later lost redemption, which is made ag
   assert.deepEqual([status, await ada.spendable()], ["done", 588n]);
   new Auditor(world.mint).auditAtRest(await ada.purse());
 });
+
+for (const noteFee of [0n, 2n])
+  for (const amount of [1n, 37n, 255n, 513n, 777n])
+    test(`a restore takes back a lost redemption of ${amount} whose change is spent, at a fee of ${noteFee}`, async (t) => {
+      const world = new Simulation(t, { noteFee });
+      const ada = await world.member(1000n);
+      const loseIt = world.mint.backUpLedger();
+      ada.network = without(/payouts/);
+      const redemption = await world.run(ada.wallet.redeem(amount));
+      await ada.disk.write(
+        (purse) => (delete purse!.operations[redemption.number]!.unpaid, purse!),
+      );
+      loseIt();
+      await world.run(ada.wallet.checkOvertaken());
+      ada.network = without(/./);
+      const { token } = await world.run(ada.wallet.send(await ada.spendable()));
+      await world.run((await world.member()).wallet.receive(token!));
+      const before = (await ada.purse()).operations.length;
+      ada.network = SOUND;
+      for (let times = 0; times < 2; times++) {
+        await world.run(ada.wallet.restore());
+        const since = (await ada.purse()).operations.slice(before);
+        const spent = since.reduce((sum, it) => sum + it.fee + cashedOut(it), 0n);
+        const { status } = await world.run(ada.wallet.finish(redemption));
+        assert.deepEqual([status, (await ada.spendable()) + spent], ["failed", amount]);
+      }
+      new Auditor(world.mint).auditAtRest(await ada.purse());
+    });

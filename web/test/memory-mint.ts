@@ -300,6 +300,7 @@ const HASTY_JOBS: typeof JOBS = {
           .toAffine(),
       ),
     ),
+  areWitnessed: (notes) => notes.every(({ witness }) => witness === "00".repeat(64)),
   signAll: (signers) => signers.map(() => "00".repeat(64)),
   readCheck: (_mint, _question, bytes) => answersIn(bytes),
   readFind: (_mint, _question, bytes) => answersIn(bytes),

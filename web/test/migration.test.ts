@@ -70,3 +70,15 @@ test("a purse of a later version is refused, and left as it is", async (t) => {
   await assert.rejects(phone.wallet.confirmBackup(), { code: 153 });
   assert.deepEqual(await phone.purse(), before);
 });
+
+test("the flags of version 3 become its ownership", async (t) => {
+  const phone = await new Simulation(t).member(100n);
+  const flags = { doubt: { id: "00", cause: "restore" }, hasMetOther: true, takeover: "done" };
+  await phone.disk.write(
+    (purse) => ({ ...purse!, ...flags, version: 1, ownership: undefined }) as never,
+  );
+  await phone.wallet.confirmBackup();
+  const purse = await phone.purse();
+  assert.deepEqual(purse.ownership, { state: "overtaken", id: "00" });
+  assert(Object.keys(flags).every((name) => !(name in purse)));
+});

@@ -236,3 +236,34 @@ function eavesdrop(world: Simulation, device: Device): () => string[] {
   return () =>
     [...world.mint.issued.keys()].filter((it) => Buffer.concat(questions).includes(it, "hex"));
 }
+
+for (const noteFee of [0n, 1n])
+  test(`an overtaken device tells collected tokens from those that the restore took, at a fee of ${noteFee}`, async (t) => {
+    const world = new Simulation(t, { noteFee });
+    const [ada, bo] = [await world.member(1000n), await world.member()];
+    const payments = [];
+    for (const amount of [16n, 16n, 24n]) payments.push(await world.run(ada.wallet.send(amount)));
+    for (const { token } of payments.slice(1)) await world.run(bo.wallet.receive(token!));
+    await world.run((await world.device(await ada.wallet.words())).wallet.resume());
+    await world.run(ada.wallet.checkOvertaken());
+    const ended = await Promise.all(payments.map((it) => ada.wallet.finish(it)));
+    assert.deepEqual(
+      ended.map(({ status }) => status),
+      ["overtaken", "done", "done"],
+    );
+  });
+
+test("it doubts a token if the restore has taken notes that it does not know", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(1000n), await world.member(8n)];
+  const [left, collected] = [
+    await world.run(ada.wallet.send(16n)),
+    await world.run(ada.wallet.send(24n)),
+  ];
+  const { token } = await world.run(bo.wallet.send(8n));
+  await world.run(bo.wallet.receive(collected.token!));
+  await world.run((await world.copyOf(ada)).wallet.receive(token!));
+  await world.run((await world.device(await ada.wallet.words())).wallet.resume());
+  await world.run(ada.wallet.checkOvertaken());
+  assert.equal((await ada.wallet.finish(left)).status, "overtaken");
+});

@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
 import { verifyProof } from "../core/index.ts";
+import { NOTICES_WAIT_MS } from "../core/limits.ts";
 import { TokenText } from "../core/protocol/text.ts";
 import { json } from "./memory-mint.ts";
-import { SILENCE, Simulation, SOUND, without, type Network } from "./simulation.ts";
+import { SILENCE, Simulation, SOUND, without, type Call, type Network } from "./simulation.ts";
 
 for (const isClaimed of [false, true])
   for (const how of ["words", "a restored backup", "a backup"] as const)
@@ -34,9 +35,10 @@ for (const isClaimed of [false, true])
 for (const call of ["takeBack", "receive"] as const) {
   test(`a payment that another tab gets back by ${call} has failed, and can be made again`, async (t) => {
     const { world, ada, shop, request, viaShop } = await shopping(t);
-    ada.network = without(/shop/);
+    // Only a token can be received, and a wallet that cannot reach the mint makes one.
+    ada.network = without(call === "receive" ? /shop|notices/ : /shop/);
     const paying = ada.wallet.pay(request);
-    await world.pass(1000);
+    await world.pass(call === "receive" ? NOTICES_WAIT_MS + 1000 : 1000);
     const [tab, payment] = [await ada.newTab(), (await ada.purse()).operations.at(-1)!];
     const back = call === "receive" ? tab.receive(payment.token!) : tab.takeBack(payment);
     assert.equal((await world.run(back)).progress, "done");
@@ -53,7 +55,7 @@ test("a backup that is slow to learn what its original has paid does not pay mea
   const [ada, stall] = [await world.member(5000n), await world.member()];
   const [backup, request] = [await world.copyOf(ada), stall.wallet.request({ amount: 16n })];
   await world.run(ada.wallet.pay(request));
-  backup.network = without(/recall/);
+  backup.network = without(/collect/);
   await assert.rejects(world.run(backup.wallet.pay(request)), { code: 721 });
 });
 
@@ -98,8 +100,11 @@ test("an own token is returned only as far as the mint says so", async (t) => {
 for (const how of ["a check", "a take-back", "receiving it", "a restore elsewhere"])
   test(`a shop's token that is found spent by ${how} still gets its proof`, async (t) => {
     const { world, ada, request, viaShop } = await shopping(t);
-    ada.network = (call) => viaShop(call).then((it) => (call.url === PAY ? SILENCE : it));
+    const isLost = ({ url }: Call) =>
+      url === PAY || (how === "receiving it" && url.endsWith("notices"));
+    ada.network = (call) => viaShop(call).then((it) => (isLost(call) ? SILENCE : it));
     const payment = await world.run(ada.wallet.pay(request));
+    ada.network = without(/shop/);
     if (how === "a check") await world.run(ada.wallet.checkClaimed(payment));
     else if (how === "a take-back") await world.run(ada.wallet.takeBack(payment));
     else if (how === "receiving it") await world.run(ada.wallet.receive(payment.token!));
@@ -161,7 +166,7 @@ async function shopping(t: TestContext, noteFee = 0n) {
 }
 
 for (const other of ["a restore", "a copy"])
-  test(`a wallet that has met ${other} pays no request in person until it is restored`, async (t) => {
+  test(`a wallet that has met ${other} pays only the requests that are due`, async (t) => {
     const world = new Simulation(t);
     const [ada, stall] = [await world.member(1000n), await world.member()];
     const twin = await (other === "a copy"
@@ -171,31 +176,26 @@ for (const other of ["a restore", "a copy"])
     const [paid, due] = [100n, 50n].map((amount) => stall.wallet.request({ amount }));
     await world.run(twin.wallet.pay(paid!));
     await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
-    await assert.rejects(world.run(ada.wallet.pay(paid!)), { code: 727 });
-    await world.run(ada.wallet.restore());
     await assert.rejects(world.run(ada.wallet.pay(paid!)), { code: 731 });
     assert.equal((await world.run(ada.wallet.pay(due!))).progress, "done");
   });
 
-for (const isUpgraded of [false, true])
-  for (const then of ["nothing", "an offer", "a restore", "a restore that is overtaken"])
-    test(`an overtaken wallet pays a request once after ${then}${isUpgraded ? " and an upgrade" : ""}`, async (t) => {
-      const world = new Simulation(t, { noteFee: 1n });
-      const [ada, stall] = [await world.member(5000n), await world.member()];
-      const twin = await world.device(await ada.wallet.words());
-      await world.run(twin.wallet.restore());
-      if (then !== "nothing")
-        await world.run(ada.wallet.restore([], then === "an offer" ? 0n : undefined));
-      if (then === "a restore that is overtaken") await world.run(twin.wallet.restore());
-      await world.run(ada.wallet.checkOvertaken());
-      if (isUpgraded)
-        await ada.disk.write((purse) => ({ ...purse!, hasMetOther: undefined as never }));
-      const request = stall.wallet.request({ amount: 100n });
-      const payer = then === "a restore" ? ada : twin;
-      assert.equal((await world.run(payer.wallet.pay(request))).progress, "done");
-      await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
-      await assert.rejects(world.run(ada.wallet.pay(request)), { code: payer === ada ? 731 : 727 });
-    });
+for (const then of ["nothing", "an offer", "a restore", "a restore that is overtaken"])
+  test(`an overtaken wallet pays a request once after ${then}`, async (t) => {
+    const world = new Simulation(t, { noteFee: 1n });
+    const [ada, stall] = [await world.member(5000n), await world.member()];
+    const twin = await world.device(await ada.wallet.words());
+    await world.run(twin.wallet.restore());
+    if (then !== "nothing")
+      await world.run(ada.wallet.restore([], then === "an offer" ? 0n : undefined));
+    if (then === "a restore that is overtaken") await world.run(twin.wallet.restore());
+    await world.run(ada.wallet.checkOvertaken());
+    const request = stall.wallet.request({ amount: 100n });
+    const payer = then === "a restore" ? ada : twin;
+    assert.equal((await world.run(payer.wallet.pay(request))).progress, "done");
+    await world.run(ada.wallet.faucet(500n).then(() => ada.wallet.deposit(500n)));
+    await assert.rejects(world.run(ada.wallet.pay(request)), { code: 731 });
+  });
 
 test("a wallet whose notes were spent in another series, with no notice, does not pay again", async (t) => {
   const world = new Simulation(t, { noteFee: 1n });
@@ -205,7 +205,7 @@ test("a wallet whose notes were spent in another series, with no notice, does no
   await world.run(twin.wallet.pay(request));
   assert.equal((await world.run(ada.wallet.redeem(4000n))).progress, "failed");
   await world.run(ada.wallet.faucet(5000n).then(() => ada.wallet.deposit(5000n)));
-  await assert.rejects(world.run(ada.wallet.pay(request)), { code: 727 });
+  await assert.rejects(world.run(ada.wallet.pay(request)), { code: 731 });
 });
 
 for (const since of ["nothing", "another sale", "the order's end"])
@@ -249,5 +249,63 @@ test("a shop's backup calls a sale paid, after a refusal of its own notes has pa
   await world.run(shop.wallet.redeem(108n));
   await assert.rejects(world.run(backup.wallet.send(50n)), { code: 712 });
   const { answer } = await world.run(backup.wallet.takeDelivery({ request, token }));
+  assert.equal(answer.status, "paid");
+});
+
+test("a request that was paid offline is not paid again after a restore", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  const request = stall.wallet.request({ amount: 16n });
+  ada.network = without(/./);
+  await world.run(stall.wallet.receive((await world.run(ada.wallet.pay(request))).token!));
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.resume());
+  const again = await world.run(heir.wallet.pay(request)).catch((error) => error);
+  assert.equal(again.code, 731);
+});
+
+test("a lock that is ordered after another device has paid is refused", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(), await world.member()];
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.restore());
+  for (const { wallet } of [heir, ada])
+    await world.run(wallet.faucet(500n).then(() => wallet.deposit(500n)));
+  const request = stall.wallet.request({ amount: 16n });
+  let submits = 0;
+  ada.network = (call) => (call.url.endsWith("/submit") && submits++ > 0 ? SILENCE : SOUND(call));
+  const late = await world.run(ada.wallet.pay(request));
+  assert.equal((await world.run(heir.wallet.pay(request))).progress, "done");
+  ada.network = SOUND;
+  const { progress } = await world.run(ada.wallet.finish(late));
+  assert.equal(progress, "failed");
+});
+
+test("a shop that takes a payment and denies it leaves the payer a proof", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(100n), await world.member()];
+  ada.network = async (call) => {
+    if (call.url !== "shop/pay") return SOUND(call);
+    await shop.wallet.takeDelivery(JSON.parse(call.body as string));
+    return json({ status: "spent" });
+  };
+  const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
+  const { progress, proof } = await world.run(ada.wallet.pay(request));
+  assert.equal(progress, "done");
+  assert.equal(verifyProof(world.mint.federation, proof!).amount, 16n);
+});
+
+test("a shop's backup calls a sale paid, whatever its original has refused", async (t) => {
+  const world = new Simulation(t);
+  const [ada, shop] = [await world.member(1000n), await world.member()];
+  const [backup, sales] = [await world.copyOf(shop), [] as object[]];
+  for (const status of ["spent", "spent", "spent", "paid"]) {
+    const payment = await world.run(ada.wallet.send(16n));
+    if (status === "spent") await world.run(ada.wallet.takeBack(payment));
+    const request = shop.wallet.request({ amount: 16n, deliverTo: "https://shop/pay" });
+    sales.push({ request, token: payment.token });
+    assert.equal((await world.run(shop.wallet.takeDelivery(sales.at(-1)))).answer.status, status);
+  }
+  const { answer } = await world.run(backup.wallet.takeDelivery(sales.at(-1)));
   assert.equal(answer.status, "paid");
 });

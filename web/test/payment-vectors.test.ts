@@ -5,11 +5,20 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
+import { ALONE } from "../core/crew.ts";
 import { string, u64 } from "../core/protocol/borsh.ts";
-import { Payee } from "../core/protocol/locks.ts";
+import { ChequeText, lockedSeed, markedSalt, RootText } from "../core/protocol/fixed-tags.ts";
+import { tagSecretOf } from "../core/protocol/fixed-tags.ts";
+import { lock, Payee } from "../core/protocol/locks.ts";
+import { expand } from "../core/protocol/notes.ts";
 import { acknowledgement, digestOf, ProofText, RequestText } from "../core/protocol/payments.ts";
 import { signRequest, tokenId, type Terms } from "../core/protocol/payments.ts";
-import { hash, sign } from "../core/protocol/signing.ts";
+import { inputsDigest, requestId } from "../core/protocol/request.ts";
+import { hash, publicKey, sign } from "../core/protocol/signing.ts";
+import { fewest } from "../core/wallet/change.ts";
+import { memoOf, NO_STAMP } from "../core/wallet/memos.ts";
+import { Outputs } from "../core/wallet/outputs.ts";
+import { saltsOfPage } from "../core/wallet/pages.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { repeated } from "./example.ts";
 
@@ -75,3 +84,45 @@ function written({
   const data = concatBytes(Uint8Array.of(1), terms, signature);
   return bech32m.encode("hmrequest", bech32m.toWords(data), false);
 }
+
+test("roots, pointers, stamps and cheques are those of the shared vectors", async () => {
+  const vectors: Record<string, string> = JSON.parse(
+    readFileSync("../spec/payment-vectors.json", "utf8"),
+  );
+  const { inputs_digest: digest, request_salt: salt, keyset, token_id: token } = vectors;
+  const root = secrets.root(payee);
+  const tag = publicKey(tagSecretOf(root));
+  const [seed, stamp] = [lockedSeed(root, digest!, 1), secrets.stamp(tag, token!)];
+  const page = { salt: vectors["page_pointer"]!, key: repeated("00") };
+  const cheque = ChequeText.parse(vectors["cheque_text"]!);
+  const { summary } = await Outputs.of(
+    { crew: ALONE, secrets },
+    {
+      fixed: { tag: payee.key, lock: cheque },
+      inputsDigest: inputsDigest({ kind: "withMemo", value: cheque }),
+      keyset: cheque.keyset,
+      denominations: fewest(cheque.amount),
+      payout: null,
+    },
+  );
+  assert.deepEqual(vectors, {
+    ...vectors,
+    root,
+    payment_tag: tag,
+    locked_seed: seed,
+    locked_serial: lock(payee, { keyset: keyset!, denomination: 4, nonce: expand(seed).secret })
+      .serial,
+    claimed_seed: secrets.claimedSeed(tag, digest!, 1),
+    stamp,
+    payer_pointer: memoOf(secrets, salt!, payee),
+    payee_pointer: memoOf(secrets, salt!, { salt: NO_STAMP, key: tag }),
+    claim_memo: memoOf(secrets, salt!, { salt: stamp, key: tag }),
+    page_tag_1: secrets.address(saltsOfPage(secrets, memoOf(secrets, salt!, page))[1]!).key,
+    marked_salt: markedSalt(payee.salt),
+    restore_salt: secrets.restoreSalt(7, Uint8Array.of(1, 2)),
+    root_text: RootText.format({ ...payee, root }),
+    cheque_text: ChequeText.format(cheque),
+    cheque_request_id: requestId(payee.federation, summary),
+    cheque_token_id: tokenId(cheque.notes),
+  });
+});

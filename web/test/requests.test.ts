@@ -17,15 +17,14 @@ test("a payee that waits is paid offline, and no copy of it is", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(1000n), await world.member()];
   const request = stall.wallet.request({ amount: 740n, memo: "Beans" });
-  const copy = await world.copyOf(stall);
+  const [before, copy] = [await stall.purse(), await world.copyOf(stall)];
   const { token, proof } = await world.run(ada.wallet.pay(request));
   assert.equal(verifyProof(world.mint.federation, proof!).memo, "Beans");
 
-  await assert.rejects(copy.wallet.accept(token!, request), { code: 718 });
+  assert.equal(wordingOf(await copy.wallet.accept(token!, request)).badge, "Not final");
   const payment = await stall.wallet.accept(token!);
   assert.deepEqual([payment.status, wordingOf(payment).badge], ["pending", "Paid"]);
   // Its data is put back while it runs.
-  const before = await copy.purse();
   await stall.disk.write(() => before);
   await assert.rejects(stall.wallet.accept(token!, request), { code: 718 });
 });
@@ -35,8 +34,30 @@ test("a token for an earlier request does not pass for the one that is shown", a
   const [ada, stall] = [await world.member(1000n), await world.member()];
   const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 7n })));
   const payment = await stall.wallet.accept(token!, stall.wallet.request({ amount: 700n }));
-  assert.equal(wordingOf(payment).badge, "693 missing");
+  assert.deepEqual([payment.asked!.amount, missing(payment)], [7n, 700n]);
 });
+
+for (const payer of ["online", "offline"])
+  for (const screen of ["another request", "no request"])
+    test(`an ${payer} payer's token counts for its request in a reopened wallet that shows ${screen}`, async (t) => {
+      const world = new Simulation(t);
+      const [ada, stall] = [await world.member(2000n), await world.member()];
+      const [a, b] = ["A", "B"].map((memo) => stall.wallet.request({ amount: 740n, memo }));
+      if (payer === "offline") ada.network = OFFLINE;
+      const { token } = await world.run(ada.wallet.pay(a!));
+      const { wallet } = await stall.start();
+      const payment = await world.run(
+        wallet.receive(token!, screen === "no request" ? undefined : b),
+      );
+      assert.deepEqual([payment.asked!.memo, wordingOf(payment).badge], ["A", "Paid"]);
+      assert.equal((await wallet.paymentOf(a!))!.number, payment.number);
+      assert.deepEqual(
+        (await wallet.openRequests()).map(({ request }) => request),
+        [b],
+      );
+      await wallet.dismissRequest(b!);
+      assert.deepEqual(await wallet.openRequests(), []);
+    });
 
 test("money for a forgotten request is the payee's, from the words alone", async (t) => {
   const world = new Simulation(t);
@@ -286,11 +307,11 @@ for (const [taken, count] of [
   ["the token", Infinity],
   ["one note", 1],
 ] as const) {
-  test(`a shop that takes ${taken} and then refuses is not paid again`, async (t) => {
+  test(`a shop that takes ${taken} of an offline payer and then refuses is not paid again`, async (t) => {
     const { world, ada, shop, order } = await shopping(t);
     const request = order();
     ada.network = async (call) => {
-      if (call.url !== PAY) return SOUND(call);
+      if (call.url !== PAY) return without(/notices/)(call);
       const { federation, notes } = TokenText.parse(call.body as string);
       await shop.wallet.receive(TokenText.format({ federation, notes: notes.slice(0, count) }));
       return json({ status: "spent" });

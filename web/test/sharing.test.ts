@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { closeSync, mkdtempSync, openSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
+import { tryLock } from "fs-native-extensions";
 import { NodeStore } from "../core/node.ts";
 
 const [PROCESSES, WRITES] = [4, 500];
@@ -70,6 +71,22 @@ test("each call lets the event loop turn, which frees the database that it close
     await call();
     assert(hasTurned, name);
   }
+});
+
+test("a process that keeps its turn blocks no event loop, and is named after a while", async (t) => {
+  const folder = newFolder(t);
+  const turn = openSync(join(folder, "turn"), "a");
+  assert(tryLock(turn));
+  const store = new NodeStore(folder);
+  await assert.rejects(
+    store.look(() => {}),
+    { code: 703 },
+  );
+  const writing = store.transact(() => ({ replacesAll: false, records: new Map([["count", 1]]) }));
+  await new Promise((resolve) => setImmediate(resolve));
+  closeSync(turn);
+  await writing;
+  assert.deepEqual(await store.look((get) => get(["count"])), [1]);
 });
 
 function newFolder(t: TestContext): string {

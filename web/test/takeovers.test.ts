@@ -17,12 +17,10 @@ for (const money of ["old", "new"])
     const request = stall.wallet.request({ amount: 32n });
     assert.equal((await world.run(ada.wallet.pay(request))).progress, "done");
 
-    heir.network = without(/recall/);
-    await world.run(heir.wallet.resume());
-    await assert.rejects(world.run(heir.wallet.pay(request)), { code: 721 });
     heir.network = SOUND;
+    await world.run(heir.wallet.resume());
     await assert.rejects(world.run((await heir.newTab()).pay(request)), { code: 731 });
-    const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 32n })));
+    const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 8n })));
     assert.equal(other.progress, "done");
     new Auditor(world.mint).auditAtRest(await heir.purse());
   });
@@ -41,10 +39,9 @@ for (const noteFee of [0n, 1n])
       const { fee, spendable } = await payer.wallet.quoteRequest(request);
       await world.run(payer.wallet.pay(request, undefined, true, fee));
       assert.equal(await payer.spendable(), spendable);
-      const code = first === "old" ? 731 : 727;
-      await assert.rejects(world.run(other.wallet.pay(request)), { code });
+      await assert.rejects(world.run(other.wallet.pay(request)), { code: 731 });
       const next = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 999n })));
-      assert.deepEqual([next.progress, (await heir.purse()).notices.own.length], ["done", 1]);
+      assert.equal(next.progress, "done");
       new Auditor(world.mint).auditAtRest(await heir.purse());
     });
 
@@ -58,7 +55,7 @@ test("a wallet that an earlier release restored learns of the claimed locks", as
   await heir.disk.write((purse) => {
     const kept = purse!.operations.filter(({ kind }) => kind !== "lock");
     const operations = kept.map((it, number) => ({ ...it, number }));
-    return { ...purse!, operations, takeover: undefined as never };
+    return { ...purse!, operations };
   });
   const calls: string[] = [];
   heir.network = (call) => (calls.push(call.url), SOUND(call));
@@ -67,16 +64,6 @@ test("a wallet that an earlier release restored learns of the claimed locks", as
   await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
   const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 92n })));
   assert.deepEqual([other.progress, (await heir.purse()).notices.own.length], ["done", 1]);
-});
-
-test("a restore looks for locks by itself, so that its first payment need not", async (t) => {
-  const world = new Simulation(t);
-  const [ada, stall] = [await world.member(100n), await world.member()];
-  const heir = await world.device(await ada.wallet.words());
-  await world.run(heir.wallet.resume());
-  heir.network = without(/recall/);
-  const payment = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 8n })));
-  assert.equal(payment.progress, "done");
 });
 
 test("two devices that were restored empty do not both pay a request at once", async (t) => {
@@ -89,5 +76,5 @@ test("two devices that were restored empty do not both pay a request at once", a
   const request = stall.wallet.request({ amount: 16n });
   const both = await world.run(Promise.allSettled(devices.map((it) => it.wallet.pay(request))));
   const codes = both.flatMap((it) => (it.status === "rejected" ? it.reason.code : []));
-  assert.deepEqual(new Set(codes), new Set([727]));
+  assert.deepEqual(codes, [731]);
 });

@@ -1,7 +1,7 @@
 // A form whose button first shows what it would do, and does it only once the member agrees.
 
 import type { ComponentChildren, VNode } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { FeeGrown } from "../../core/index.ts";
 import { useIsRead, useTask, type Task } from "../hooks.ts";
 import { Form } from "./layout.tsx";
@@ -30,9 +30,11 @@ export interface Review {
 
 type Propose = () => Promise<Proposal>;
 
-export function useReview(): Review {
+/** A question that is shown is put again when the `balance` changes, since it may no longer be true. */
+export function useReview(balance?: bigint): Review {
   const task = useTask();
   const [asked, setAsked] = useState<{ question: Question; propose: Propose }>();
+  const askedAt = useRef(balance);
   const advance = async (propose: Propose, signal: AbortSignal, agreed?: Question) => {
     const { question, carryOut } = await propose();
     // Another tab may have changed the fee or the balance since the member was asked.
@@ -44,6 +46,17 @@ export function useReview(): Review {
       setAsked({ question: dearer, propose });
     });
   };
+  useEffect(() => {
+    if (!asked || task.isBusy || balance === undefined || balance === askedAt.current) return;
+    askedAt.current = balance;
+    const { propose } = asked;
+    const replace = (question?: Question) =>
+      setAsked((it) => (it?.propose === propose ? question && { question, propose } : it));
+    propose().then(
+      ({ question }) => replace(question),
+      () => replace(),
+    );
+  }, [balance, task.isBusy]);
   return {
     task,
     question: asked?.question,

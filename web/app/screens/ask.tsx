@@ -4,7 +4,7 @@ import type { VNode } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { RequestText, type Terms, type Wallet, type Wish } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { go, useTask } from "../hooks.ts";
+import { go, useLoaded, useTask } from "../hooks.ts";
 import { useLine } from "../lines.ts";
 import { AmountField } from "../parts/fields.tsx";
 import { Copy, Form, Headline, Screen } from "../parts/layout.tsx";
@@ -53,28 +53,46 @@ export function AskForRest({ number, ...props }: Props & { number: number }): nu
   return null;
 }
 
-export function Asking({ request, ...props }: Props & { request: string }): VNode {
+export function Asking({ request, ...props }: Props & { request: string }): VNode | null {
+  const { wallet, operations } = props;
   const terms = useMemo(() => termsOf(request), [request]);
+  const dismissing = useTask();
+  const state = useLoaded(async () => {
+    const isListed = (await wallet.openRequests()).some((it) => it.request === request);
+    return { isListed, payment: await wallet.paymentOf(request).catch(() => undefined) };
+  }, [operations]);
   if (!terms) return <Ask {...props} />;
-  const isAwaited = waiting.get(terms.payee.salt)?.request === request;
+  if (!state) return null;
+  const { isListed, payment } = state;
+  const isOpen = !payment && (isListed || waiting.get(terms.payee.salt)?.request === request);
   const link = `${location.origin}${location.pathname}#${request}`;
+  const dismiss = () => wallet.dismissRequest(request).then(() => go("receive", "replace"));
   return (
     <Screen title="Ask for a payment">
       <section class="outcome">
         <Headline label="Amount" text={figure(terms.amount)} />
         {terms.memo && <bdi class="memo">{terms.memo}</bdi>}
-        {isAwaited && <Qr text={link} isWhole />}
-        <p>
-          {isAwaited
-            ? "Let the payer scan this, and then scan the payment that they show you."
-            : "This request was made before the wallet was last opened. If it has been paid, scan the payment. If not, make a new one."}
-        </p>
+        {isOpen && <Qr text={link} isWhole />}
+        <p>{payment ? ANSWERED : isOpen ? OPEN : NOT_KEPT}</p>
       </section>
-      {isAwaited && <Copy label="Request" text={link} />}
+      {payment && (
+        <a class="button primary" href={`#history/${payment.number}`}>
+          See that payment
+        </a>
+      )}
+      {isOpen && <Copy label="Request" text={link} />}
       <TakeToken {...props} request={request} />
+      {isListed && (
+        <Form task={dismissing} action="Remove this request" isMinor onSubmit={dismiss} />
+      )}
     </Screen>
   );
 }
+
+const OPEN = "Let the payer scan this, and then scan the payment that they show you.";
+const ANSWERED = "You have taken a payment for this request already.";
+const NOT_KEPT =
+  "This request is no longer on the wallet's list. If it has been paid, scan the payment. If not, make a new one.";
 
 /** The request is in the address, so that a reload shows it again. */
 function ask(wallet: Wallet, wish: Wish): void {

@@ -42,7 +42,7 @@ export function BackupCard(props: {
       {backup && isAsking && isTesting ? (
         <Test wallet={wallet} words={backup.words.split(" ")} back={() => setIsTesting(false)} />
       ) : (
-        backup && <Contents backup={backup} />
+        backup && <Contents backup={backup} forget={() => wallet.forgetFormerWords().then(show)} />
       )}
       {backup && isAsking && !isTesting && (
         <button class="primary" onClick={() => setIsTesting(true)}>
@@ -53,7 +53,7 @@ export function BackupCard(props: {
   );
 }
 
-function Contents({ backup }: { backup: Backup }): VNode {
+function Contents({ backup, forget }: { backup: Backup; forget(): void }): VNode {
   return (
     <>
       <ol class="words" aria-label="Words">
@@ -71,10 +71,14 @@ function Contents({ backup }: { backup: Backup }): VNode {
       ))}
       {backup.formerWords.length > 0 && (
         <details>
-          <summary>Empty wallets that were here before</summary>
+          <summary>Wallets that were here before</summary>
           {backup.formerWords.map((words) => (
             <p class="quiet">{words}</p>
           ))}
+          <small>
+            Anyone who uses this browser can read these. They may have money at the reserve.
+          </small>
+          <button onClick={forget}>Forget them</button>
         </details>
       )}
     </>

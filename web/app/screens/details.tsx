@@ -7,13 +7,14 @@ import {
   AccountText,
   canTakeBack,
   Receipt,
+  saleIn,
   type Federation,
   type Operation,
   type Quote,
   type Wallet,
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useIsRead, useTask } from "../hooks.ts";
+import { useIsRead, useLoaded, useTask } from "../hooks.ts";
 import { Copy, Form, Headline, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
@@ -27,7 +28,7 @@ export function Line({ number, ...props }: Props & { number: number }): VNode | 
   return line ? <Details {...props} {...line} /> : null;
 }
 
-function Details({ wallet, operation, history }: Props & Found) {
+function Details({ wallet, operations, operation, history }: Props & Found) {
   const { title, badge, tone, explanation, warning, change, sum } = wordingAmong(
     history,
     operation,
@@ -60,6 +61,7 @@ function Details({ wallet, operation, history }: Props & Found) {
   };
   return (
     <Screen title={title}>
+      {operation.shown && <StillOpen {...{ wallet, operations, operation }} />}
       <section class="outcome">
         {!token && (
           <span class={`round mark ${tone}`}>
@@ -115,7 +117,7 @@ function Details({ wallet, operation, history }: Props & Found) {
           <Copy label="Proof" text={proof} />
         </details>
       )}
-      {receipts.map((receipt) => (
+      {[...receipts, ...(operation.voidReceipts ?? [])].map((receipt) => (
         <ReceiptCard mint={wallet.mint} receipt={receipt} />
       ))}
       <small class="centred">{when(timeMs)}</small>
@@ -125,6 +127,37 @@ function Details({ wallet, operation, history }: Props & Found) {
         </a>
       )}
     </Screen>
+  );
+}
+
+/** The token was made for another request than the one on the screen, whose goods must not go out on it. */
+function StillOpen(
+  props: Pick<Props, "wallet" | "operations"> & { operation: Operation },
+): VNode | null {
+  const { wallet, operations, operation } = props;
+  const [{ payee, amount, memo }, own] = [operation.shown!, operation.asked?.payee.salt ?? ""];
+  const requests = useLoaded(() => wallet.openRequests(), [operations]);
+  const open = requests?.find(({ terms }) => terms.payee.salt === payee.salt);
+  if ((requests && !open) || saleIn(own) === saleIn(payee.salt)) return null;
+  return (
+    <>
+      <p class="notice bad" role="alert">
+        This payment is for another request than the one that you showed. That one, for{" "}
+        {figure(amount)}
+        {memo && (
+          <>
+            {" "}
+            (<bdi>{memo}</bdi>)
+          </>
+        )}
+        , is not paid yet.
+      </p>
+      {open && (
+        <a class="button" href={`#ask/${open.request}`}>
+          Show that request again
+        </a>
+      )}
+    </>
   );
 }
 
@@ -144,8 +177,18 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
         onSubmit={() => wallet.approve(restore)}
       >
         <h3>Your 12 words have {figure(quote.amount)}</h3>
+        {restore.isRevised && (
+          <p class="notice wait">
+            Nothing has moved yet. The sum or the fee has changed since you were asked, as it does
+            when another device with these words pays or is paid.
+          </p>
+        )}
         <Facts facts={gains(quote)} />
-        <small>Until you move it, another device with these words can spend it.</small>
+        <small>
+          {restore.foundMs && `That is as of ${when(restore.foundMs)}. `}
+          Until you move it, another device with these words can spend it. If that leaves less, you
+          are asked again.
+        </small>
       </Form>
     </section>
   );

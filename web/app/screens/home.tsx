@@ -104,7 +104,11 @@ export function Closing({ windDown: { notice, successor } }: { windDown: WindDow
       <p>It takes no more deposits. Spend or redeem your money while it runs. Its operators say:</p>
       <p class="memo">{notice}</p>
       {successor && (
-        <small>They name another mint. Join it in a wallet of its own, with this code.</small>
+        <small>
+          They name another mint. Join it in another browser, with this code. If it has the same
+          reserve, copy your account from its Deposit screen, and redeem to that account here. Money
+          that you have redeemed already can be paid there under Reserve.
+        </small>
       )}
       {successor && <Copy label="The other mint's invite code" text={successor} />}
     </section>

@@ -29,8 +29,9 @@ export function FindRequest(): VNode {
   );
 }
 
-export function Pay({ wallet, request }: Props & { request: string }): VNode {
-  const [review, isOnline] = [useReview(), useIsOnline()];
+export function Pay({ request, ...props }: Props & { request: string }): VNode {
+  const { wallet } = props;
+  const [review, isOnline] = [useReview(props.balance.spendable), useIsOnline()];
   const { task } = review;
   const mayLock = useRef(true);
   const propose = async (): Promise<Proposal> => {

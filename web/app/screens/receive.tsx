@@ -4,6 +4,7 @@ import type { Props } from "../app.tsx";
 import { useFollowing } from "../lines.ts";
 import { CodeField } from "../parts/fields.tsx";
 import { Copy, Screen } from "../parts/layout.tsx";
+import { OpenRequests } from "../parts/open-requests.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { figure, gains } from "../wording.ts";
@@ -24,6 +25,7 @@ export function Receive(props: Props) {
           <small>The payer cannot take back a payment that is locked to it.</small>
         </span>
       </a>
+      <OpenRequests {...props} />
     </Screen>
   );
 }
@@ -96,8 +98,8 @@ export function TakeToken({ wallet, operations, request }: Props & { request?: s
       {canRecover && (
         <ReviewedForm review={recovery} action="Recover it" isMinor propose={recover}>
           <small>
-            The money is yours, and you must be online to get it. If the wallet was only closed
-            since you asked for it, it is a new payment.
+            The money is yours, and you must be online to get it. It is a new payment, unless you
+            have taken it on another device.
           </small>
         </ReviewedForm>
       )}

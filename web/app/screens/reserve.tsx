@@ -20,7 +20,7 @@ const PLAY_MONEY = 10_000n;
 export function Deposit(props: Props) {
   const { wallet, operations, windDown, blocked } = props;
   const [typed, setTyped] = useState("");
-  const [review, follow] = [useReview(), useFollowing(operations, ["deposit"])];
+  const [review, follow] = [useReview(), useFollowing(operations, ["deposit", "transfer"])];
   const accounts = useAccounts(wallet, true, [operations.at(-1)?.status]);
   // An error says that the reserve is silent, or holds too little.
   useEffect(review.task.forgetError, [accounts.changes]);
@@ -62,6 +62,7 @@ export function Deposit(props: Props) {
           />
         </ReviewedForm>
       )}
+      {!!accounts.sum && <PayOn {...props} />}
       <OtherAccounts wallet={wallet} />
     </Screen>
   );
@@ -72,7 +73,7 @@ export function Redeem(props: Props) {
   const [typed, setTyped] = useState("");
   const [isForOther, setIsForOther] = useState(false);
   const [account, setAccount] = useState("");
-  const [review, follow] = [useReview(), useFollowing(operations, ["redeem"])];
+  const [review, follow] = [useReview(balance.spendable), useFollowing(operations, ["redeem"])];
   const redeem = async (): Promise<Proposal> => {
     const amount = amountOf(typed);
     const to = isForOther ? AccountText.format(AccountText.parse(account)) : undefined;
@@ -98,6 +99,9 @@ export function Redeem(props: Props) {
           onChange={setTyped}
           hint={`Out of this wallet's ${figure(balance.spendable)}, to ${isForOther ? "another account" : "a new account of yours"} at the reserve`}
         />
+        <button type="button" class="link" onClick={() => setTyped(figure(balance.spendable))}>
+          All of it
+        </button>
         <Unspendable {...props} class="quiet centred" />
         <label class="card choice">
           <input type="checkbox" checked={isForOther} onChange={() => setIsForOther(!isForOther)} />
@@ -114,6 +118,52 @@ export function Redeem(props: Props) {
         )}
       </ReviewedForm>
     </Screen>
+  );
+}
+
+/** The only way out for money at the reserve, once this mint takes no deposits. */
+function PayOn({ wallet, operations, windDown }: Props): VNode {
+  const [typed, setTyped] = useState("");
+  const [account, setAccount] = useState("");
+  const [review, follow] = [useReview(), useFollowing(operations, ["transfer"])];
+  const pay = async (): Promise<Proposal> => {
+    const to = AccountText.format(AccountText.parse(account));
+    const { amount, reserveFee } = await wallet.quoteTransfer(
+      to,
+      typed.trim() ? amountOf(typed) : undefined,
+    );
+    return {
+      question: {
+        title: `Pay ${figure(amount)} to another account?`,
+        facts: [
+          { name: "To", value: to, isCode: true },
+          { name: "The reserve's fee, on top", value: reserveFee ? figure(reserveFee) : "None" },
+        ],
+        caution: "You cannot take it back. The account must be at this reserve.",
+        yes: "Pay it",
+      },
+      carryOut: (signal) => follow(review.task, () => wallet.transfer(to, amount, signal)),
+    };
+  };
+  return (
+    <details class="card" open={!!windDown}>
+      <summary>Pay to another account</summary>
+      <ReviewedForm review={review} action="Pay from the reserve" isMinor propose={pay}>
+        <CodeField
+          label="Account at the reserve"
+          placeholder="hmaddr1…"
+          value={account}
+          onChange={setAccount}
+          onScan={setAccount}
+        />
+        <CodeField
+          label="How much"
+          placeholder="Leave this empty for all of it"
+          value={typed}
+          onChange={setTyped}
+        />
+      </ReviewedForm>
+    </details>
   );
 }
 

@@ -15,7 +15,7 @@ export function Send(props: Props) {
   const [typed, setTyped] = useState("");
   const [isLocked, setIsLocked] = useState(false);
   const [address, setAddress] = useState("");
-  const [review, isOnline] = [useReview(), useIsOnline()];
+  const [review, isOnline] = [useReview(balance.spendable), useIsOnline()];
   const follow = useFollowing(operations, ["send", "lock"]);
   const send = async (): Promise<Proposal> => {
     const amount = amountOf(typed);

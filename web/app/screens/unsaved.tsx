@@ -9,7 +9,7 @@ import { BackupCard } from "./backup.tsx";
 export function Unsaved(props: { wallet?: Wallet; error: Error; retry(): Promise<unknown> }) {
   const { wallet, error, retry } = props;
   const isGone = error instanceof Problem && error.code === Code.noWallet;
-  if (error instanceof Problem && error.code === Code.newerVersion)
+  if (error instanceof Problem && (error.code === Code.newerVersion || error.code === Code.busy))
     return (
       <main>
         <p class="notice bad">{error.message}</p>

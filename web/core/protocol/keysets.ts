@@ -45,6 +45,10 @@ export class Keysets {
     return this.#known.has(id);
   }
 
+  wasActive(id: Hex): boolean {
+    return this.#activated.includes(id);
+  }
+
   areNew(keys: Keyset): boolean {
     return repeatNoKey([...Array.from(this.#known.values(), ({ keyset }) => keyset), keys]);
   }

@@ -61,7 +61,7 @@ function scalar(littleEndian: Uint8Array): bigint {
 /** The test takes milliseconds, and a payee is encoded for each of its notes and at each look at its request. */
 const soundKeys = new Set<Hex>();
 
-function isSoundKey(key: Hex): boolean {
+export function isSoundKey(key: Hex): boolean {
   if (soundKeys.has(key)) return true;
   try {
     const point = Point.fromHex(key);

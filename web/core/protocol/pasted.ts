@@ -12,6 +12,8 @@ export const CODE_NAMES = {
   hmrequest: "a payment request",
   hmproof: "a proof of payment",
   hmupdate: "a mint update",
+  hmroot: "the end of a token",
+  hmcheque: "a cheque for a shop",
 };
 export type Prefix = keyof typeof CODE_NAMES;
 

@@ -44,6 +44,8 @@ export const REFUSALS = [
   "too_little",
   "too_much",
   "spent",
+  "stale",
+  "unknown",
 ] as const;
 export type Refusal = (typeof REFUSALS)[number];
 

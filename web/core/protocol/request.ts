@@ -1,11 +1,11 @@
 // The one shape that reissues, deposits and redeems, and the mint's answer to it.
 
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
 import { KeysetId } from "./keysets.ts";
 import { signLocked } from "./locks.ts";
 import { Denomination, G1, Note, worth } from "./notes.ts";
-import { hash, sign, Signature } from "./signing.ts";
+import { hash, hasher, isSigned, sign, Signature } from "./signing.ts";
 import {
   AttestedDeposit,
   Deposit,
@@ -68,6 +68,23 @@ export function inputsDigest(inputs: Inputs): Hex {
   }
 }
 
+/** `inputsDigest` of these notes with a restore notice, for one salt after another. */
+export function restoringDigests(notes: Note[], mac: Hex): (salt: Hex) => Hex {
+  const start = hasher("inputs/restoring").update(list(Spend).write(notes));
+  return (salt) =>
+    bytesToHex(
+      start
+        .clone()
+        .update(hexToBytes(salt + mac))
+        .digest(),
+    );
+}
+
+/** Of the restore notice that a request with this tag files. */
+export function noticeIdOf(tag: Hex): Hex {
+  return hash("restore-notice", hexToBytes(tag)).slice(0, 2 * 16);
+}
+
 export function requestId(federationId: Hex, summary: Summary): Hex {
   return hash("request", hexToBytes(federationId), Summary.write(summary));
 }
@@ -77,4 +94,8 @@ export function signAll(signers: { secret: Hex; tweak?: Hex }[], id: Hex): Hex[]
   return signers.map(({ secret, tweak }) =>
     tweak ? signLocked(secret, tweak, id) : sign(secret, id),
   );
+}
+
+export function areWitnessed(notes: { serial: Hex; witness: Hex }[], id: Hex): boolean {
+  return notes.every(({ serial, witness }) => isSigned(serial, id, witness));
 }

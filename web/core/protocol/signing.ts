@@ -23,7 +23,15 @@ export function usePlatform(other: Platform): void {
 
 /** `H(name, value)`, where the value is given as its encoded parts. */
 export function hash(name: string, ...parts: Uint8Array[]): Hex {
-  return bytesToHex(blake3(concatBytes(string.write(`harbormint/1/${name}`), ...parts)));
+  return bytesToHex(
+    hasher(name)
+      .update(concatBytes(...parts))
+      .digest(),
+  );
+}
+
+export function hasher(name: string): ReturnType<typeof blake3.create> {
+  return blake3.create().update(string.write(`harbormint/1/${name}`));
 }
 
 export function publicKey(secret: Hex): Hex {

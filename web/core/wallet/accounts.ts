@@ -72,23 +72,23 @@ export async function fundingFor(
   if (amendedFor(mint, purse).windDown) throw new Problem(Code.windingDown, REFUSALS.winding_down);
   const accounts = accountsOf(secrets, purse);
   const { transferFee } = await reserve.terms();
-  const waiting = purse.operations
-    .filter(({ step }) => step === "gathering" || step === "transferring")
-    .flatMap(transfersOf);
-  const holdings = (some: Hex[]) => leftAfter(reserve, waiting, some, transferFee);
+  const holdings = (some: Hex[]) => holdingsLeft(reserve, purse, some, transferFee);
   const [standing] = await holdings(accounts.slice(0, 1));
   // Asking about the others shows the reserve that they belong together.
   const others = standing!.amount < amount + transferFee ? await holdings(accounts.slice(1)) : [];
   return planFunding(standing!, others, amount, transferFee);
 }
 
-/** What the accounts have left beyond these transfers, some of which may be made already. */
-async function leftAfter(
+/** What the accounts have left beyond the purse's pending transfers, some of which may be made already. */
+export async function holdingsLeft(
   reserve: Reserve,
-  transfers: Transfer[],
+  { operations }: Purse,
   accounts: Hex[],
   fee: bigint,
 ): Promise<Holding[]> {
+  const transfers = operations
+    .filter(({ step }) => step === "gathering" || step === "transferring")
+    .flatMap(transfersOf);
   const unmadeOf = async (some: Transfer[]) => {
     const payers = accounts.filter((it) => some.some(({ from }) => from === it));
     if (payers.length === 0) return some;
@@ -109,7 +109,7 @@ async function leftAfter(
 }
 
 function transfersOf({ moves = [], transfer }: Operation): Transfer[] {
-  return transfer ? [...moves, transfer] : [];
+  return transfer ? [...moves, transfer] : moves;
 }
 
 function drawnFrom(account: Hex, transfers: Transfer[], fee: bigint): bigint {

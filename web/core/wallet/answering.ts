@@ -7,14 +7,17 @@ import { deliver } from "../net/shop.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { digestOf, isExpired, ProofText, RequestText, tokenId } from "../protocol/payments.ts";
-import type { PaymentRequest } from "../protocol/payments.ts";
+import type { PaymentRequest, Terms } from "../protocol/payments.ts";
+import type { Record } from "../protocol/statements.ts";
 import { LockedTokenText } from "../protocol/text.ts";
 import { closePayment } from "./checks.ts";
 import type { Context } from "./context.ts";
+import { lockUnder, placeOfPayment } from "./fixed-records.ts";
 import type { Operation } from "./operation.ts";
 import { NAME, operationAt, operationsNamed } from "./past.ts";
-import type { Purse } from "./purse.ts";
+import { begin, type Purse } from "./purse.ts";
 import { beginReturning } from "./receiving.ts";
+import { listLocks } from "./restore.ts";
 
 /** Error 731, with the payment that has answered the request or is on its way. */
 export class AlreadyPaid extends Problem {
@@ -39,20 +42,40 @@ export async function openRequest(context: Context, text: string): Promise<Payme
 
 /** It is called again in the write, since another tab may have paid, or change may have taken long. */
 export function refuseUnlessDue(purse: Purse, { terms }: PaymentRequest): void {
-  // A lock that a restore has found does not know its request, but no other has that address.
-  const names = [NAME.paid(digestOf(terms)), NAME.locked(terms.payee, terms.amount)];
-  const first = operationsNamed(purse, names).find(Boolean);
+  const first = paymentFor(purse, terms);
   if (first) throw new AlreadyPaid(first);
-  if (purse.hasMetOther && !terms.deliverTo)
-    throw new Problem(
-      Code.mustRestore,
-      "Another device with your 12 words may have paid this request. Nothing was paid now. Pay it from there, or restore this wallet first.",
-    );
   if (isExpired(terms))
     throw new Problem(
       Code.expired,
       "This request has expired. Nothing was paid. Ask for a new one.",
     );
+}
+
+export function paymentFor(purse: Purse, terms: Terms): Operation | undefined {
+  // A lock that a restore has found does not know its request, but no other has that address.
+  const names = [NAME.paid(digestOf(terms)), NAME.locked(terms.payee, terms.amount)];
+  return operationsNamed(purse, names).find(Boolean);
+}
+
+/** The request's tag has this record. Returns the write that lists it, if it is a payment by these words. */
+export async function findPayment(
+  context: Context,
+  request: PaymentRequest,
+  record: Record,
+): Promise<(purse: Purse) => void> {
+  const { terms } = request;
+  const { tag, lock } = placeOfPayment(context.secrets, terms);
+  const found = await lockUnder(context, lock, tag, record);
+  return (purse) => {
+    if (found) listLocks(context, purse, [found]);
+    const first = paymentFor(purse, terms);
+    if (first?.kind === "lock" && first.token && !first.request)
+      Object.assign(first, { request, proof: proofOfLock(request, first.token) });
+    if (first || terms.deliverTo) return;
+    // Only a payee who has been given a token for this request can sign for its tag.
+    const { amount } = terms;
+    begin(purse, { kind: "send", status: "done", amount, known: amount, request });
+  };
 }
 
 export function proofOfLock(request: PaymentRequest, token: string): string {
@@ -79,7 +102,7 @@ export async function deliverPayment(
     if (answer.status === "paid") payment.proof = proofOfAnswer(request!, id, answer.signature);
     if (!payment.isUndelivered) return;
     if (answer.status === "paid") return closePayment(payment, "done");
-    const isSpent = payment.seenSpent === payment.amount;
+    const isSpent = payment.seenSpent === payment.amount && !payment.cheque;
     if (isSpent && number < purse.notices.operationsOvertaken)
       return closePayment(payment, "overtaken");
     payment.refusal = answer.status;

@@ -10,7 +10,7 @@ export interface Backup {
   invite: string;
   /** The addresses of the unclaimed locked payments that the words alone do not find. */
   payees: string[];
-  /** Of the empty wallets that this one has replaced. */
+  /** Of the wallets that an earlier release has replaced here, until `forgetFormerWords`. */
   formerWords: string[];
 }
 

@@ -1,7 +1,15 @@
-import { STORAGE_OPEN_MS_MAX } from "../limits.ts";
+import { Code, Problem } from "../errors.ts";
+import { STORAGE_OPEN_MS_MAX, STORAGE_TURN_MS_MAX } from "../limits.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import { FILE, HEAD } from "./past.ts";
-import { maybeWritten, unwritable, type Changes, type Get, type RecordStore } from "./store.ts";
+import {
+  busy,
+  maybeWritten,
+  unwritable,
+  type Changes,
+  type Get,
+  type RecordStore,
+} from "./store.ts";
 
 /**
  * A purse in IndexedDB, whose writing transactions take turns across all tabs.
@@ -28,7 +36,7 @@ export class BrowserStore implements RecordStore {
       (database) =>
         new Promise<Outcome<T>>((resolve, reject) => {
           const transaction = database.transaction(TABLE);
-          transaction.onabort = () => reject(transaction.error);
+          rejectUnlessServed(transaction, reject);
           fetching(transaction.objectStore(TABLE), work, resolve);
         }),
     );
@@ -60,7 +68,7 @@ export class BrowserStore implements RecordStore {
     if (unput) throw earlier ? unwritable() : unput.error;
   }
 
-  /** Any failure is error 704, and ends the connection. */
+  /** Any failure is error 704 or 703, and ends the connection. */
   async #use<T>(work: (database: IDBDatabase) => Promise<T>): Promise<T> {
     const connecting = (this.#connection ??= this.#connect());
     const forget = () => void (this.#connection === connecting && (this.#connection = undefined));
@@ -68,9 +76,9 @@ export class BrowserStore implements RecordStore {
       const connection = await connecting;
       connection.onclose = forget;
       return await connection.run(work);
-    } catch {
+    } catch (error) {
       forget();
-      throw unwritable();
+      throw error instanceof Problem && error.code === Code.busy ? error : unwritable();
     }
   }
 
@@ -160,7 +168,7 @@ function commit(database: IDBDatabase, edit: (get: Get) => Changes) {
     // Without "strict" a browser reports success before the bytes are on disk.
     const transaction = database.transaction(TABLE, "readwrite", { durability: "strict" });
     transaction.oncomplete = () => resolve();
-    transaction.onabort = () => reject(transaction.error);
+    rejectUnlessServed(transaction, reject);
     const table = transaction.objectStore(TABLE);
     const write = (get: Get) => {
       const { replacesAll, records } = edit(get);
@@ -173,6 +181,13 @@ function commit(database: IDBDatabase, edit: (get: Get) => Changes) {
       transaction.abort();
     });
   });
+}
+
+/** A tab that is paused in a write keeps its turn, and the browser lets the others wait for a minute. */
+function rejectUnlessServed(transaction: IDBTransaction, reject: (error: unknown) => void): void {
+  const timer = setTimeout(() => (reject(busy()), transaction.abort()), STORAGE_TURN_MS_MAX);
+  transaction.objectStore(TABLE).getKey(HEAD).onsuccess = () => clearTimeout(timer);
+  transaction.onabort = () => (clearTimeout(timer), reject(transaction.error));
 }
 
 type Outcome<T> = { result: T } | { error: unknown };

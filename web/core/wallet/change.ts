@@ -20,6 +20,20 @@ export function price(amount: bigint, fee: bigint): bigint {
   return amount + fee * BigInt(fewest(amount).length);
 }
 
+/** What `budget` buys, so that some of it is worth `amount`, if the fees allow that. */
+export function including(amount: bigint, budget: bigint, fee: bigint): number[] {
+  const rest = budget - price(amount, fee);
+  return rest < 0n ? fewest(budget, fee) : [...fewest(amount), ...fewest(rest, fee)];
+}
+
+/** The fee for reissuing a note by itself. One that buys no other is all fee. */
+export function costToRenew({ denomination }: Coin, fee: bigint): bigint {
+  return fewest(value(denomination), fee).reduce(
+    (left, it) => left - value(it),
+    value(denomination),
+  );
+}
+
 /** The notes that come nearest to `amount` from below. They are exact if any choice is. */
 export function upTo<T extends Coin>(notes: T[], amount: bigint): T[] {
   return ascending(notes)

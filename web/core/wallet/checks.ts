@@ -9,23 +9,17 @@ import type { Context } from "./context.ts";
 import { moveTo, type Operation } from "./operation.ts";
 import { operationAt } from "./past.ts";
 import { gather } from "./pile.ts";
-import { writeOff, type Held } from "./purse.ts";
+import { writeOff, type Held, type Purse } from "./purse.ts";
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */
-export async function dropSpent(
-  context: Context,
-  notes: Held[],
-  isByRestore = false,
-): Promise<void> {
-  const spent = await spentOf(
-    context,
-    notes.map(({ serial }) => serial),
-    isByRestore,
-  );
-  await context.store.update((purse) => {
-    const gone = gather(purse).notes.filter(({ serial }) => spent.has(serial));
-    writeOff(purse, gone, isByRestore);
-  });
+export async function dropSpent({ gateways, store }: Context, notes: Held[]): Promise<void> {
+  const spent = await gateways.spent(notes.map(({ serial }) => serial));
+  await store.update((purse) => dropAll(purse, spent));
+}
+
+export function dropAll(purse: Purse, spent: Set<Hex>, isByRestore = false): void {
+  const gone = gather(purse).notes.filter(({ serial }) => spent.has(serial));
+  writeOff(purse, gone, isByRestore);
 }
 
 /** Those of a token's notes that the mint does not call spent in time. It throws if there are none. */
@@ -40,35 +34,30 @@ export async function unspentOf({ gateways }: Context, notes: Held[]): Promise<H
 
 /** Ends an unclaimed payment if its token is spent. The mint does not say who spent it. */
 export async function checkPayment(
-  context: Context,
+  { store, gateways }: Context,
   { number, serials = [] }: Operation,
-  ending: "done" | "overtaken" = "done",
 ): Promise<Operation> {
-  const { store } = context;
-  const spent = await spentOf(context, serials, ending === "overtaken");
+  const spent = await gateways.spent(serials);
   if (spent.size === 0) return store.look((purse) => operationAt(purse, number));
-  return store.update((purse) => {
-    const payment = operationAt(purse, number);
-    if (payment.status !== "unclaimed") return payment;
-    const seenSpent = worth(payment.notes.filter(({ serial }) => spent.has(serial)));
-    // Only its shop can give the proof, and only for the token.
-    if (spent.size === serials.length && !payment.isUndelivered) closePayment(payment, ending);
-    // Of two answers, the earlier may be the later to arrive.
-    else if (seenSpent > (payment.seenSpent ?? 0n)) payment.seenSpent = seenSpent;
-    return payment;
-  });
+  return store.update((purse) => noteSpent(operationAt(purse, number), spent, "done"));
+}
+
+export function noteSpent(
+  payment: Operation,
+  spent: Set<Hex>,
+  ending: "done" | "overtaken",
+): Operation {
+  if (payment.status !== "unclaimed") return payment;
+  const seenSpent = worth(payment.notes.filter(({ serial }) => spent.has(serial)));
+  // Only its shop can give the proof, and only for the token.
+  if (payment.serials.every((it) => spent.has(it)) && !payment.isUndelivered)
+    closePayment(payment, ending);
+  // Of two answers, the earlier may be the later to arrive.
+  else if (seenSpent > (payment.seenSpent ?? 0n)) payment.seenSpent = seenSpent;
+  return payment;
 }
 
 export function closePayment(payment: Operation, status: "done" | "overtaken"): void {
   payment.notes = [];
   moveTo(payment, { status });
-}
-
-async function spentOf(
-  { store, gateways }: Context,
-  serials: Hex[],
-  isAfterNotice: boolean,
-): Promise<Set<Hex>> {
-  if (!isAfterNotice) return gateways.spent(serials);
-  return gateways.spentAfterNotices(serials, (await store.read()).notices.read);
 }

@@ -23,6 +23,10 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
     if (code === Code.overdraft) noteOverdraft(purse, draft);
     release(context.mint, purse, operation, operation.padding ?? []);
     delete operation.padding;
+    if (operation.isCut) {
+      [operation.notes, operation.lost] = [[], operation.amount];
+      return fail(purse, operation, code, "The mint has stopped making change.");
+    }
     if (code === Code.keysetClosed && operation.step !== "spending") {
       operation.draft = cashingOut(context, purse, operation, draft);
       return;

@@ -64,11 +64,6 @@ export function isUnfiled({ nextCounter, filedCounter }: Counters, counter: numb
   return seriesOf(counter) === seriesOf(nextCounter) && counter > filedCounter;
 }
 
-/** Whether the counter begins a series that `drawSeries` gives. */
-export function isFirstDrawn(counter: number): boolean {
-  return counter > 0 && counter % SERIES_LENGTH === 0;
-}
-
 /** A request with this counter is in the ledger. It may be from a series that we have left. */
 export function markFiled(counters: Counters, counter: number): void {
   if (seriesOf(counter) !== seriesOf(counters.nextCounter)) return;

@@ -1,25 +1,26 @@
 // Writing down an operation's next request.
 
+import { randomBytes } from "@noble/hashes/utils.js";
 import { INPUT_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
-import { digestOf } from "../protocol/payments.ts";
 import { inputsDigest, notesIn, type Inputs } from "../protocol/request.ts";
 import { publicKey } from "../protocol/signing.ts";
 import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
-import { fewest } from "./change.ts";
+import { fewest, including } from "./change.ts";
 import type { Context } from "./context.ts";
 import { takeAfter, takeContested, takeOwn } from "./counters.ts";
-import { couldBeLocked, memoOf } from "./memos.ts";
+import { placeOfPayment } from "./fixed-records.ts";
+import { memoOf, NO_STAMP, type Body } from "./memos.ts";
 import { isAllOrNothing, isPayment, paidOut, type Operation } from "./operation.ts";
-import type { Outline } from "./outputs.ts";
+import type { Outline, Place } from "./outputs.ts";
 import { bySoundness } from "./overdrafts.ts";
 import { outputsWithin } from "./plan.ts";
+import type { Secrets } from "./secrets.ts";
 import { begin, newSalt, type Beginning, type Held, type Purse } from "./purse.ts";
 
 /** With the words, this fixes every byte of a request. */
-export interface Draft {
-  counter: number;
+export interface Draft extends Place {
   /** It is random, so no other device makes this request, even with the same notes and counter. */
   salt: Hex;
   keyset: Hex;
@@ -28,12 +29,12 @@ export interface Draft {
   payout: Payout | null;
 }
 
-/** Writes down a redemption or a lock, with its first request. */
+/** Writes down a redemption, a lock or a cheque, with its first request. */
 export function beginPayment(context: Context, purse: Purse, fields: Beginning): Operation {
   const payment = begin(purse, fields);
   payment.draft = nextDraft(context, purse, payment);
   // The counters of its later parts are kept from other requests, which could be linked by them.
-  let { counter } = payment.draft;
+  let counter = payment.draft.counter!;
   for (let left = payment.notes.length; left > INPUT_NOTES_MAX; left -= INPUT_NOTES_MAX)
     counter = takeAfter(purse, counter);
   return payment;
@@ -55,17 +56,28 @@ export function nextDraft(
   const owed = owedOf(operation, total);
   // Where change is free, a redemption shows nothing of what the wallet holds.
   const kept = operation.payout && noteFee === 0n ? [] : purse.notes;
+  const { claim } = operation;
+  const setAside = claim && claim.stage !== "pointed" ? claim.feeMax : 0n;
   const feeLeft =
-    operation.feeQuoted && operation.feeQuoted - operation.fee - (deposit ? noteFee : 0n);
+    operation.feeQuoted && operation.feeQuoted - operation.fee - (deposit ? noteFee : setAside);
   // A request that locks notes has no other outputs, since a restore could not tell which are which.
-  const wanted = operation.payee ? fewest(operation.amount) : operation.wanted;
-  // Only a request for the fewest notes has a memo, which a delivery needs for its mark.
+  const isLocking = operation.payee || operation.step === "signing";
+  const cut = operation.isCut ? including(operation.amount, total, noteFee) : undefined;
+  const wanted = isLocking ? fewest(operation.amount) : (cut ?? operation.wanted);
   const denominations = isAllOrNothing(operation)
     ? fewest(total, noteFee)
     : (wanted ?? outputsWithin(total - owed, noteFee, kept, feeLeft));
   // Notes that are too few to buy a new one can still be paid out, which costs no fee.
-  const paid = denominations.length === 0 && operation.step !== "spending" ? total : owed;
+  const paid = denominations.length === 0 && operation.step !== "spending" && !cut ? total : owed;
   const recipe = { keyset, source, denominations, paid };
+  return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
+}
+
+/** A claim's request for the wallet's own note, which is its padding. */
+export function renewal(context: Context, purse: Purse, operation: Operation): Draft {
+  const [{ keysets, noteFee }, source] = [context.mint, operation.padding!];
+  const denominations = fewest(worth(source), noteFee);
+  const recipe = { keyset: keysets.active, source, denominations, paid: 0n };
   return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
 }
 
@@ -80,7 +92,7 @@ export function nextPart(
   const source = nextNotes(purse, operation);
   const paid = owedOf(operation, worth(source));
   return compose(context, operation, {
-    counter: takeAfter(purse, last.counter),
+    counter: takeAfter(purse, last.counter!),
     salt: id.slice(0, last.salt.length),
     keyset: last.keyset,
     source,
@@ -99,7 +111,7 @@ export function retagged(
   const recipe = recipeOf(operation, draft);
   if (!isPayment(operation))
     return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
-  return withCounter(context, operation, draft, takeAfter(purse, draft.counter));
+  return withCounter(context, operation, draft, takeAfter(purse, draft.counter!));
 }
 
 /** The same inputs, less any padding, for a payout to the member in place of new notes. */
@@ -121,16 +133,20 @@ export function handedIn({ notes, padding = [] }: Operation, { inputs }: Draft):
 /** Whether the record is of the operation's draft, or of a payment's as a copy made it with another tag or keyset. */
 export function isInFlight(context: Context, operation: Operation, record: Outline): boolean {
   const { draft } = operation;
-  const isSame = draft?.counter === record.counter && draft.keyset === record.keyset;
+  if (draft?.fixed || record.fixed)
+    return (
+      draft?.fixed?.tag === record.fixed?.tag && inputsDigest(draft!.inputs) === record.inputsDigest
+    );
+  const isSame = draft?.counter === record.counter && draft?.keyset === record.keyset;
   if (!draft || !(isSame || isPayment(operation))) return false;
-  const { inputs, denominations } = withCounter(context, operation, draft, record.counter);
+  const { inputs, denominations } = withCounter(context, operation, draft, record.counter!);
   return (
     inputsDigest(inputs) === record.inputsDigest &&
     denominations.join() === record.denominations.join()
   );
 }
 
-interface Recipe extends Pick<Draft, "counter" | "salt" | "keyset" | "denominations"> {
+interface Recipe extends Place, Pick<Draft, "salt" | "keyset" | "denominations"> {
   source: Held[] | AttestedDeposit;
   /** The payout's amount, or 0 for none. */
   paid: bigint;
@@ -149,12 +165,12 @@ function payingOut(
 }
 
 function compose(context: Context, operation: Operation, recipe: Recipe): Draft {
-  const { counter, salt, keyset, paid } = recipe;
+  const { counter, fixed, salt, keyset, paid } = recipe;
   const inputs = inputsOf(context, operation, recipe);
   const account = () =>
     operation.payout?.account ?? publicKey(context.secrets.payout(inputsDigest(inputs)));
   return {
-    counter,
+    ...(fixed ? { fixed } : { counter }),
     salt,
     keyset,
     inputs,
@@ -176,21 +192,24 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
       signature,
     }))
     .sort((a, b) => (a.serial < b.serial ? -1 : 1));
-  if (
-    operation.kind === "restore" ||
-    operation.filesNotice ||
-    source.some(({ isShared }) => isShared)
-  ) {
+  const body = bodyOf(secrets, operation, recipe);
+  const filesNotice = operation.kind === "restore" || source.some(({ isShared }) => isShared);
+  if (filesNotice && !body && counter !== undefined) {
     const mac = secrets.noticeMac(secrets.noticeId(counter));
     return { kind: "restoring", value: { notes, salt, mac } };
   }
-  // A lock must not stand out by its memo, and a delivery needs its mark even if it is paid out.
-  if ((recipe.paid === 0n || isAllOrNothing(operation)) && couldBeLocked(recipe.denominations))
-    return {
-      kind: "withMemo",
-      value: { notes, salt, memo: memoOf(secrets, salt, operation.payee) },
-    };
-  return { kind: "salted", value: { notes, salt } };
+  // A lock or a pointer must not stand out by having a memo.
+  if (recipe.paid > 0n && !body) return { kind: "salted", value: { notes, salt } };
+  return { kind: "withMemo", value: { notes, salt, memo: memoOf(secrets, salt, body) } };
+}
+
+function bodyOf(secrets: Secrets, operation: Operation, { fixed }: Place): Body | undefined {
+  const { claim, padding, tokenId, payee, pointsTo } = operation;
+  if (!claim) return fixed ? undefined : (payee ?? pointsTo);
+  return {
+    salt: padding && !fixed ? NO_STAMP : secrets.stamp(claim.tag, tokenId!),
+    key: claim.tag,
+  };
 }
 
 function recipeOf(operation: Operation, draft: Draft): Recipe {
@@ -209,18 +228,24 @@ function withCounter(context: Context, operation: Operation, draft: Draft, count
 function distinction(
   { secrets }: Context,
   purse: Purse,
-  { kind, asked, tokenId }: Operation,
-): Pick<Draft, "counter" | "salt"> {
-  const isContested = kind === "receive" || kind === "send" || kind === "restore";
-  // The ledger keeps the first half of a salt in the memo, where a restored shop finds it.
-  const mark = asked?.deliverTo ? secrets.deliveryMark(digestOf(asked), tokenId!) : "";
-  const salt = mark + newSalt().slice(mark.length);
-  return { counter: isContested ? takeContested(purse) : takeOwn(purse), salt };
+  { kind, step, request, claim, padding }: Operation,
+): Place & Pick<Draft, "salt"> {
+  const salt = newSalt();
+  if (request && step !== "returning")
+    return { fixed: placeOfPayment(secrets, request.terms), salt };
+  if (claim?.stage === "pointed" || claim?.stage === "stamped")
+    return { fixed: { tag: claim.tag, secret: claim.secret }, salt };
+  const isContested = (kind === "receive" && !padding) || kind === "send" || kind === "restore";
+  const counter = isContested ? takeContested(purse) : takeOwn(purse);
+  return {
+    counter,
+    salt: kind === "restore" ? secrets.restoreSalt(counter, randomBytes(2)) : salt,
+  };
 }
 
 function nextNotes(purse: Purse, operation: Operation): Held[] {
   const { notes, padding = [], step } = operation;
-  const areOneLot = step === "spending" || isAllOrNothing(operation);
+  const areOneLot = step === "spending" || step === "signing" || isAllOrNothing(operation);
   const [first = []] = areOneLot ? [notes] : bySoundness(purse, notes);
   return [...first.slice(0, INPUT_NOTES_MAX), ...padding];
 }

@@ -8,18 +8,18 @@ import { LEAP_POSITIONS } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
 import { notesIn } from "../protocol/request.ts";
-import { upTo } from "./change.ts";
+import { ascending, upTo } from "./change.ts";
 import type { Context } from "./context.ts";
 import { fail } from "./endings.ts";
 import { paidOut, type Operation } from "./operation.ts";
 import { operationAt, operationsBetween, unseen } from "./past.ts";
 import { gather } from "./pile.ts";
 import { without } from "./plan.ts";
-import type { Held } from "./purse.ts";
+import { at, begin, type Held } from "./purse.ts";
 import { collectAll, type Filed } from "./search.ts";
 import type { Consequence } from "./steps.ts";
 
-/** Adds what was not paid to the restore's own notes. If no notes make just that sum, the redemption waits on. */
+/** Adds what was not paid to the restore's own notes. If no notes make just that sum, a sequel cuts one. */
 export async function findGivenUp(context: Context, filed: Filed[]): Promise<Consequence> {
   const redemptions = await withoutVoidReceipts(context, new Set(filed.map(({ id }) => id)));
   const revived = redemptions.length > 0 ? await revivedNotes(context, filed) : [];
@@ -27,14 +27,26 @@ export async function findGivenUp(context: Context, filed: Filed[]): Promise<Con
     let spare = revived;
     for (const { number, revision, receipts, amount } of redemptions) {
       const [redemption, unpaid] = [operationAt(purse, number), amount - paidOut({ receipts })];
+      if (redemption.revision !== revision) continue;
       const back = unpaid < worth(spare) ? unpaid : worth(spare);
       const [all, due] = [[...spare, ...restore.notes], worth(restore.notes) + back];
       const kept = upTo(all, due);
-      if (redemption.revision !== revision || worth(kept) < due) continue;
-      [restore.notes, spare] = [kept, without(all, kept)];
-      restore.known = (restore.known ?? 0n) + back;
-      Object.assign(redemption, { revision: revision + 1, receipts, lost: unpaid - back });
-      fail(purse, redemption, Code.givenUp, TAKEN_BACK);
+      const rest = due - worth(kept);
+      [restore.notes, spare] = [kept, ascending(without(all, kept))];
+      restore.known = (restore.known ?? 0n) + back - rest;
+      if (rest > 0n) {
+        const cut = { amount: rest, known: rest, notes: spare.splice(0, 1), isCut: true };
+        begin(purse, { kind: "restore", ...at("reissuing"), ...cut, sequelOf: restore.number });
+      }
+      const ids = new Set(receipts.map(({ fact }) => fact.id));
+      const voidReceipts = redemption.receipts.filter(({ fact }) => !ids.has(fact.id));
+      const lost = unpaid - back;
+      Object.assign(
+        redemption,
+        { revision: revision + 1, receipts, lost },
+        lost > 0n && { voidReceipts },
+      );
+      fail(purse, redemption, Code.givenUp, lost > 0n ? `${TAKEN_BACK} ${NOT_FOUND}` : TAKEN_BACK);
     }
   };
 }
@@ -80,3 +92,5 @@ async function revivedNotes(context: Context, filed: Filed[]): Promise<Held[]> {
 
 const TAKEN_BACK =
   "The mint lost its record of this redemption. A restore took back what it could find.";
+const NOT_FOUND =
+  "The rest may have come in a token whose record is lost too. If you or its payer still have that, a wallet with new words can take it. Otherwise show the mint's operators the receipt that they signed.";

@@ -7,6 +7,7 @@ import { extend } from "../protocol/amendments.ts";
 import { Federation } from "../protocol/federation.ts";
 import { findAll } from "../protocol/pasted.ts";
 import { InviteText } from "../protocol/text.ts";
+import { holdingsOf } from "./accounts.ts";
 import { contextOf, type Options } from "./context.ts";
 import { drawSeries } from "./counters.ts";
 import { shareLinks } from "./past.ts";
@@ -23,7 +24,7 @@ export interface JoinOptions extends Options {
   words?: string;
   /** A restore whose fee is higher stops as `offered`, until `approve`. */
   feeMax?: bigint;
-  /** A wallet with other words makes way for these, if it is empty. */
+  /** A wallet with other words makes way for these and is forgotten, if it is empty, and so are its accounts at the reserve. */
   replacesEmpty?: boolean;
 }
 
@@ -51,6 +52,18 @@ export async function join(
     );
   }
 
+  const former = words && replacesEmpty ? await new Vault(store).peek() : undefined;
+  if (
+    former &&
+    former.purse.words !== words &&
+    former.mint.hasKeysOf(mint) &&
+    isEmpty(former.purse)
+  ) {
+    const { purse } = former;
+    const holdings = await holdingsOf(contextOf(store, purse, mint, options), purse);
+    if (holdings.some(({ amount }) => amount > 0n)) throw new Problem(Code.otherWords, AT_RESERVE);
+  }
+
   await new Vault(store).replace((stored) => {
     // The id leaves out later keysets, and an invite must not bring in keys of its own.
     if (stored && !new Federation(stored.file).hasKeysOf(mint))
@@ -58,8 +71,12 @@ export async function join(
     let purse = stored ?? fresh;
     if (words && words !== purse.words) {
       if (!replacesEmpty) throw new Problem(Code.otherWords, "The wallet here has other words.");
-      if (!isEmpty(purse)) throw new Problem(Code.otherWords, NOT_EMPTY);
-      purse = { ...fresh, formerWords: [...purse.formerWords, purse.words] };
+      // Another tab may have redeemed since the reserve was asked.
+      const wasAsked =
+        purse.id === former?.purse.id && purse.accounts.length === former.purse.accounts.length;
+      if (!isEmpty(purse) || !wasAsked || !isEmpty(former.purse))
+        throw new Problem(Code.otherWords, NOT_EMPTY);
+      purse = { ...fresh, formerWords: purse.formerWords };
     }
     shareLinks(purse, mint);
     if (words) beginRestore(purse, { payees, feeMax });
@@ -76,3 +93,5 @@ export function isEmpty(purse: Purse): boolean {
 
 const NOT_EMPTY =
   "The wallet here has other words, and money or payments of its own. Empty it first, or use another browser.";
+const AT_RESERVE =
+  "The wallet here has other words, which have money at the reserve. Move that first, or use another browser.";

@@ -6,15 +6,16 @@ import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { worthOf, type Inputs } from "../protocol/request.ts";
 import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
-import { seriesOf, type Counters } from "./counters.ts";
+import { type Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
 import { beginSearch, makeOffer, openRestore } from "./offers.ts";
-import { cashedOut, isSearch, mayBeDoneElsewhere, paidOut } from "./operation.ts";
+import { cashedOut, mayBeDoneElsewhere, paidOut } from "./operation.ts";
 import type { Line, Operation } from "./operation.ts";
 import { operationsBetween, VERSION, type WholePurse } from "./past.ts";
 import { without } from "./plan.ts";
 import { at, begin, newPurse } from "./purse.ts";
-import type { Doubt, Held, Purse } from "./purse.ts";
+import type { Ownership } from "./ownership.ts";
+import type { Held, Purse } from "./purse.ts";
 
 /** A whole purse of any release, in a form that `split` takes. */
 export function migrate(stored: object): WholePurse {
@@ -39,9 +40,21 @@ export function upgrade(purse: Purse, version: number | undefined): void {
   // The next write stores the names of every operation that is fetched.
   if (version === 2) operationsBetween(purse, 0);
   freeOffer(purse);
-  purse.hasMetOther ??= showsOtherDevice(purse);
-  purse.takeover ??= takeoverOf(purse);
+  const flags: Partial<Flags> = purse as object;
+  if (flags.doubt) {
+    const { cause, ...rest } = flags.doubt;
+    purse.ownership = { state: STATE_OF[cause], ...rest };
+  }
+  purse.ownership ??= { state: "sole" };
+  for (const name of FLAGS) delete flags[name];
 }
+
+/** What stood for the ownership up to version 3, and what kept a request from being paid twice. */
+const FLAGS = ["doubt", "hasMetOther", "takeover", "lateSalts"] as const;
+type Flags = Record<(typeof FLAGS)[number], unknown> & {
+  doubt: { id: Hex; cause: keyof typeof STATE_OF; serials?: Hex[] };
+};
+const STATE_OF = { migration: "unverified", refusal: "contested", restore: "overtaken" } as const;
 
 /** In release c2d3a44, a restore that had made an offer held the wallet's own notes, and those that it had found. */
 function freeOffer(purse: Purse): void {
@@ -55,35 +68,6 @@ function freeOffer(purse: Purse): void {
   restore.notes = notes.filter(isOwn);
   makeOffer(purse, restore, without(notes, restore.notes), { payees, feeMax: undefined });
   if (search) beginSearch(purse, restore, search);
-}
-
-/** What `hasMetOther` would be, had the release kept it: whether there is a sign of one since the last restore. */
-function showsOtherDevice(purse: Purse): boolean {
-  if (openRestore(purse)?.found?.length) return true;
-  const history = operationsBetween(purse, 0);
-  let [start, isRestored] = [0, false];
-  for (const it of history) {
-    if (isSearch(it)) isRestored = hasTakenOver(it);
-    // A search writes off spent notes before it begins to look for deposits.
-    if (isRestored && (isSearch(it) || it.kind === "findDeposits")) start = it.number + 1;
-  }
-  const { operationsOvertaken } = purse.notices;
-  return (
-    (operationsOvertaken > 0 && operationsOvertaken >= start) ||
-    history.slice(start).some(({ kind }) => kind === "overtaken")
-  );
-}
-
-/** What `takeover` would be, had the release kept it. None looked for locks after its notice. */
-function takeoverOf(purse: Purse): Purse["takeover"] {
-  if (seriesOf(purse.nextCounter) === 0) return "done";
-  const last = operationsBetween(purse, 0).findLast((it) => isSearch(it) && hasTakenOver(it));
-  if (!last) return "done";
-  return last.receipts.length > 0 ? "announced" : "unannounced";
-}
-
-function hasTakenOver({ search, status, hasLapsed }: Operation): boolean {
-  return !search && status !== "offered" && !hasLapsed;
 }
 
 /** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */
@@ -114,7 +98,8 @@ interface OldOperation extends Line {
   draft?: OldDraft;
 }
 
-interface OldDraft extends Pick<Draft, "counter" | "keyset" | "denominations"> {
+interface OldDraft extends Pick<Draft, "keyset" | "denominations"> {
+  counter: number;
   salt?: Hex;
   /** Either the deposit, or this many of the operation's first notes, with its padding. */
   inputs: AttestedDeposit | number;
@@ -133,11 +118,10 @@ function fromUnversioned(old: Unversioned): WholePurse {
     isKeysetClosed: operations.some(
       (it) => it.problem?.code === Code.keysetClosed || cashedOut(it) > 0n,
     ),
-    doubt: doubtOf(old),
+    ownership: ownershipOf(old),
     notes: old.notes.map(({ position: _position, ...note }) => note),
     operations,
   };
-  purse.hasMetOther = showsOtherDevice(purse);
   // A restore that filed no notice may have taken what these requests bring.
   if (operations.some(({ draft }) => draft)) purse.notices.operationsOvertaken = operations.length;
   if (old.isSeekingDeposits)
@@ -152,11 +136,11 @@ function fromUnversioned(old: Unversioned): WholePurse {
 }
 
 /** A restore that found any of the notes found the oldest. One with no position may be of any age. */
-function doubtOf({ mayBeOvertaken, notes, salt }: Unversioned): Doubt {
-  if (mayBeOvertaken) return { id: salt, cause: "refusal" };
+function ownershipOf({ mayBeOvertaken, notes, salt }: Unversioned): Ownership {
+  if (mayBeOvertaken) return { id: salt, state: "contested" };
   const oldest = notes.find(({ position }) => position !== undefined);
   const asked = notes.filter((it) => it === oldest || (it.position === undefined && !it.isExposed));
-  return { id: salt, cause: "migration", serials: asked.map(({ serial }) => serial) };
+  return { id: salt, state: "unverified", serials: asked.map(({ serial }) => serial) };
 }
 
 function operationOf(old: OldOperation): Operation {

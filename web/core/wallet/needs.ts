@@ -16,16 +16,7 @@ import type { Operation } from "./operation.ts";
 import { bySoundness } from "./overdrafts.ts";
 import { nextNumber } from "./past.ts";
 import { coins, split, splitForMany, without, type Plan } from "./plan.ts";
-import {
-  at,
-  balanceOf,
-  begin,
-  figure,
-  owesNotice,
-  withdraw,
-  type Held,
-  type Purse,
-} from "./purse.ts";
+import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
 
 export interface Need {
   amount: bigint;
@@ -36,13 +27,18 @@ export interface Need {
   isShort?: boolean;
   /** They must be issued to this operation or a later one, so that no copy of the purse can have spent them. */
   freshFrom?: number;
+  /** A change must first point a restore to the payment's tag. */
+  needsPointer?: boolean;
   countMax: number;
 }
 
 export type PaymentKind = "send" | "lock" | "redeem";
 
-/** A `delivery` is a `send` to a shop, which refuses a long token. */
-export type Purpose = PaymentKind | "delivery";
+/**
+ * An `answer` is a `lock` for a request. A `delivery` is a `send` to a shop, which refuses a long token, and a
+ * `cheque` makes do with that if it cannot have its change.
+ */
+export type Purpose = PaymentKind | "answer" | "delivery" | "cheque";
 
 /** What a payment asks for, and what it makes do with if the mint cannot make that change. */
 export function needsOf(
@@ -53,6 +49,8 @@ export function needsOf(
 ): { best: Need; least: Need } {
   const [{ isKeysetClosed }, fee] = [purse, mint.noteFee];
   const exact = { amount, isExact: true };
+  const lock = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX };
+  const pointed = { ...lock, freshFrom: nextNumber(purse), needsPointer: true };
   switch (kind) {
     case "send":
     case "delivery": {
@@ -61,11 +59,13 @@ export function needsOf(
       const freshFrom = store.isNeverCopied ? undefined : nextNumber(purse);
       return { best: { ...least, isShort: true, freshFrom }, least };
     }
-    case "lock": {
-      // A lock has its memo where a restore notice would be, so a change must come first.
-      const freshFrom = owesNotice(purse) ? nextNumber(purse) : undefined;
-      const best = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX, freshFrom };
-      return { best, least: best };
+    case "lock":
+      return { best: lock, least: lock };
+    case "answer":
+      return { best: pointed, least: pointed };
+    case "cheque": {
+      const { least } = needsOf("delivery", amount, purse, { mint, store });
+      return { best: isKeysetClosed ? least : { ...pointed, isShort: true }, least };
     }
     case "redeem": {
       const isDiscreet = fee === 0n && !isKeysetClosed;
@@ -88,6 +88,7 @@ export function mayBring(purse: Purse, { amount }: Need): (operation: Operation)
     status === "pending" &&
     step !== "searching" &&
     step !== "delivering" &&
+    kind !== "transfer" &&
     (kind === "change" || own + (transfer || payout ? locked + unconfirmed : 0n) < amount);
 }
 
@@ -130,7 +131,8 @@ export function changeFor(purse: Purse, need: Need, fee: bigint, waiting: Need[]
   const notes = usable(purse, need, fee);
   if (!afterChange(notes, need, fee)) throw noneLeftForFee();
   // A fee makes it cheaper for a lock to buy only what it lacks.
-  const isSharing = (it: Need) => it.isExact && (fee === 0n || it.freshFrom !== undefined);
+  const isSharing = (it: Need) =>
+    it.isExact && !it.needsPointer && (fee === 0n || it.freshFrom !== undefined);
   const amounts = isSharing(need) ? waiting.filter(isSharing).map(({ amount }) => amount) : [];
   return beginChange(purse, splitForMany(notes, amounts, fee) ?? nextPlan(notes, need, fee)!);
 }
@@ -157,7 +159,6 @@ export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Oper
     amount: worth(inputs),
     notes: withdraw(purse, inputs),
     wanted: outputs,
-    ...(owesNotice(purse) && { filesNotice: true }),
   });
 }
 

@@ -4,9 +4,10 @@ import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Coin } from "./change.ts";
 import { moveTo, type Operation, type OperationOf, type Search } from "./operation.ts";
+import { meet } from "./ownership.ts";
 import { markSeen } from "./past.ts";
 import { gather } from "./pile.ts";
-import { at, balanceOf, begin, raiseDoubt, type Held, type Purse } from "./purse.ts";
+import { at, balanceOf, begin, type Held, type Purse } from "./purse.ts";
 import { feeToReissue } from "./quotes.ts";
 
 /** Adds an operation's notes to the balance. If a copy may know them, they are reissued first. */
@@ -20,7 +21,7 @@ export function release(
   if (!isShared) {
     purse.notes.push(...notes);
     // While the answer was late, the restore may have taken these too.
-    if (number < purse.notices.operationsOvertaken) raiseDoubt(purse, "restore");
+    if (number < purse.notices.operationsOvertaken) meet(purse, "notice_read");
     return;
   }
   const [amount, open] = [worth(notes), openRestore(purse)];
@@ -60,7 +61,7 @@ export function makeOffer(
   purse: Purse,
   restore: Operation,
   found: Held[],
-  { payees }: Search,
+  { payees, amountMin }: Search,
 ): void {
   const coins = found.map(({ serial, denomination }) => ({ serial, denomination }));
   markSeen(
@@ -71,7 +72,13 @@ export function makeOffer(
   restore.known = (restore.known ?? 0n) - worth(restore.notes);
   purse.notes = [...restore.notes.splice(0), ...purse.notes];
   purse.restoreFeeLeft = 0n;
-  moveTo(restore, { status: "offered", payees, found: coins });
+  moveTo(restore, {
+    status: "offered",
+    payees,
+    found: coins,
+    foundMs: Date.now(),
+    isRevised: amountMin !== undefined,
+  });
 }
 
 /** An offer holds no notes, so its sum follows the balance. It ends once nothing is left or on its way. */

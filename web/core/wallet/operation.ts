@@ -7,6 +7,8 @@ import type { Payee } from "../protocol/locks.ts";
 import type { PaymentRequest, Refusal, Terms } from "../protocol/payments.ts";
 import type { Request } from "../protocol/request.ts";
 import type { Receipt } from "../protocol/statements.ts";
+import type { SignedDraft } from "./cheques.ts";
+import type { Claim } from "./claims.ts";
 import type { Draft } from "./drafts.ts";
 import type { Held } from "./purse.ts";
 
@@ -19,6 +21,11 @@ export type Kind = keyof Kinds;
 interface Kinds {
   faucet: {
     subject: { transfer: Transfer };
+    state: Step<"transferring"> | Ended<"done"> | Stopped<"failed">;
+  };
+  /** From the member's accounts at the reserve to another. If it has failed, its `moves` are those that were made. */
+  transfer: {
+    subject: { moves: Transfer[] };
     state: Step<"transferring"> | Ended<"done"> | Stopped<"failed">;
   };
   deposit: {
@@ -40,12 +47,15 @@ interface Kinds {
       refusal?: Refusal;
       /** The operation in which this wallet has received the token. That decides how this one ends. */
       receivedIn?: number;
+      /** Its token is a cheque, whose notes are worth the amount and this fee. */
+      cheque?: { inputsDigest: Hex; fee: bigint };
     };
     /**
      * It is `done` once its token is spent, by the payee or by anyone else, and `overtaken` if a restore
      * may have done that. It is `returned` if this wallet has received the token in another operation.
      */
     state:
+      | (Step<"signing"> & { draft?: Draft })
       | Unclaimed
       | ((AtMint<"returning"> | Ended<"done">) & { unanswered?: Unanswered })
       | Ended<"takenBack" | "overtaken">
@@ -65,12 +75,14 @@ interface Kinds {
       payout: { account: Hex | null; amount: bigint };
       /** Its accepted requests by their ids, until the reserve has paid them. */
       unpaid?: Record<Hex, Request>;
+      /** Those that the mint has given up, if some of their money is lost. They are a claim on its operators. */
+      voidReceipts?: Receipt[];
     };
     state: AtMint<"spending"> | Step<"delivering"> | Ended<"done"> | Stopped<"failed">;
   };
   change: {
-    /** The denominations that it asks for, and whether it stands in for a restore that had no note. */
-    subject: { wanted: number[]; filesNotice?: boolean };
+    /** The denominations that it asks for, and the address of the request that it is about to pay. */
+    subject: { wanted: number[]; pointsTo?: Payee };
     state: AtMint<"spending"> | Ended<"done"> | Stopped<"failed">;
   };
   restore: {
@@ -79,17 +91,21 @@ interface Kinds {
       tokenId?: Hex;
       /** The salt of the address that this token was locked to. */
       lockedTo?: Hex;
+      /** The request with that address, if the wallet has kept it. */
+      asked?: Terms;
       /** The shared operation whose notes it reissues. */
       sequelOf?: number;
       /** It reissues the balance because the mint has accepted a loss. */
       followsLoss?: boolean;
+      /** Its one note is worth more than its amount. The rest is not the member's, pays the fee, and is dropped. */
+      isCut?: boolean;
       /** The sum of the locked payments that it found no payee for. They may be claimed or not. */
       untraced?: bigint;
     };
     /** It is `offered` while the member has not agreed to its fee. It then holds no money. */
     state:
       | (Step<"searching"> & { search: Search })
-      | (Ended<"offered"> & { payees: Payee[]; found: Pick<Held, "serial" | "denomination">[] })
+      | (Ended<"offered"> & Offered)
       /** An offer `hasLapsed` if all of its money was spent first. */
       | (Ended<"done"> & { hasLapsed?: boolean })
       | AtMint<"reissuing">
@@ -104,6 +120,15 @@ interface Kinds {
   overtaken: { subject: { isByRestore: boolean }; state: Ended<"done"> };
   /** Drops spent notes of a token that was never reissued. Anyone who had it can have spent them. */
   gone: { subject: object; state: Ended<"done"> };
+}
+
+interface Offered {
+  payees: Payee[];
+  found: Pick<Held, "serial" | "denomination">[];
+  /** When the search ended. The other device may have gone on paying since. */
+  foundMs?: number;
+  /** The member had agreed to an earlier offer, whose sum or fee no longer holds. */
+  isRevised?: boolean;
 }
 
 export interface Search {
@@ -125,13 +150,19 @@ interface Receiving {
     tokenId?: Hex;
     /** The wallet's own payment whose token it is. */
     returns?: number;
-    /** The request that it is held against. */
+    /** The request that it was made for. A token that names none counts for the one that was shown. */
     asked?: Terms;
+    /** The request that was shown, if the token was made for another. */
+    shown?: Terms;
     /** It is locked to a request that the wallet was waiting for, so it is final even before its reissue. */
     isFinal?: boolean;
   };
   /** It is `unknown` if the token proved spent, and a copy of this wallet may have received it. */
-  state: AtMint<"reissuing"> | Ended<"done"> | Stopped<"unknown" | "failed">;
+  state:
+    | (Step<"cashing"> & { draft: SignedDraft })
+    | (AtMint<"reissuing"> & { claim?: Claim })
+    | Ended<"done">
+    | Stopped<"unknown" | "failed">;
 }
 
 export interface Line {
@@ -164,7 +195,7 @@ interface Step<Name> {
 /** A step that makes requests. It has no draft between two of them. */
 interface AtMint<Name> extends Step<Name> {
   draft?: Draft;
-  /** The wallet's own notes that the draft hands in beside a locked token's. */
+  /** The wallet's own notes that the draft hands in: beside a locked token's, or for a claim. */
   padding?: Held[];
 }
 
@@ -210,9 +241,12 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   delay: true,
   draft: true,
   padding: true,
+  claim: true,
   search: true,
   payees: true,
   found: true,
+  foundMs: true,
+  isRevised: true,
   refused: true,
   isAllBack: true,
   hasLapsed: true,
@@ -254,13 +288,20 @@ export function takenBack(payment: Operation): Started {
 }
 
 /** Whether a lock was never made, or all of a token has come back. A shop's refusal does not show that. */
-export function hasPaidNobody({ kind, status, lost, isAllBack }: Operation): boolean {
+export function hasPaidNobody(operation: Operation): boolean {
+  const { kind, status, lost, isAllBack, cheque, proof } = operation;
   if (kind === "lock") return status === "failed";
+  // A shop can cash only all of a cheque, and the wallet has looked for that before it ends one.
+  if (cheque) return !proof && (status === "takenBack" || status === "done");
   return status === "takenBack" ? lost === 0n : !!isAllBack;
 }
 
-/** What a received token leaves unpaid of the request that it answers. It is negative if it was too much. */
-export function missing({ asked, amount, lost }: Operation): bigint {
+/**
+ * What a received token leaves unpaid of the request that was shown, or else of the one that it answers. That is all
+ * of it if the token was made for another request, and negative if it was too much.
+ */
+export function missing({ asked, shown, amount, lost }: Operation): bigint {
+  if (shown) return shown.amount;
   return asked ? asked.amount - (amount - lost) : 0n;
 }
 

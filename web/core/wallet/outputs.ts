@@ -4,6 +4,7 @@ import { inParts, type Crew } from "../crew.ts";
 import { PART_NOTES_MIN } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
+import { lockedSeed } from "../protocol/fixed-tags.ts";
 import type { Payee } from "../protocol/locks.ts";
 import type { Blinded } from "../protocol/outputs.ts";
 import type { Summary } from "../protocol/request.ts";
@@ -12,9 +13,27 @@ import type { Payout } from "../protocol/statements.ts";
 import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 
-/** What the ledger's record of a request holds, and the counter of its tag. */
-export interface Outline {
-  counter: number;
+/** A tag that a payment request fixes. */
+export interface Fixed {
+  tag: Hex;
+  /** There is none if only a shop can sign for it. */
+  secret?: Hex;
+  /** What the outputs follow from if they are locked. Otherwise they are the payee's own notes. */
+  lock?: { payee: Payee; root: Hex };
+}
+
+/** A request's tag: either that of a counter, or a fixed one. */
+export interface Place {
+  counter?: number;
+  fixed?: Fixed;
+}
+
+export function tagSecretAt(secrets: Secrets, { counter, fixed }: Place): Hex {
+  return fixed ? fixed.secret! : secrets.tag(counter!);
+}
+
+/** What the ledger's record of a request holds, and where. */
+export interface Outline extends Place {
   inputsDigest: Hex;
   keyset: Hex;
   denominations: number[];
@@ -32,9 +51,9 @@ export class Outputs {
   static async of(
     { crew, secrets }: { crew: Crew; secrets: Secrets },
     outline: Outline & { tag?: Hex },
-    payee?: Payee,
+    payee = outline.fixed?.lock?.payee,
   ): Promise<Outputs> {
-    const { counter, inputsDigest, keyset, denominations, payout } = outline;
+    const { fixed, inputsDigest, keyset, denominations, payout } = outline;
     const wanted = seedsOf(secrets, outline, payee).map((seed, i) => ({
       seed,
       denomination: denominations[i]!,
@@ -43,7 +62,7 @@ export class Outputs {
       crew.run("blindAll", part, keyset, payee),
     );
     const outputs = blinded.map(({ denomination, blinded }) => ({ denomination, blinded }));
-    const tag = outline.tag ?? publicKey(secrets.tag(counter));
+    const tag = outline.tag ?? fixed?.tag ?? publicKey(tagSecretAt(secrets, outline));
     return new Outputs(crew, blinded, { inputsDigest, terms: { tag, keyset, outputs, payout } });
   }
 
@@ -75,6 +94,11 @@ export class Outputs {
 }
 
 export function seedsOf(secrets: Secrets, outline: Outline, payee?: Payee): Hex[] {
-  const { counter, inputsDigest, denominations } = outline;
-  return denominations.map((_, index) => secrets.outputSeed(counter, inputsDigest, index, payee));
+  const { counter, fixed, inputsDigest, denominations } = outline;
+  return denominations.map((_, index) => {
+    if (!fixed) return secrets.outputSeed(counter!, inputsDigest, index, payee);
+    return fixed.lock
+      ? lockedSeed(fixed.lock.root, inputsDigest, index)
+      : secrets.claimedSeed(fixed.tag, inputsDigest, index);
+  });
 }

@@ -1,14 +1,19 @@
 // Noticing that another device has taken the money. See "Overtaken" in `docs/wallet.md`.
 
+import { ignoreSilence } from "../errors.ts";
 import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.ts";
 import { Gateways } from "../net/gateways.ts";
-import { checkPayment, dropSpent } from "./checks.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import { dropAll, dropSpent, noteSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { noticeLoss, showsNewLoss } from "./losses.ts";
 import { follow } from "./following.ts";
-import { nextNumber } from "./past.ts";
+import type { Operation } from "./operation.ts";
+import { meet } from "./ownership.ts";
+import { nextNumber, operationAt } from "./past.ts";
 import { gather } from "./pile.ts";
-import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
+import { holdsNothing, type Purse } from "./purse.ts";
+import { inputsOfRestore } from "./restore-inputs.ts";
 import type { Secrets } from "./secrets.ts";
 
 /**
@@ -17,7 +22,7 @@ import type { Secrets } from "./secrets.ts";
  */
 export async function catchUp(context: Context): Promise<void> {
   await readNotices(context);
-  await settleDoubt(context);
+  await checkOwnership(context);
 }
 
 /** Before a token is made. Returns whether the mint answered in time. If not, it goes on asking. */
@@ -31,7 +36,7 @@ export async function catchUpBriefly(
   const gateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
   const hasty = { ...context, gateways };
   const reading = Promise.all([readNotices(hasty), alsoAsk?.(hasty)]);
-  const settling = succeeds(reading.then(() => settleDoubt(context)));
+  const settling = succeeds(reading.then(() => checkOwnership(context)));
   const following = succeeds(follow(context));
   let timer;
   const late = new Promise<false>((end) => (timer = setTimeout(end, NOTICES_WAIT_MS, false)));
@@ -41,7 +46,7 @@ export async function catchUpBriefly(
   return isAnswered && settling;
 }
 
-/** Raises a doubt if another device has filed one with this wallet's MAC. */
+/** The wallet is overtaken if another device has filed one with this wallet's MAC. */
 export async function readNotices({ store, gateways, secrets }: Context): Promise<void> {
   for (let isAtEnd = false; !isAtEnd;) {
     const before = await store.read();
@@ -73,47 +78,83 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
   }
 }
 
-/** Asks about the notes that are in doubt, and drops the spent ones. */
-export async function settleDoubt(context: Context): Promise<void> {
+/** Unless the wallet is the sole owner of its notes, it asks about them, and drops the spent ones. */
+export async function checkOwnership(context: Context): Promise<void> {
   const { store, gateways } = context;
   for (;;) {
-    const { doubt, notes, notices } = await store.look((it) => (it.doubt ? gather(it) : it));
-    if (!doubt) return;
-    const isOvertaken =
-      doubt.cause === "migration" && (await gateways.spent(doubt.serials)).size > 0;
-    if (doubt.cause !== "migration") await dropSpent(context, notes, doubt.cause === "restore");
-    if (doubt.cause === "restore") {
-      // The restore has shown the mint these tokens already.
-      for await (const payment of store.scan(notices.operationsOvertaken)) {
-        if (payment.kind === "send" && payment.status === "unclaimed")
-          await checkPayment(context, payment, "overtaken");
-      }
-    }
+    const before = await store.look((it) => (it.ownership.state === "sole" ? it : gather(it)));
+    const { state, id, serials = [] } = before.ownership;
+    if (state === "sole") return;
+    const isOvertaken = state === "unverified" && (await gateways.spent(serials)).size > 0;
+    if (state === "contested") await dropSpent(context, before.notes);
+    if (state === "overtaken") await dropRestored(context, before);
     await store.update((purse) => {
       if (isOvertaken) noticeRestore(purse);
-      else if (purse.doubt?.id === doubt.id) delete purse.doubt;
+      else if (purse.ownership.id === id) meet(purse, "checked");
     });
   }
+}
+
+/** Drops the spent notes, and ends the payments whose tokens are spent. The restore has shown the mint all of them. */
+async function dropRestored(context: Context, before: Purse): Promise<void> {
+  const { store, gateways } = context;
+  const payments: Operation[] = [];
+  for await (const it of store.scan(before.notices.operationsOvertaken))
+    if (it.kind === "send" && it.status === "unclaimed") payments.push(it);
+  const serials = [before, ...payments].flatMap(({ notes }) => notes.map(({ serial }) => serial));
+  const spent = await gateways.spentAfterNotices(serials, before.notices.read);
+  const collected =
+    (await collectedBefore(context, before, payments, spent).catch(ignoreSilence)) ?? [];
+  await store.update((purse) => {
+    dropAll(purse, spent, true);
+    for (const it of payments)
+      noteSpent(
+        operationAt(purse, it.number),
+        spent,
+        collected.includes(it) ? "done" : "overtaken",
+      );
+  });
+}
+
+/** Those of the payments whose tokens are spent, and surely not by the restore. */
+async function collectedBefore(
+  context: Context,
+  { notes, ownership: { id, notice } }: Purse,
+  payments: Operation[],
+  spent: Set<Hex>,
+): Promise<Operation[]> {
+  const isSpent = ({ serial }: { serial: Hex }) => spent.has(serial);
+  const ended = payments.filter((it) => it.notes.every(isSpent));
+  if (!notice || ended.length === 0) return [];
+  const tokens = ended.map((it) => it.notes);
+  const inputs = await inputsOfRestore(context, notice, notes.filter(isSpent), tokens);
+  const others = ended.filter((it) => inputs && !it.notes.some(({ serial }) => inputs.has(serial)));
+  if (others.length === 0) return [];
+  // A further restore may have spent them since the notices were read.
+  await readNotices(context);
+  return (await context.store.read()).ownership.id === id ? others : [];
 }
 
 /** Another device may have used the tag of a request in flight, so only its answer tells whose notice that is. */
 function sortOutNotices(secrets: Secrets, purse: Purse): void {
   const { notices, operations } = purse;
   const inFlight = operations.flatMap(({ draft }) =>
-    draft?.inputs.kind === "restoring" ? secrets.noticeId(draft.counter) : [],
+    draft?.inputs.kind === "restoring" ? secrets.noticeId(draft.counter!) : [],
   );
   const strange = notices.undecided.filter((id) => !notices.own.includes(id));
   notices.undecided = strange.filter((id) => inFlight.includes(id));
   const news = strange.filter((id) => !inFlight.includes(id));
   notices.own.push(...news);
-  if (news.length > 0) noticeRestore(purse);
+  if (news.length > 0) noticeRestore(purse, news);
 }
 
-function noticeRestore(purse: Purse): void {
-  purse.hasMetOther = true;
+function noticeRestore(purse: Purse, ids: Hex[] = []): void {
   purse.notices.operationsOvertaken = nextNumber(purse);
   purse.notices.timesOvertaken = (purse.notices.timesOvertaken ?? 0) + 1;
-  if (purse.doubt || !holdsNothing(purse)) raiseDoubt(purse, "restore");
+  const { state } = purse.ownership;
+  if (state === "sole" && holdsNothing(purse)) return;
+  meet(purse, "notice_read");
+  if (state !== "overtaken" && ids.length === 1) purse.ownership.notice = ids[0];
 }
 
 function succeeds(work: Promise<unknown>): Promise<boolean> {

@@ -7,7 +7,7 @@ import { extend, type Link } from "../protocol/amendments.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import type { Federation } from "../protocol/federation.ts";
-import { digestOf } from "../protocol/payments.ts";
+import { digestOf, type Terms } from "../protocol/payments.ts";
 import { hasPaidNobody, type Operation } from "./operation.ts";
 import { gather, pileUp } from "./pile.ts";
 import type { Purse } from "./purse.ts";
@@ -24,6 +24,16 @@ export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPa
   /** The serial of every note that this wallet has had, and the nonces of the memos that it has recalled. */
   seen: Set<Hex>;
   links?: Link[];
+  kept?: Kept[];
+}
+
+/** A request that the wallet has made to be paid in person. */
+export interface Kept {
+  request: string;
+  terms: Terms;
+  timeMs: number;
+  /** The purse's `salt` and `timesOvertaken` then. After a restore, another device may have taken its payment. */
+  owner: string;
 }
 
 /** What a purse has outside its head. It can be used only in the transaction that has read the purse. */
@@ -41,7 +51,7 @@ export class Past {
   }
 }
 
-/** The names by which an operation is found. Only locks can have the same at the same time. */
+/** The names by which an operation is found. Only locks, and payments for one request, can have the same at once. */
 export const NAME = {
   /** Of the operation that took this token. */
   received: (tokenId: Hex) => `received/${tokenId}`,
@@ -50,9 +60,9 @@ export const NAME = {
   transfer: (nonce: Hex) => `transfer/${nonce}`,
   /** Of the payment for the request with this digest, unless that has come to nothing. */
   paid: (digest: Hex) => `paid/${digest}`,
-  /** Of a lock, unless that has failed. */
+  /** Of a lock or a cheque, unless that has failed. */
   locked: ({ salt, key }: Payee, amount: bigint) => `locked/${salt}${key}/${amount}`,
-  /** Of the delivery that pays this wallet's own request, likewise. */
+  /** Of the payment that pays this wallet's own request, likewise. */
   answered: (digest: Hex) => `answered/${digest}`,
 };
 
@@ -89,9 +99,17 @@ export function unseen({ past }: Purse, serials: Hex[]): Set<Hex> {
   return new Set(serials.filter((_, i) => !marks[i]));
 }
 
-/** Whether a delivery's mark is the nonce of one of the wallet's own memos. It keeps those beside the serials. */
+/** Whether one of the wallet's own memos has this stamp, tag or nonce. It keeps those beside the serials. */
 export function isMarked(purse: Purse, mark: Hex): boolean {
   return unseen(purse, [mark]).size === 0;
+}
+
+export function keptRequests({ past }: Purse, salts: Hex[]): (Kept | undefined)[] {
+  return past.get(salts.map((salt) => REQUEST + salt)) as (Kept | undefined)[];
+}
+
+export function keepRequest({ past }: Purse, kept: Kept): void {
+  past.added.set(REQUEST + kept.terms.payee.salt, kept);
 }
 
 export function markSeen({ past }: Purse, serials: Iterable<Hex>, isSeen = true): void {
@@ -140,10 +158,11 @@ export function save(purse: Purse): Records {
 }
 
 export function split(whole: WholePurse): Records {
-  const { version: _, seen, links = [], ...fields } = whole;
+  const { version: _, seen, links = [], kept = [], ...fields } = whole;
   const purse = { ...fields, unclaimedInPast: 0, past: new Past() };
   markSeen(purse, seen);
   for (const link of links) addLink(purse, link);
+  for (const request of kept) keepRequest(purse, request);
   return save(purse);
 }
 
@@ -153,10 +172,12 @@ export function unite(records: Records): WholePurse {
   const { past: _, unclaimedInPast: __, linkCount, ...fields } = purse;
   const marks = [...records.keys()].filter((key) => key.startsWith(SEEN) && records.get(key));
   const seen = new Set(marks.map((key) => key.slice(SEEN.length)));
+  const kept = [...records].flatMap(([key, it]) => (key.startsWith(REQUEST) ? (it as Kept) : []));
   return {
     ...fields,
     version: VERSION,
     seen,
+    ...(kept.length > 0 && { kept }),
     ...(linkCount && { links: linksFrom(purse, 0) }),
   };
 }
@@ -170,6 +191,7 @@ type Head = Omit<Purse, "past" | "file"> & { version: typeof VERSION };
 const OPERATION = "operation/";
 const SEEN = "seen/";
 const LINK = "link/";
+const REQUEST = "request/";
 
 function linksFrom({ past, linkCount = 0 }: Purse, start: number): Link[] {
   const keys = Array.from({ length: linkCount - start }, (_, i) => LINK + (start + i + 1));
@@ -197,11 +219,12 @@ function isOpen({
 }
 
 function namesOf(operation: Operation): string[] {
-  const { tokenId, serials, transfer, request, asked, problem, payee, amount } = operation;
+  const { tokenId, serials, transfer, request, asked, problem, cheque, amount } = operation;
+  const payee = cheque ? request!.terms.payee : operation.payee;
   return [
     request && !hasPaidNobody(operation) ? NAME.paid(digestOf(request.terms)) : undefined,
     payee && !hasPaidNobody(operation) ? NAME.locked(payee, amount) : undefined,
-    asked?.deliverTo && !problem ? NAME.answered(digestOf(asked)) : undefined,
+    asked && !problem ? NAME.answered(digestOf(asked)) : undefined,
     tokenId && NAME.received(tokenId),
     serials?.[0] && NAME.sent(serials[0]),
     // One that was refused may have been made all the same.

@@ -3,16 +3,19 @@
 import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import type { Federation } from "../protocol/federation.ts";
+import type { Payee } from "../protocol/locks.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
-import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
+import { afterChange, beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
 import { noExactNotes, notEnough, usable, type Need, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { isOverdrawn } from "./overdrafts.ts";
-import { settleDoubt } from "./overtaken.ts";
+import { checkOwnership } from "./overtaken.ts";
+import { mayPay, meet } from "./ownership.ts";
+import { nextNumber } from "./past.ts";
 import { gather } from "./pile.ts";
 import { toMove, toSweep, toTidy, type Plan } from "./plan.ts";
-import { balanceOf, raiseDoubt, withdraw, type Held, type Purse } from "./purse.ts";
+import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
 import { checkAmount, feeFor } from "./quotes.ts";
 import { FEE_CHANGED } from "./rotation.ts";
 import type { Runner } from "./runner.ts";
@@ -26,10 +29,10 @@ export interface Payment {
   signal: AbortSignal | undefined;
   /** All that the member has agreed to pay the mint for it. */
   feeMax: bigint | undefined;
-  /** What must be known before it is written down. It is asked again after any change. */
-  learn?(): Promise<void>;
-  /** Writes it down, with notes that have left the balance. */
-  begin(purse: Purse, notes: Held[]): Operation;
+  /** The address of the request that it pays. */
+  pointsTo?: Payee;
+  /** Writes it down, with notes that have left the balance and meet this need. */
+  begin(purse: Purse, notes: Held[], need: Need): Operation;
 }
 
 /** Error 724 for a payment that would now cost more than its `feeMax`. */
@@ -44,7 +47,7 @@ export async function pay(context: Context, runner: Runner, payment: Payment): P
   const { kind, amount, isOnline } = payment;
   const needs = async () => needsOf(kind, amount, await runner.read(), context);
   // The wallet may only just have learned of a higher fee.
-  checkAmount(kind === "delivery" ? "send" : kind, amount, context.mint);
+  checkAmount(kind, amount, context.mint);
   if (isOnline && context.mint.noteFee === 0n && (await needs()).best.freshFrom !== undefined)
     await sweep(context, runner);
   const { best, least } = await needs();
@@ -74,10 +77,10 @@ export async function tidy({ mint, gateways, store }: Context, runner: Runner): 
 /** Before a token is made of notes that cannot be reissued. If a copy has spent one, it may have spent any. */
 async function checkOldNotes(context: Context, kind: Purpose, need: Need): Promise<void> {
   const { store, gateways, mint } = context;
-  if (kind === "lock" || kind === "redeem" || store.isNeverCopied) return;
+  if (["lock", "answer", "redeem"].includes(kind) || store.isNeverCopied) return;
   const chosen = choose(usable(await store.readAll(), need, mint.noteFee), need) ?? [];
   const spent = await gateways.spent(chosen.map(({ serial }) => serial)).catch(ignoreSilence);
-  if (spent?.size) await store.update((purse) => raiseDoubt(purse, "refusal"));
+  if (spent?.size) await store.update((purse) => meet(purse, "refused"));
 }
 
 /** The stock for a large token brings more notes than its request hands in. */
@@ -113,7 +116,7 @@ const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNote
 async function withNotes(
   context: Context,
   runner: Runner,
-  { kind, amount, signal, feeMax, learn, begin }: Payment,
+  { kind, amount, signal, feeMax, pointsTo, begin }: Payment,
   need: Need,
   fee: bigint,
 ): Promise<Operation> {
@@ -127,20 +130,22 @@ async function withNotes(
   if (chosen && chosen.length > INPUT_NOTES_MAX) await dropSpent(context, chosen);
   const refuseDearer = (purse: Purse) => {
     if (feeMax === undefined || fee === 0n) return;
-    if ((feeFor(amount, need, usable(purse, need, fee), fee) ?? 0n) > feeMax - feePaid)
+    if ((feeFor(amount, lacking(purse), usable(purse, need, fee), fee) ?? 0n) > feeMax - feePaid)
       throw new FeeGrown();
   };
-  let [mayWait, feePaid, overdrafts] = [true, 0n, 0];
+  let [mayWait, feePaid, overdrafts, lacksPointer] = [true, 0n, 0, !!need.needsPointer];
+  // Other payments' change is of no use to one that has yet to file its pointer.
+  const lacking = (purse: Purse) =>
+    lacksPointer ? { ...need, freshFrom: nextNumber(purse) } : need;
   for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
-    await learn?.();
     const operation = await runner.record((purse) => {
       signal?.throwIfAborted();
       gather(purse);
       const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
       if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
-      const notes = mayBeSpent(purse) ? undefined : chosenFrom(purse);
+      const notes = mayPay(purse) && !lacksPointer ? chosenFrom(purse) : undefined;
       if (notes) refuseDearer(purse);
-      return notes && begin(purse, withdraw(purse, notes));
+      return notes && begin(purse, withdraw(purse, notes), need);
     });
     if (operation) return operation;
 
@@ -150,27 +155,33 @@ async function withNotes(
         .once("ping", () => context.gateways.ping())
         .catch(async () => {
           const purse = await context.store.readAll();
-          if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
+          if (!mayPay(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
           throw noExactNotes(purse, need, fee);
         });
-    await settleDoubt(context);
+    await checkOwnership(context);
     const isAwaited = mayBring(await runner.read(), need);
     const change = await runner.update((purse) => {
       signal?.throwIfAborted();
       gather(purse);
       const shouldWait = mayWait && purse.operations.some(isAwaited);
-      if (shouldWait || chosenFrom(purse)) return undefined;
+      const isCovered = chosenFrom(purse) && !lacksPointer;
+      const canPoint = lacksPointer && afterChange(purse.notes, lacking(purse), fee);
+      if ((shouldWait && !canPoint) || isCovered) return undefined;
       refuseDearer(purse);
       // Change for several payments costs more than this one's quote.
       const isCapped = feeMax !== undefined && fee > 0n;
-      return changeFor(purse, need, fee, isCapped ? [] : [...runner.needs]);
+      const begun = changeFor(purse, lacking(purse), fee, isCapped ? [] : [...runner.needs]);
+      return Object.assign(begun, lacksPointer && { pointsTo });
     });
     if (!change) {
       mayWait &&= await runner.finishAll(isAwaited);
+      // In a crowd each payment needs a change of its own, so it may wait for many.
+      if (lacksPointer && round > 0) round--;
       continue;
     }
     const { status, problem, fee: paid } = await runner.finish(change).catch(() => change);
     feePaid += paid;
+    lacksPointer &&= status !== "done";
     // The next round drops what another device has spent, and pays a token from the rest.
     if (problem?.code === Code.spent && need.freshFrom !== undefined) continue;
     // Or it leaves out the keyset that may be overdrawn.
@@ -187,11 +198,6 @@ async function withNotes(
     Code.changeUnfinished,
     "The mint has not made change yet, so nothing was paid. Try again later.",
   );
-}
-
-/** Whether the wallet has seen another device at work, and does not know yet what is left. */
-function mayBeSpent({ doubt }: Purse): boolean {
-  return doubt !== undefined && doubt.cause !== "migration";
 }
 
 const MUST_CHECK =

@@ -10,6 +10,7 @@ import { startOf, type Counters } from "./counters.ts";
 import { paidOut } from "./operation.ts";
 import type { Kind, Line, Operation, State, Subject } from "./operation.ts";
 import type { Overdrafts } from "./overdrafts.ts";
+import type { Ownership } from "./ownership.ts";
 import { markSeen, nextNumber, Past, unseen } from "./past.ts";
 import { worthOfPile, type Pile } from "./pile.ts";
 
@@ -19,7 +20,7 @@ export interface Purse extends Counters {
   words: string;
   /** The member has shown that the words are written down. */
   isBackedUp: boolean;
-  /** Those of the empty wallets that this one has replaced. They may own an account at the reserve. */
+  /** Those of the wallets that an earlier release has replaced here. They may own an account at the reserve. */
   formerWords: string[];
   file: FederationFile;
   /** Those of the invite, before any amendment. */
@@ -36,21 +37,16 @@ export interface Purse extends Counters {
   overdrafts?: Overdrafts;
   /** Of this device's address for locked notes. */
   salt: Hex;
-  /** Of the shop's requests that a process made after the last restore, and before it knew of that. */
-  lateSalts?: Hex[];
+  /** The salts of the latest requests that it has made to be paid in person. Oldest first. */
+  requests?: Hex[];
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
   notices: Notices;
-  /** Another device has made requests since the last restore that was no mere offer, and the history may lack its locks. */
-  hasMetOther: boolean;
-  /** Whether a notice is filed since the last restore's search, and then whether the locks were looked for again. */
-  takeover: "unannounced" | "announced" | "done";
   /** How many losses the mint had accepted when the wallet last heard from it. */
   losses?: number;
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
   restoreFeeLeft?: bigint;
-  /** The notes may be spent, and the mint has yet to be asked. */
-  doubt?: Doubt;
+  ownership: Ownership;
   /** What can be spent, besides the pile. Every other note belongs to an operation. */
   notes: Held[];
   pile?: Pile;
@@ -74,13 +70,6 @@ export interface Notices {
   /** How often it has learnt of a restore on another device. */
   timesOvertaken?: number;
 }
-
-/** Its random `id` keeps an answer from ending a doubt that is newer than the question. */
-export type Doubt = { id: Hex } & (
-  | { cause: "restore" | "refusal" }
-  /** A restore before the migration filed no notice. If there was one, it spent one of these. */
-  | { cause: "migration"; serials: Hex[] }
-);
 
 /** A note and the means to spend it. With a tweak it is locked, and the secret is the payee's. */
 export interface Held extends Note {
@@ -125,8 +114,7 @@ export function newPurse(words: string, file: FederationFile, gateways: string[]
     ...startOf(0),
     accounts: [],
     notices: { read: 0, own: [], undecided: [], operationsOvertaken: 0 },
-    hasMetOther: false,
-    takeover: "done",
+    ownership: { state: "sole" },
     notes: [],
     operations: [],
     unclaimedInPast: 0,
@@ -157,18 +145,6 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
   const taken = new Set(notes);
   purse.notes = purse.notes.filter((note) => !taken.has(note));
   return notes;
-}
-
-export function raiseDoubt(purse: Purse, cause: "restore" | "refusal"): void {
-  purse.doubt = { id: newSalt(), cause: purse.doubt?.cause === "restore" ? "restore" : cause };
-}
-
-/**
- * Whether the next change must file a notice, since the restore had no note to file one with.
- * After a later restore elsewhere, that would stop the other device too.
- */
-export function owesNotice({ takeover, hasMetOther }: Purse): boolean {
-  return takeover === "unannounced" && !hasMetOther;
 }
 
 /** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
@@ -207,9 +183,9 @@ export function balanceOf(purse: Pick<Purse, "notes" | "pile" | "operations">): 
   const balance = { spendable, pending: 0n, locked: 0n, unconfirmed: 0n };
   for (const operation of purse.operations) {
     const { kind, status, notes, amount, padding = [] } = operation;
-    if (status !== "pending") continue;
+    if (status !== "pending" || operation.step === "signing") continue;
     if (kind === "receive" || kind === "send" || kind === "restore")
-      balance.unconfirmed += worth(notes);
+      balance.unconfirmed += operation.isCut ? amount : worth(notes);
     else if (kind === "receiveLocked") balance.locked += worth(notes);
     else if (kind === "deposit") balance.pending += amount;
     else if (kind === "redeem") balance.pending += worth(notes) - (amount - paidOut(operation));

@@ -2,12 +2,14 @@
 
 import { Code, Problem } from "../errors.ts";
 import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
+import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
-import { fewest, type Coin } from "./change.ts";
+import { costToRenew, fewest, type Coin } from "./change.ts";
+import { smallestNote } from "./claims.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
-import { usable, type Need, type PaymentKind, type Purpose } from "./needs.ts";
+import { usable, type Need, type Purpose } from "./needs.ts";
 import { worthOfPile } from "./pile.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
 import { balanceOf, figure, inActiveKeyset, type Purse } from "./purse.ts";
@@ -17,7 +19,7 @@ export interface Quote {
   amount: bigint;
   /** All that the mint would take, also for making change. */
   fee: bigint;
-  /** A locked token costs this much less than `fee` if the notes that pad it are not spent first. */
+  /** A token may cost this much less than `fee`. That depends on the wallet's notes when it is reissued. */
   saving?: bigint;
   /** What the reserve would take from the member's accounts, on top of the amount. */
   reserveFee?: bigint;
@@ -27,13 +29,14 @@ export interface Quote {
 
 /** It is called before anything is written, since plain JavaScript can pass any value. */
 export function checkAmount(
-  kind: PaymentKind | "deposit" | "faucet",
+  kind: Purpose | "deposit" | "faucet",
   amount: bigint,
   mint: Federation,
 ): void {
   const fee = mint.noteFee;
   if (typeof amount !== "bigint") throw notBigint();
-  const least = { faucet: 0n, redeem: 0n, send: fee, lock: fee, deposit: 2n * fee }[kind] + 1n;
+  const isFree = kind === "faucet" || kind === "redeem";
+  const least = (isFree ? 0n : kind === "deposit" ? 2n * fee : fee) + 1n;
   if (amount < least)
     throw new Problem(Code.badAmount, `The amount must be at least ${figure(mint, least)}.`);
   if (amount > AMOUNT_MAX)
@@ -57,7 +60,7 @@ export function quotePayment(
   const total = worth(purse.notes) + worth(coins(coming));
   if (total < amount) throw notEnough(purse);
   const { best, least } = needsOf(kind, amount, purse, context);
-  const makesNoChange = isOffline && (kind === "send" || kind === "delivery");
+  const makesNoChange = isOffline && ["send", "delivery", "cheque"].includes(kind);
   if (makesNoChange && !choose(usable(purse, least, noteFee), least))
     throw noExactNotes(purse, least, noteFee);
   for (const need of makesNoChange ? [least] : [best, least]) {
@@ -88,14 +91,26 @@ export function quoteDeposit(amount: bigint, purse: Purse, noteFee: bigint): Quo
   return { amount, fee: amount - gained, spendable: balanceOf(purse).spendable + gained };
 }
 
+/** A locked token has a `salt`, and an open one for a request has that one's tag. */
 export function quoteToken(
-  notes: Coin[],
-  isLocked: boolean,
+  { notes, salt, requestTag }: { notes: Coin[]; salt?: Hex; requestTag?: object },
   purse: Purse,
   mint: Federation,
 ): Quote {
-  const padding = isLocked ? paddingFor(notes, inActiveKeyset(purse, mint), mint.noteFee) : [];
-  return quoteReissue(notes, purse, mint.noteFee, padding);
+  const padding = salt ? paddingFor(notes, inActiveKeyset(purse, mint), mint.noteFee) : [];
+  const quote = quoteReissue(notes, purse, mint.noteFee, padding);
+  const more = requestTag ? feeToClaim(notes, purse, mint.noteFee) : 0n;
+  if (more === 0n) return quote;
+  return { ...quote, fee: quote.fee + more, saving: more, spendable: quote.spendable - more };
+}
+
+/** A claim renews the wallet's smallest note, which may be one that this token brings. */
+export function feeToClaim(notes: Coin[], purse: Purse, noteFee: bigint): bigint {
+  const [denomination] = fewest(worth(notes), noteFee);
+  const costs = [smallestNote(purse) ?? [], coins(denomination === undefined ? [] : [denomination])]
+    .flat()
+    .map((note) => costToRenew(note, noteFee));
+  return costs.reduce((most, it) => (it > most ? it : most), 0n);
 }
 
 /** For the notes of a token or of a restore, in a wallet that also has `others`. */

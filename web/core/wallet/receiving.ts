@@ -1,37 +1,45 @@
 // Taking a verified token into the purse.
 
 import { Code, Problem } from "../errors.ts";
-import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
-import { tokenId, type Terms } from "../protocol/payments.ts";
-import { moveTo, type Operation } from "./operation.ts";
-import { NAME, operationAt, operationsNamed, unseen } from "./past.ts";
+import { tokenId } from "../protocol/payments.ts";
+import { moveTo, type Operation, type OperationOf } from "./operation.ts";
+import { keptRequests, NAME, operationAt, operationsNamed, unseen } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
-import { quoteReissue, quoteToken } from "./quotes.ts";
+import { feeToClaim, quoteReissue, quoteToken } from "./quotes.ts";
 import { refuseRepeat } from "./repeats.ts";
+import type { Opened } from "./tokens.ts";
 
-/** A locked token has the salt of the address that it is for. It `isFinal` if the wallet waits for that. */
-export function beginReceiving(
-  purse: Purse,
-  { notes, salt, asked, isFinal }: { notes: Held[]; salt?: Hex; asked?: Terms; isFinal?: boolean },
-  mint: Federation,
-): Operation {
+/** A token, and what the wallet knows of the request that it is for. */
+export interface Incoming extends Opened, Pick<OperationOf<"receive">, "asked" | "shown"> {
+  /** The wallet waits for the request that it is locked to. */
+  isFinal?: boolean;
+  /** No restore has come since this device made the request that it names. */
+  isExpected?: boolean;
+}
+
+export function beginReceiving(purse: Purse, token: Incoming, mint: Federation): Operation {
+  const { notes, salt, requestTag, asked, shown, isFinal, isExpected } = token;
   refuseRepeat(purse, notes);
-  if (salt && !isFinal && salt !== purse.salt) {
+  if (salt && !isFinal && !isExpected && salt !== purse.salt) {
     const message =
-      "This token is for another address of your 12 words, or for a request that this wallet no longer waits for. Another device may have taken it, so it must be recovered.";
+      "This token is for another address of your 12 words, or for a request from before a restore. Another device may have taken it, so it must be recovered.";
     throw new Problem(Code.lockedToEarlierAddress, message);
   }
   const own = ownPayment(purse, notes);
   if (!own) admitToken(purse, notes, mint);
   const kind = salt ? "receiveLocked" : "receive";
-  const receiving = begin(purse, {
-    kind,
-    ...reissuing(purse, notes, mint, !!salt),
-    asked,
-    isFinal,
-  });
+  const fields = { ...reissuing(purse, token, mint), asked, isFinal, ...(shown && { shown }) };
+  const receiving = begin(purse, { kind, ...fields });
+  // A token that the wallet takes back from itself claims nothing, unless it has been delivered.
+  if (requestTag && (!own || asked?.deliverTo))
+    receiving.claim = {
+      ...requestTag,
+      stage: "new",
+      mayTakeLock: !!isExpected,
+      feeMax: feeToClaim(notes, purse, mint.noteFee),
+    };
   if (own) {
     Object.assign(beginReturning(purse, own, mint), { notes: [], receivedIn: receiving.number });
     Object.assign(receiving, { returns: own.number });
@@ -59,12 +67,14 @@ export function refuseKnown(purse: Purse, notes: Held[], mint: Federation): void
 
 export function beginRecovering(
   purse: Purse,
-  { notes, salt }: { notes: Held[]; salt?: Hex },
+  { notes, salt }: Opened,
   mint: Federation,
 ): Operation {
   refuseRepeat(purse, notes);
   admitToken(purse, notes, mint);
-  return begin(purse, { kind: "restore", ...reissuing(purse, notes, mint), lockedTo: salt });
+  const asked = salt === undefined ? undefined : keptRequests(purse, [salt])[0]?.terms;
+  const fields = { ...reissuing(purse, { notes }, mint), lockedTo: salt, ...(asked && { asked }) };
+  return begin(purse, { kind: "restore", ...fields });
 }
 
 export function canTakeBack(operation: Operation): boolean {
@@ -78,7 +88,7 @@ export function beginReturning(purse: Purse, operation: Operation, mint: Federat
   const isOpen = isUndelivered && !refusal;
   const unanswered = isOpen ? { token: token!, tokenId: tokenId(notes) } : undefined;
   moveTo(operation, { ...at("returning"), unanswered });
-  operation.feeQuoted = quoteReissue(notes, purse, mint.noteFee).fee;
+  operation.feeQuoted = quoteReissue(notes, purse, mint.noteFee).fee + operation.fee;
   return operation;
 }
 
@@ -105,7 +115,7 @@ function refuseUnlessNew(purse: Purse, notes: Held[], mint: Federation): void {
 
 const serialsOf = (notes: Held[]) => notes.map(({ serial }) => serial);
 
-function reissuing(purse: Purse, notes: Held[], mint: Federation, isPadded = false) {
-  const { amount, fee } = quoteToken(notes, isPadded, purse, mint);
+function reissuing(purse: Purse, token: Opened, mint: Federation) {
+  const [{ notes }, { amount, fee }] = [token, quoteToken(token, purse, mint)];
   return { ...at("reissuing"), amount, feeQuoted: fee, notes, tokenId: tokenId(notes) };
 }

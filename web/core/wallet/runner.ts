@@ -128,7 +128,7 @@ export class Runner {
           rival = purse.operations.find(
             (it) =>
               it !== current &&
-              it.draft &&
+              it.draft?.counter !== undefined &&
               it.draft.counter === current?.draft?.counter &&
               this.isRunning(it) &&
               !this.#queued.has(it.number) &&
@@ -152,7 +152,11 @@ export class Runner {
 export function awaited(operation: Operation): "search" | "reserve" | "payouts" | "mint" {
   const { step, transfer, payout } = operation;
   if (step === "searching") return "search";
-  return transfer || step === "delivering" ? "reserve" : payout ? "payouts" : "mint";
+  return transfer || step === "transferring" || step === "delivering"
+    ? "reserve"
+    : payout
+      ? "payouts"
+      : "mint";
 }
 
 function delay(purse: Purse, number: number, { code }: Delay): Operation {

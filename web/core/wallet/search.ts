@@ -9,13 +9,16 @@ import {
   SERIES_LENGTH,
 } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
+import { tagSecretOf, takesCheques } from "../protocol/fixed-tags.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { requestId } from "../protocol/request.ts";
+import type { Record } from "../protocol/statements.ts";
 import type { Context } from "./context.ts";
 import { seriesOf } from "./counters.ts";
 import { followUntil } from "./following.ts";
-import { couldBeLocked, nonceIn, payeeIn } from "./memos.ts";
-import { Outputs, seedsOf, type Outline } from "./outputs.ts";
+import { bodyIn, NO_STAMP } from "./memos.ts";
+import { Outputs, seedsOf, type Fixed, type Outline } from "./outputs.ts";
+import { saltsOfPage } from "./pages.ts";
 import type { Held } from "./purse.ts";
 
 /** An accepted request. */
@@ -40,11 +43,6 @@ export function findRecords(
   return follow(context, countersToAsk(known, skipped), since, (it) => withSerials(context, it));
 }
 
-/** Those of all other series, without the serials, which take most of the time. */
-export function recordsOutside(context: Context, series: number): Promise<Recorded[]> {
-  return follow(context, countersToAsk([], series), 0n, async (round) => round);
-}
-
 /** Those of a series from this counter on. */
 export function recordsFrom(context: Context, counter: number): Promise<Recorded[]> {
   return follow(context, span(counter, counter + RESTORE_GAP_TAGS), 0n, async (round) => round);
@@ -53,7 +51,7 @@ export function recordsFrom(context: Context, counter: number): Promise<Recorded
 function countersToAsk(known: Recorded[], skipped: number | undefined): number[] {
   // No tag is shown before it must be: the guardians will know it when it is used.
   const ends = span(0, SERIES_COUNT).map((it) => (it ? it * SERIES_LENGTH + 1 : RESTORE_GAP_TAGS));
-  const taken = new Set(known.map(({ counter }) => counter));
+  const taken = new Set(known.flatMap(({ counter }) => counter ?? []));
   // The records of a series are in the order of their counters.
   for (const counter of taken) ends[seriesOf(counter)] = counter + 1 + RESTORE_GAP_TAGS;
   return ends
@@ -65,15 +63,16 @@ const span = (from: number, to: number) => Array.from({ length: to - from }, (_,
 
 /** The records under these counters, and all that come after them in their series. */
 async function follow<T>(
-  { secrets, gateways, crew }: Context,
+  context: Context,
   counters: number[],
   since: bigint,
   complete: (round: Recorded[]) => Promise<T[]>,
 ): Promise<T[]> {
+  const { secrets, gateways } = context;
   const filed: Promise<T[]>[] = [];
   while (counters.length > 0) {
     const keys = counters.map((counter) => secrets.tag(counter));
-    const tags = await inParts(crew, keys, PART_KEYS_MIN, (part) => crew.run("publicKeys", part));
+    const tags = await tagsOf(context, keys);
     const records = await gateways.records(tags, since);
     const round: Recorded[] = [];
     const [asked, hits] = [new Map<number, number>(), new Map<number, number>()];
@@ -82,7 +81,7 @@ async function follow<T>(
       const record = records[i];
       if (!record) continue;
       hits.set(seriesOf(counter), counter);
-      round.push({ counter, tag: tags[i]!, ...record, ...record.acceptance });
+      round.push({ counter, ...recorded(tags[i]!, record) });
     }
     // The next round need not wait for these.
     filed.push(complete(round));
@@ -91,6 +90,57 @@ async function follow<T>(
     );
   }
   return (await Promise.all(filed)).flat();
+}
+
+export function tagsOf({ crew }: Context, secrets: Hex[]): Promise<Hex[]> {
+  return inParts(crew, secrets, PART_KEYS_MIN, (part) => crew.run("publicKeys", part));
+}
+
+export function recorded(tag: Hex, record: Record): Recorded {
+  return { tag, ...record, ...record.acceptance };
+}
+
+/**
+ * The records that these memos point to, but for those that are `known`. One that is not the wallet's own claim
+ * has no serials, and may be its lock or somebody else's request.
+ */
+export async function findPointed(
+  context: Context,
+  memos: Map<Hex, Hex>,
+  known: Recorded[],
+  since: bigint,
+): Promise<Filed[]> {
+  const { secrets, gateways } = context;
+  const bodies = [...memos.values()].flatMap((memo) => bodyIn(secrets, memo) ?? []);
+  const locks = bodies.map((payee) => ({ payee, root: secrets.root(payee) }));
+  const inPerson = locks.filter(({ payee }) => payee.salt !== NO_STAMP);
+  const tags = await tagsOf(
+    context,
+    inPerson.map(({ root }) => tagSecretOf(root)),
+  );
+  const taken = new Set(known.map(({ tag }) => tag));
+  const places = new Map<Hex, Fixed>();
+  // Any other key is no tag, and would show the guardians whom the member has paid.
+  for (const lock of locks.filter(({ payee }) => payee.salt === NO_STAMP || takesCheques(payee)))
+    places.set(lock.payee.key, { tag: lock.payee.key, lock });
+  for (const [i, lock] of inPerson.entries()) places.set(tags[i]!, { tag: tags[i]!, lock });
+  const salts = [...memos.values()].flatMap((memo) => saltsOfPage(secrets, memo));
+  const paged = await tagsOf(
+    context,
+    salts.map((salt) => secrets.payee(salt)),
+  );
+  const asked = [...new Set([...places.keys(), ...paged])].filter((tag) => !taken.has(tag)).sort();
+  const records = (await gateways.records(asked, since)).flatMap((record, i) =>
+    record ? recorded(asked[i]!, record) : [],
+  );
+  const own = await memosOf(context, records);
+  const isClaim = ({ tag }: Recorded) => bodyIn(secrets, own.get(tag))?.key === tag;
+  const claims = records.filter(isClaim).map((it) => ({ ...it, fixed: { tag: it.tag } }));
+  const others = records.filter((it) => !isClaim(it) && places.has(it.tag));
+  return [
+    ...(await withSerials(context, claims)),
+    ...others.map((it) => ({ ...it, fixed: places.get(it.tag), serials: [] })),
+  ];
 }
 
 async function withSerials({ secrets, crew }: Context, records: Recorded[]): Promise<Filed[]> {
@@ -105,30 +155,33 @@ async function withSerials({ secrets, crew }: Context, records: Recorded[]): Pro
 /** The memos that these records have, by their tags. */
 export async function memosOf(
   { gateways }: Context,
-  records: Pick<Recorded, "tag" | "denominations" | "position">[],
+  records: Pick<Recorded, "tag" | "position">[],
 ): Promise<Map<Hex, Hex>> {
-  const tags = records.filter((it) => couldBeLocked(it.denominations)).map(({ tag }) => tag);
+  const tags = records.map(({ tag }) => tag);
   const since = records.reduce((last, { position }) => (position > last ? position : last), 0n);
   const memos = await gateways.memos(tags, since);
   return new Map(memos.flatMap((memo, i) => (memo ? [[tags[i]!, memo]] : [])));
 }
 
-/** The nonces of the memos under these tags. */
-export async function noncesUnder(context: Context, tags: Hex[]): Promise<Hex[]> {
-  const records = await context.gateways.records(tags);
-  const filed = records.flatMap((it, i) => (it ? { tag: tags[i]!, ...it, ...it.acceptance } : []));
-  return [...(await memosOf(context, filed)).values()].map(nonceIn);
+/** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
+export type Found =
+  | Locked
+  | { record: Recorded; kind: "own"; notes: Held[] }
+  | { record: Recorded; kind: "untraced" };
+
+/** It has no notes if it is claimed. */
+export interface Locked {
+  record: Recorded;
+  kind: "locked";
+  notes?: Held[];
+  payee: Payee;
+  lacksMemo?: boolean;
 }
 
-/** What a record's outputs are. One is `untraced` if it locked them to a payee that is not known. */
-export type Found = { record: Recorded } & (
-  | { kind: "own"; notes: Held[] }
-  /** It has no notes if it is claimed. */
-  | { kind: "locked"; notes?: Held[]; payee: Payee; lacksMemo: boolean }
-  | { kind: "untraced" }
-);
-
-/** A record whose memo names no payee is tried with each of these. Outputs that are not locked have none. */
+/**
+ * A record whose memo names no payee is tried with each of these. Outputs that are not locked have none.
+ * Somebody else's request under a fixed tag is left out.
+ */
 export async function collectAll(
   context: Context,
   records: Recorded[],
@@ -136,21 +189,38 @@ export async function collectAll(
   payees: (Payee | undefined)[],
   isWanted: (serial: Hex) => boolean,
 ): Promise<Found[]> {
-  const { gateways, mint, secrets } = context;
-  await followUntil(context, () => records.every(({ keyset }) => mint.keysets.has(keyset)));
-  return atOnce(COLLECTIONS_AT_ONCE_MAX, records, async (record): Promise<Found> => {
-    const memo = memos.get(record.tag);
-    const named = payeeIn(secrets, memo);
-    for (const payee of named ? [named] : payees) {
-      const outputs = await Outputs.of(context, record, payee);
-      if (requestId(mint.id, outputs.summary) !== record.id) continue;
-      const lock = payee && ({ kind: "locked", record, payee, lacksMemo: !memo } as const);
-      if (lock && (await gateways.spent(outputs.serials.slice(-1))).size > 0) return lock;
-      const open = (signatures: Hex[]) =>
-        outputs.open(mint, signatures, lock ? undefined : isWanted);
-      const { notes } = await gateways.collect(outputs.summary, open);
-      return lock ? { ...lock, notes } : { kind: "own", record, notes };
-    }
-    return { kind: "untraced", record };
+  const found = await atOnce(COLLECTIONS_AT_ONCE_MAX, records, async (record) => {
+    const { fixed, tag } = record;
+    if (fixed) return collect(context, record, [fixed.lock?.payee], { isWanted });
+    // A pointer has the same memo as a lock.
+    const named = bodyIn(context.secrets, memos.get(tag));
+    const it = await collect(context, record, named ? [named, undefined] : payees, { isWanted });
+    if (!it) return { kind: "untraced", record } as const;
+    return it.kind === "locked" ? { ...it, lacksMemo: !memos.has(tag) } : it;
   });
+  return found.filter((it) => it !== undefined);
+}
+
+/** Rebuilds the record's outputs for each of the payees in turn, until they give its id. */
+export async function collect(
+  context: Context,
+  record: Recorded,
+  payees: (Payee | undefined)[],
+  { isWanted, evenIfClaimed }: { isWanted?: (serial: Hex) => boolean; evenIfClaimed?: boolean },
+): Promise<Found | undefined> {
+  const { gateways, mint } = context;
+  for (const payee of payees) {
+    const outputs = await Outputs.of(context, record, payee);
+    if (requestId(mint.id, outputs.summary) !== record.id) continue;
+    await followUntil(context, () => mint.keysets.has(record.keyset));
+    const lock = payee && ({ kind: "locked", record, payee } as const);
+    const largest = outputs.serials.slice(-1);
+    if (lock && !evenIfClaimed && (await gateways.spent(largest)).size > 0) return lock;
+    if (!lock && isWanted && !outputs.serials.some(isWanted))
+      return { kind: "own", record, notes: [] };
+    const open = (signatures: Hex[]) => outputs.open(mint, signatures, lock ? undefined : isWanted);
+    const { notes } = await gateways.collect(outputs.summary, open);
+    return lock ? { ...lock, notes } : { kind: "own", record, notes };
+  }
+  return undefined;
 }

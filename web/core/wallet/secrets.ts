@@ -4,8 +4,10 @@ import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { mnemonicToSeedSync } from "@scure/bip39";
 import { string, u32, u64, type Hex } from "../protocol/borsh.ts";
+import { markedSalt } from "../protocol/fixed-tags.ts";
 import { Payee } from "../protocol/locks.ts";
-import { hash, publicKey } from "../protocol/signing.ts";
+import { noticeIdOf } from "../protocol/request.ts";
+import { publicKey } from "../protocol/signing.ts";
 
 export class Secrets {
   readonly #root: Uint8Array;
@@ -28,22 +30,42 @@ export class Secrets {
 
   /** Of the restore notice that a request with this counter files. */
   noticeId(counter: number): Hex {
-    return hash("restore-notice", hexToBytes(publicKey(this.tag(counter)))).slice(0, 2 * 16);
+    return noticeIdOf(publicKey(this.tag(counter)));
   }
 
   noticeMac(id: Hex): Hex {
     return this.#derive("restore-notice", hexToBytes(id)).slice(0, 2 * 8);
   }
 
-  /** Of the reissue by which this token pays the shop's request with this digest. */
+  /** Of the reissue by which release 1de76c81 took this token for the shop's request with this digest. */
   deliveryMark(digest: Hex, tokenId: Hex): Hex {
     return this.#derive("delivery", hexToBytes(digest + tokenId)).slice(0, 2 * 8);
   }
 
-  /** The 48 bytes that hide the payee in a memo. */
+  /** Every device with these words pays a request from the same root, and so under the same tag. */
+  root(payee: Payee): Hex {
+    return this.#derive("payment", Payee.write(payee));
+  }
+
+  /** Shows the payee's other devices that this token has paid the request with this tag. */
+  stamp(tag: Hex, tokenId: Hex): Hex {
+    return markedSalt(this.#derive("stamp", hexToBytes(tag + tokenId)));
+  }
+
+  /** Of a request that files a restore notice. An overtaken device can try every `chance`. */
+  restoreSalt(counter: number, chance: Uint8Array): Hex {
+    return this.#derive("restore-salt", u64.write(BigInt(counter)), chance).slice(0, 2 * 16);
+  }
+
+  /** The 48 bytes that hide a memo's body. */
   memoPad(nonce: Hex): Uint8Array {
     const block = (index: number) => this.#derive("memo", hexToBytes(nonce), Uint8Array.of(index));
     return hexToBytes(block(0) + block(1)).subarray(0, 48);
+  }
+
+  /** For one round of making a shop's salt from its place in a page. */
+  saltPad(round: number, half: Uint8Array): Uint8Array {
+    return hexToBytes(this.#derive("order-salt", Uint8Array.of(round), half));
   }
 
   claim(nonce: Hex): Hex {
@@ -67,6 +89,11 @@ export class Secrets {
     return lockedTo
       ? this.#derive("locked", ...place, Payee.write(lockedTo))
       : this.#derive("output", ...place);
+  }
+
+  /** Of the payee's own notes, under the tag of a payment request. */
+  claimedSeed(tag: Hex, inputsDigest: Hex, index: number): Hex {
+    return this.#derive("claimed", hexToBytes(tag + inputsDigest), u32.write(index));
   }
 
   #derive(purpose: string, ...parts: Uint8Array[]): Hex {

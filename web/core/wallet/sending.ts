@@ -2,21 +2,24 @@
 
 import { Code, Problem } from "../errors.ts";
 import { IMPATIENCE } from "../limits.ts";
+import { takesCheques, withRoot } from "../protocol/fixed-tags.ts";
 import type { Payee } from "../protocol/locks.ts";
+import { worth } from "../protocol/notes.ts";
 import type { PaymentRequest } from "../protocol/payments.ts";
-import { deliverPayment, refuseUnlessDue } from "./answering.ts";
+import { inputsDigest } from "../protocol/request.ts";
+import type { Record } from "../protocol/statements.ts";
+import { deliverPayment, findPayment, refuseUnlessDue } from "./answering.ts";
 import { price } from "./change.ts";
 import type { Context } from "./context.ts";
-import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { beginPayment } from "./drafts.ts";
-import { isFresh, noneLeftForFee } from "./needs.ts";
+import { placeOfPayment } from "./fixed-records.ts";
+import { isFresh, noneLeftForFee, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
-import { at, balanceOf, begin, type Purse } from "./purse.ts";
+import { at, balanceOf, begin, type Held, type Purse } from "./purse.ts";
 import type { Runner } from "./runner.ts";
-import { finishTakeover } from "./takeover.ts";
 import { handOver } from "./tokens.ts";
 
 interface Order extends Pick<Payment, "amount" | "isOnline" | "signal" | "feeMax"> {
@@ -28,16 +31,42 @@ export async function beginSend(
   runner: Runner,
   order: Order,
 ): Promise<Operation> {
-  const [{ amount, isOnline, request }, { mint, store }] = [order, context];
+  const [{ amount, isOnline, request }, { mint, store, secrets }] = [order, context];
   const [kind, first] = ["send", nextNumber(await store.read())] as const;
-  const write: Payment["begin"] = (purse, notes) => {
+  const payee = request?.terms.payee;
+  const write: Payment["begin"] = (purse, notes, { needsPointer }) => {
     if (request) refuseUnlessDue(purse, request);
+    if (needsPointer) return beginCheque(context, purse, request!, notes);
     const isChecked = (isOnline && store.isNeverCopied) || notes.every((it) => isFresh(it, first));
     const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
-    return begin(purse, { kind, amount, notes, request, ...handOver(mint, notes), ...flags });
+    const state = handOver(mint, notes);
+    if (payee && !request.terms.deliverTo)
+      state.token = withRoot(state.token, payee, secrets.root(payee));
+    return begin(purse, { kind, amount, notes, request, ...state, ...flags });
   };
-  const purpose = request?.terms.deliverTo ? "delivery" : kind;
-  return pay(context, runner, { ...order, kind: purpose, begin: write });
+  const purpose = request ? purposeOf(request, "send") : kind;
+  return pay(context, runner, { ...order, kind: purpose, pointsTo: payee, begin: write });
+}
+
+function beginCheque(
+  context: Context,
+  purse: Purse,
+  request: PaymentRequest,
+  notes: Held[],
+): Operation {
+  const { amount } = request.terms;
+  const fee = worth(notes) - amount;
+  const payment = beginPayment(context, purse, {
+    kind: "send",
+    ...at("signing"),
+    amount,
+    fee,
+    notes,
+    request,
+  });
+  return Object.assign(payment, {
+    cheque: { inputsDigest: inputsDigest(payment.draft!.inputs), fee },
+  });
 }
 
 export async function beginLock(
@@ -53,8 +82,8 @@ export async function beginLock(
     if (request) refuseUnlessDue(purse, request);
     return beginPayment(context, purse, { kind, ...at("spending"), amount, payee, notes, request });
   };
-  const learn = request && (() => finishTakeover(context, runner));
-  return pay(context, runner, { ...order, kind, learn, begin: write });
+  const purpose = request ? purposeOf(request, kind) : kind;
+  return pay(context, runner, { ...order, kind: purpose, pointsTo: payee, begin: write });
 }
 
 export async function beginAnswer(
@@ -65,10 +94,13 @@ export async function beginAnswer(
   isLocked: boolean | undefined,
 ): Promise<Operation> {
   const { amount, payee } = request.terms;
-  let copied: number | undefined;
-  const isOnline = await catchUpBriefly(context, async (it) => (copied = await counterOfCopy(it)));
-  // The copy may have paid this request, so nothing is paid before that is known, however long it takes.
-  await catchUpWithCopy(context, copied);
+  const { tag } = placeOfPayment(context.secrets, request.terms);
+  let record: Record | null | undefined;
+  // The ledger would refuse a second payment, but only after the fee for its pointer.
+  const look = async ({ gateways }: Context) => ([record] = await gateways.records([tag]));
+  const isEarlierShop = purposeOf(request, "send") === "delivery";
+  const isOnline = await catchUpBriefly(context, isEarlierShop ? undefined : look);
+  if (record) await runner.update(await findPayment(context, request, record));
   const order = { amount, request, isOnline, ...limits };
   await context.store.look((purse) => refuseUnlessDue(purse, request));
   if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")
@@ -77,17 +109,23 @@ export async function beginAnswer(
   const payment = await beginSend(context, runner, order);
   // It is written down, so nothing may throw. `resume` delivers it later, with more patience.
   const patienceMs = context.gateways.connection.patienceMs / IMPATIENCE;
-  if (payment.isUndelivered) await carry(context, runner, payment, patienceMs).catch(() => {});
-  return payment;
+  const signed = payment.cheque ? await runner.finish(payment).catch(() => payment) : payment;
+  if (signed.isUndelivered) await carry(context, runner, signed, patienceMs).catch(() => {});
+  return signed;
 }
 
-/** A token for a shop is not locked, so that it can be taken back whatever the shop does. */
+/** What a shop gets is not locked yet, so that it can be taken back whatever the shop does. */
 export function kindFor(
   { terms }: PaymentRequest,
   purse: Purse,
   isOnline: boolean,
 ): "lock" | "send" {
   return isOnline && !terms.deliverTo && !purse.isKeysetClosed ? "lock" : "send";
+}
+
+export function purposeOf({ terms }: PaymentRequest, kind: "lock" | "send"): Purpose {
+  if (!terms.deliverTo) return kind === "lock" ? "answer" : kind;
+  return takesCheques(terms.payee) ? "cheque" : "delivery";
 }
 
 /** Delivers a payment to its shop, and takes it back if that refuses it. */

@@ -48,6 +48,14 @@ export function unwritable(): Problem {
   return new Problem(Code.storage, `${who} cannot save the wallet. Its storage may be full.`);
 }
 
+export function busy(): Problem {
+  const [who, mend] = "process" in globalThis ? ["process", "Stop"] : ["tab", "Close"];
+  return new Problem(
+    Code.busy,
+    `Another ${who} is using the wallet, and does not go on. ${mend} it.`,
+  );
+}
+
 export function damaged(): Problem {
   return new Problem(
     Code.storage,

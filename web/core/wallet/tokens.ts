@@ -5,26 +5,30 @@ import { Code, Problem } from "../errors.ts";
 import { PART_NOTES_MIN, TOKEN_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
+import { RootText, tagSecretOf } from "../protocol/fixed-tags.ts";
 import { lock, type Payee } from "../protocol/locks.ts";
 import { keyed, shorten } from "../protocol/notes.ts";
 import { findAll, findCode } from "../protocol/pasted.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { LockedTokenText, PayeeText, TokenText } from "../protocol/text.ts";
+import type { RequestTag } from "./claims.ts";
 import type { Context } from "./context.ts";
 import { followAny, takeUpdate } from "./following.ts";
 import type { Unclaimed } from "./operation.ts";
 import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 
-type Opened = { notes: Held[]; salt?: Hex };
+export interface Opened {
+  notes: Held[];
+  /** Of the address that it is locked to. */
+  salt?: Hex;
+  /** If it is not locked, and answers a request of these words. */
+  requestTag?: RequestTag;
+}
 
 /** The state of a payment whose token holds these notes. Locked ones have a nonce as their `secret`. */
 export function handOver(mint: Federation, notes: Held[], payee?: Payee): Unclaimed {
-  const short = notes.map((note) => ({
-    ...note,
-    nonce: note.secret,
-    signature: shorten(note.signature),
-  }));
+  const short = lockedNotes(notes);
   return {
     status: "unclaimed",
     token: payee
@@ -33,6 +37,25 @@ export function handOver(mint: Federation, notes: Held[], payee?: Payee): Unclai
     // A payee spends locked notes all at once, and any but the largest would be told from its padding.
     serials: (payee ? notes.slice(-1) : notes).map(({ serial }) => serial),
   };
+}
+
+/** The notes as a token or a proof has them. */
+export function lockedNotes(notes: Held[]): (Held & { nonce: Hex })[] {
+  return notes.map((it) => ({ ...it, nonce: it.secret, signature: shorten(it.signature) }));
+}
+
+/** The payee's means to spend the outputs of a lock, whose `secret` is their nonce. */
+export function spendable(secrets: Secrets, payee: Payee, notes: Omit<Held, "serial">[]): Held[] {
+  const secret = secrets.payee(payee.salt);
+  return notes.map(({ keyset, denomination, secret: nonce, signature }) => {
+    return {
+      keyset,
+      denomination,
+      secret,
+      ...lock(payee, { keyset, denomination, nonce }),
+      signature,
+    };
+  });
 }
 
 /**
@@ -68,7 +91,7 @@ export function readToken(
     throw new Problem(Code.senselessText, "This token has too many notes.");
   const opened = LockedTokenText.matches(token)
     ? openLocked(mint, secrets, token)
-    : openPlain(mint, token);
+    : { ...openPlain(mint, token), requestTag: requestTagIn(secrets, text) };
   if (new Set(opened.notes.map(({ serial }) => serial)).size < opened.notes.length) {
     throw new Problem(Code.duplicateNote, "This token holds the same note twice.");
   }
@@ -93,17 +116,25 @@ function openPlain(mint: Federation, text: string) {
   };
 }
 
+/** A payer may hand its token to somebody else, who must leave the request's tag alone. */
+function requestTagIn(secrets: Secrets, text: string): RequestTag | undefined {
+  if (findAll(text, "hmroot").length === 0) return undefined;
+  const { salt, key, root } = RootText.parse(text);
+  const [payee, secret] = [secrets.address(salt), tagSecretOf(root)];
+  return payee.key === key ? { tag: publicKey(secret), secret, lock: { payee, root } } : undefined;
+}
+
 function openLocked(mint: Federation, secrets: Secrets, text: string) {
   const { payee, notes } = LockedTokenText.parse(text);
   if (payee.federation !== mint.id) throw otherMint();
   if (payee.key !== secrets.address(payee.salt).key) {
     throw new Problem(Code.lockedToOther, "This token is locked to someone else.");
   }
-  const secret = secrets.payee(payee.salt);
-  const held = notes.map((note) => {
-    const { keyset, denomination, signature } = note;
-    return { keyset, denomination, secret, ...lock(payee, note), signature };
-  });
+  const held = spendable(
+    secrets,
+    payee,
+    notes.map((it) => ({ ...it, secret: it.nonce })),
+  );
   return { notes: held, salt: payee.salt };
 }
 

@@ -4,14 +4,13 @@ import { ignoreSilence } from "../errors.ts";
 import { NOTICES_INTERVAL_MS, HOPE_MS, SURVEY_INTERVAL_MS } from "../limits.ts";
 import type { Context } from "./context.ts";
 import { follow, survey } from "./following.ts";
-import { isSearch, moveTo, type Operation } from "./operation.ts";
+import { moveTo, type Operation } from "./operation.ts";
 import { catchUp } from "./overtaken.ts";
 import { operationAt } from "./past.ts";
 import { tidy } from "./paying.ts";
 import { at } from "./purse.ts";
 import { allOf, awaited, type Runner } from "./runner.ts";
 import { carry } from "./sending.ts";
-import { finishTakeover } from "./takeover.ts";
 
 export class Upkeep {
   /** `resume` got no answer when it last read the restore notices. */
@@ -49,24 +48,16 @@ export class Upkeep {
 
   async resume(): Promise<void> {
     const reviving = this.runner.once("refused", () => this.#revive());
-    const jobs = [this.#finishAll(), this.#restock(), this.#deliver(), reviving];
+    const jobs = [this.runner.finishAll(), this.#restock(), this.#deliver(), reviving];
     if (hasPassed(SURVEY_INTERVAL_MS, this.#surveyedMs)) jobs.push(this.survey());
     await allOf(jobs);
     if (!this.isMintSilent) await this.#restock();
   }
 
-  async #finishAll(): Promise<void> {
-    const { context, runner } = this;
-    const { operations } = await runner.read();
-    await runner.finishAll();
-    if (operations.some((it) => isSearch(it) && it.status === "pending"))
-      await finishTakeover(context, runner).catch(ignoreSilence);
-  }
-
   async #restock(): Promise<void> {
     const { context, runner } = this;
     const isDue = hasPassed(NOTICES_INTERVAL_MS, this.#caughtUpMs);
-    if (isDue || this.isMintSilent || (await runner.read()).doubt)
+    if (isDue || this.isMintSilent || (await runner.read()).ownership.state !== "sole")
       await runner.once("notices", () => this.#listen());
     if (this.isMintSilent) return;
     const needsMintAlone = (operation: Operation) => awaited(operation) === "mint";
@@ -84,6 +75,7 @@ export class Upkeep {
   async #deliver(): Promise<void> {
     const { context, runner } = this;
     await runner.sync();
+    await runner.finishAll(({ step }) => step === "signing");
     const undelivered = (await runner.read()).operations.filter(
       (it) => it.isUndelivered || (it.unanswered && it.status === "done"),
     );

@@ -1,4 +1,4 @@
-import { Code, ignoreSilence, Problem } from "../errors.ts";
+import { Code, Problem } from "../errors.ts";
 import { RECENT_OPERATIONS } from "../limits.ts";
 import type { Terms as ReserveTerms } from "../net/reserve.ts";
 import { whyBlocked } from "../net/routes.ts";
@@ -10,13 +10,14 @@ import { publicKey } from "../protocol/signing.ts";
 import { AccountText, InviteText, PayeeText, UpdateText } from "../protocol/text.ts";
 import { fundingFor, holdingsOf, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
 import type { Holding } from "./accounts.ts";
-import { openRequest } from "./answering.ts";
-import { Till, type Delivery, type Wish } from "./asking.ts";
+import { AlreadyPaid, openRequest, paymentFor } from "./answering.ts";
+import { Till, type OpenRequest, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
 import { ascending, reach } from "./change.ts";
 import { checkPayment, dropSpent, unspentOf } from "./checks.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
 import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
+import { Shop, type Delivery } from "./deliveries.ts";
 import { beginPayment } from "./drafts.ts";
 import { takeUpdate } from "./following.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
@@ -32,11 +33,11 @@ import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } fr
 import { quoteToken, type Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning, refuseKnown } from "./receiving.ts";
 import { beginRestore, findAccounts } from "./restore.ts";
-import { allOf, Runner } from "./runner.ts";
-import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
+import { Runner } from "./runner.ts";
+import { beginAnswer, beginLock, beginSend, carry, kindFor, purposeOf } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
-import { finishTakeover } from "./takeover.ts";
 import { openToken, parsePayee } from "./tokens.ts";
+import { planTransfer, type TransferPlan } from "./transfers.ts";
 import { Upkeep } from "./upkeep.ts";
 import { Vault } from "./vault.ts";
 
@@ -50,7 +51,7 @@ export interface Overview {
   address: string;
   /** `confirmBackup` was called, or the words came from a backup. */
   isBackedUp: boolean;
-  /** It holds no money and waits for none, so other words may replace it. */
+  /** It holds no notes and waits for none. Other words may replace it, unless it has money at the reserve. */
   isEmpty: boolean;
   /** `resume` got no answer when it last asked whether a restore has moved the money. */
   isMintSilent: boolean;
@@ -79,6 +80,7 @@ export class Wallet {
   readonly #context: Context;
   readonly #runner: Runner;
   readonly #till: Till;
+  readonly #shop: Shop;
   readonly #upkeep: Upkeep;
   /** For the backup, which is needed most when the store fails, and for `request`, which cannot wait. */
   #lastRead: Purse;
@@ -87,8 +89,8 @@ export class Wallet {
     this.#context = context;
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
-    const reader = { last: () => this.#lastRead, read: () => this.#read() };
-    this.#till = new Till(this.#context, this.#runner, reader, options.waiting);
+    this.#till = new Till(this.#context, this.#runner, () => this.#lastRead, options.waiting);
+    this.#shop = new Shop(this.#context, this.#runner);
     this.#upkeep = new Upkeep(this.#context, this.#runner);
     this.#lastRead = purse;
   }
@@ -163,6 +165,11 @@ export class Wallet {
     await this.#runner.update((purse) => (purse.isBackedUp = true));
   }
 
+  /** Deletes the words of the wallets that an earlier release has replaced here. */
+  async forgetFormerWords(): Promise<void> {
+    await this.#runner.update((purse) => (purse.formerWords = []));
+  }
+
   /** Whether `join` with this invite would change nothing. */
   async uses(invite: string): Promise<boolean> {
     const { fingerprint, gateways, guardians } = InviteText.parse(invite);
@@ -225,24 +232,24 @@ export class Wallet {
     const isOnline = !this.#context.gateways.connection.isOffline();
     const [kind, { terms }] = [kindFor(request, await this.#read(), isOnline && mayLock), request];
     checkAmount(kind, terms.amount, this.mint);
-    const quote = await this.#quotePayment(terms.deliverTo ? "delivery" : kind, terms.amount);
+    const quote = await this.#quotePayment(purposeOf(request, kind), terms.amount);
     return { ...quote, terms, isLocked: kind === "lock" };
   }
 
   /** The same for receiving or recovering a token, whether or not it is a new payment. */
   async quoteToken(token: string): Promise<Quote> {
-    const { notes, salt } = await openToken(this.#context, token);
-    return quoteToken(notes, !!salt, await this.#read(), this.mint);
+    return quoteToken(await openToken(this.#context, token), await this.#read(), this.mint);
   }
 
   /** The same, but it throws if the wallet has had the token, or if the mint says in time that it is spent. */
   async checkToken(token: string): Promise<Quote> {
-    const { notes, salt } = await openToken(this.#context, token);
+    const opened = await openToken(this.#context, token);
+    const { notes, salt } = opened;
     await this.#runner.sync();
     await this.#look((purse) => refuseKnown(purse, notes, this.mint));
     // A question about locked notes would tell them from their padding.
     const left = salt ? notes : await unspentOf(this.#context, notes);
-    return quoteToken(left, !!salt, await this.#read(), this.mint);
+    return quoteToken({ ...opened, notes: left }, await this.#read(), this.mint);
   }
 
   /** The same for `takeBack` or `approve`. With no operation it is for a restore that finds nothing new. */
@@ -264,6 +271,21 @@ export class Wallet {
     const transfer = { from: null, to, amount, claim: null, nonce: random32() };
     return this.#run((it) =>
       begin(it, { kind: "faucet", ...at("transferring"), amount, transfer }),
+    );
+  }
+
+  /** What `transfer` would pay now, and what the reserve would take on top. */
+  async quoteTransfer(to: string, amount?: bigint): Promise<Omit<TransferPlan, "moves">> {
+    const { moves: _, ...quote } = await this.#planTransfer(to, amount);
+    return quote;
+  }
+
+  /** Pays from the member's accounts at the reserve to the account `to`: the amount, or else all that they hold. */
+  async transfer(to: string, amount?: bigint, signal?: AbortSignal): Promise<Started> {
+    const { moves, amount: sum } = await this.#planTransfer(to, amount);
+    return this.#run(
+      (it) => begin(it, { kind: "transfer", ...at("transferring"), amount: sum, moves }),
+      signal,
     );
   }
 
@@ -304,8 +326,8 @@ export class Wallet {
 
   /**
    * Answers a payment request. One that names a shop is `pending` until that has signed for the token, and
-   * has `failed` if all of that comes back. For any other, show the payee the `token`. A request that this wallet has
-   * paid before throws `AlreadyPaid`, so this may be repeated after a crash.
+   * has `failed` if all of that comes back. For any other, show the payee the `token`. A request that any device with
+   * these words has paid throws `AlreadyPaid`, so this may be repeated after a crash.
    * With the `isLocked` of its quote it makes that kind of token, and throws 721 if the mint cannot lock it.
    */
   async pay(
@@ -317,14 +339,31 @@ export class Wallet {
     await this.#runner.sync();
     const opened = await openRequest(this.#context, request);
     checkAmount("send", opened.terms.amount, this.mint);
-    return this.finish(
+    const payment = await this.finish(
       await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, isLocked),
     );
+    if (payment.problem?.code !== Code.alreadyPaid) return payment;
+    throw new AlreadyPaid((await this.#look((it) => paymentFor(it, opened.terms)))!);
   }
 
-  /** Makes a payment request, with no network and no write. Without `deliverTo`, this object waits for it. */
+  /** Makes a payment request, with no network. Without `deliverTo`, this object waits for it, and stores it. */
   request(wish: Wish): string {
     return this.#till.request(wish);
+  }
+
+  /** Those of the latest requests without `deliverTo` that have no payment and have not expired. Oldest first. */
+  openRequests(): Promise<OpenRequest[]> {
+    return this.#till.openRequests();
+  }
+
+  /** Takes a request off that list. A token for it is still taken. */
+  dismissRequest(request: string): Promise<void> {
+    return this.#till.dismiss(request);
+  }
+
+  /** What this wallet has taken for its own request, unless that has failed. It may be too little, or not final. */
+  paymentOf(request: string): Promise<Operation | undefined> {
+    return this.#till.paymentOf(request);
   }
 
   /**
@@ -332,7 +371,7 @@ export class Wallet {
    * of times at once. A request that is cancelled is not `isOpen`. If it throws, answer with an HTTP error.
    */
   takeDelivery(body: unknown, isOpen: (terms: Terms) => boolean = () => true): Promise<Delivery> {
-    return this.#till.takeDelivery(body, isOpen);
+    return this.#shop.takeDelivery(body, isOpen);
   }
 
   /**
@@ -367,6 +406,7 @@ export class Wallet {
    * but an exact copy of this wallet may have taken it as a payment already.
    * Only one that is locked to a request for which this object waits `isFinal` at once.
    * Give the `request` that the payer was shown, and `missing` tells what the token leaves unpaid.
+   * A token that was made for another request counts for that one, and leaves all of this one missing.
    * A token that it has taken before throws `Repeated`, which has the first operation.
    */
   async accept(token: string, request?: string): Promise<Started> {
@@ -442,7 +482,6 @@ export class Wallet {
     try {
       await this.#upkeep.follow();
       await this.#runner.finishAll();
-      await finishTakeover(this.#context, this.#runner).catch(ignoreSilence);
       const { isRestoring, isSeekingDeposits } = await this.overview();
       if (!isRestoring && !isSeekingDeposits)
         return started(await this.#look((it) => lookUp(it, restore)));
@@ -455,14 +494,11 @@ export class Wallet {
 
   /** Agrees to the fee of a restore that is `offered`. If that has grown, or the sum has shrunk, it is offered again. */
   async approve(restore: Operation): Promise<Started> {
-    const approved = await this.#run((purse) => {
+    return this.#run((purse) => {
       const offer = lookUp(purse, restore);
       if (offer.status === "offered") takeUpOffer(purse, offer, this.mint.noteFee);
       return offer;
     });
-    // It is written down, so nothing may throw. A request's payment looks again.
-    await finishTakeover(this.#context, this.#runner).catch(() => {});
-    return approved;
   }
 
   /**
@@ -471,8 +507,7 @@ export class Wallet {
    * waiting for that.
    */
   resume(): Promise<void> {
-    // The next `request` must know of a restore that another process has made.
-    return allOf([this.#upkeep.resume(), this.#read()]);
+    return this.#upkeep.resume();
   }
 
   /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
@@ -484,6 +519,13 @@ export class Wallet {
     if (ended.isShared && ended.status !== "pending")
       await this.#runner.finishAll(isSequel).catch(() => {});
     return started(ended);
+  }
+
+  async #planTransfer(to: string, amount: bigint | undefined): Promise<TransferPlan> {
+    if (amount !== undefined) checkAmount("redeem", amount, this.mint);
+    const account = AccountText.parse(to);
+    await this.#upkeep.follow();
+    return planTransfer(this.#context, await this.#read(), account, amount);
   }
 
   async #deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {

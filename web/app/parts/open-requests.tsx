@@ -1,0 +1,30 @@
+import type { VNode } from "preact";
+import type { Props } from "../app.tsx";
+import { useLoaded } from "../hooks.ts";
+import { figure, when } from "../wording.ts";
+
+/** The member's requests that nobody has paid yet, newest first. */
+export function OpenRequests({ wallet, operations }: Props): VNode | null {
+  const requests = useLoaded(() => wallet.openRequests(), [operations]) ?? [];
+  if (requests.length === 0) return null;
+  return (
+    <>
+      <h2>Open requests</h2>
+      <ul class="card history" aria-label="Open requests">
+        {requests.toReversed().map(({ request, terms, timeMs }) => (
+          <li key={request}>
+            <a href={`#ask/${request}`}>
+              <span>
+                <b>
+                  <bdi>{terms.memo || "Request"}</bdi>
+                </b>
+                <small>{when(timeMs)}</small>
+              </span>
+              <b class="quiet">{figure(terms.amount)}</b>
+            </a>
+          </li>
+        ))}
+      </ul>
+    </>
+  );
+}
