@@ -17,7 +17,8 @@ pub fn prepare() -> Outcome {
 }
 
 pub fn lint() -> Outcome {
-    let ruff = |verb| python(&format!("-m ruff {verb} --no-cache --config ruff.toml . ../memory"));
+    let folders = ". ../memory ../models";
+    let ruff = |verb| python(&format!("-m ruff {verb} --no-cache --config ruff.toml {folders}"));
     quiet_step("Python format", &mut ruff("format --check"))?;
     quiet_step("Python lints", &mut ruff("check"))?;
     quiet_step("Python types", &mut python("-m mypy"))?;
