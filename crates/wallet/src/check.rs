@@ -11,6 +11,7 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     AnyToken, Error, Kind, Network, Operation, Status, Wallet,
+    ownership::Event,
     store::{Exposure, State},
     wallet::worth,
 };
@@ -55,6 +56,7 @@ impl Wallet {
             let spent = network.for_questions().spent_of(serials).await?;
             self.store.transact(|| self.update_payments(&spent, Status::Spent))?;
         }
+        self.prove_cheque(network, number).await?;
         payment()
     }
 
@@ -72,7 +74,7 @@ impl Wallet {
         self.store.transact(|| self.drop_all(&spent, Status::Spent))
     }
 
-    /// Takes `spent` notes out of the balance and of unclaimed payments.
+    /// Takes `spent` notes out of the balance and of unclaimed payments. All of the balance was asked about.
     pub(crate) fn drop_all(
         &self,
         spent: &BTreeSet<Serial>,
@@ -80,7 +82,9 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let mut gone = self.store.notes(State::Held)?;
         gone.retain(|note| spent.contains(&note.serial));
-        Ok([self.write_off(&gone)?, self.update_payments(spent, tokens_end_as)?].concat())
+        let changed = [self.write_off(&gone)?, self.update_payments(spent, tokens_end_as)?];
+        self.observe(Event::Checked)?;
+        Ok(changed.concat())
     }
 
     /// Drops spent notes of the balance. Returns the new lines of the history, which cover them all.
@@ -93,7 +97,7 @@ impl Wallet {
             }
         }
         if !own.is_empty() {
-            self.store.set_met_other_device(true)?;
+            self.observe(Event::Refused)?;
         }
         self.forget(gone)?;
         self.count_as_paid(gone)?;
@@ -109,7 +113,7 @@ impl Wallet {
     }
 
     /// Returns the unclaimed payments of which more is `spent` than was known.
-    fn update_payments(
+    pub(crate) fn update_payments(
         &self,
         spent: &BTreeSet<Serial>,
         tokens_end_as: Status,

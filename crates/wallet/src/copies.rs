@@ -4,35 +4,15 @@ use harbormint_client::Mint;
 use harbormint_protocol::Tag;
 use harbormint_reserve::{Accounts, Reserve};
 
-use crate::{Error, Network, Wallet, counters::Counters, store::State};
+use crate::{
+    Error, Network, Wallet, counters::Counters, operation::Place, ownership::Event, store::State,
+};
 
 impl Wallet {
-    /// Whether these files are known to be a copy. Their notes may have been paid away since, so the
-    /// wallet pays nobody until [`Self::restore`] has reissued them.
-    pub fn is_copy(&self) -> Result<bool, Error> {
-        Ok(self.store.is_marked_copy()? || !self.store.is_anchored()?)
-    }
-
-    /// Fails if they are.
-    pub fn refuse_copy(&self) -> Result<(), Error> {
-        if !self.is_copy()? {
-            return Ok(());
-        }
-        Err(self.store.original()?.map_or(Error::StaleCopy, Error::CopyOf))
-    }
-
     /// Finds out whether an exact copy, such as a disk image, has gone on without these files.
     ///
     /// That one has then used the tag that this wallet would use next. The question names no note.
     pub async fn look_for_copy(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<(), Error> {
-        self.look_up_next_tag(&network.for_questions()).await
-    }
-
-    /// [`Self::look_for_copy`], by any route that a payment may take.
-    pub(crate) async fn look_up_next_tag(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
@@ -41,7 +21,7 @@ impl Wallet {
         if is_ours || self.is_copy()? || self.store.tally(State::Held)?.count() == 0 {
             return Ok(());
         }
-        match network.has_record(Tag::of(&self.keys.tag(next))).await? {
+        match network.for_questions().has_record(Tag::of(&self.keys.tag(next))).await? {
             true => self.become_copy(),
             false => Ok(()),
         }
@@ -53,14 +33,18 @@ impl Wallet {
         if self.store.count_with(counter, |counters, counter| counters.is_unrecorded(counter))?
             && self.in_flight_under(counter)? == 1
         {
-            self.store.set_met_other_device(true)?;
+            self.meet_other_device()?;
         }
         Ok(self.store.count_with(counter, Counters::mark_recorded)?)
     }
 
     fn in_flight_under(&self, counter: u64) -> Result<usize, Error> {
         let pending = self.pending()?;
-        Ok(pending.iter().flat_map(|op| &op.in_flight).filter(|it| it.counter == counter).count())
+        Ok(pending
+            .iter()
+            .flat_map(|op| &op.in_flight)
+            .filter(|it| it.place == Place::Series(counter))
+            .count())
     }
 
     /// Sees to it that no backup from before this transaction passes for these files.
@@ -77,7 +61,7 @@ impl Wallet {
     /// Leaves the address and the series to the original, which would take a used tag to mean that it is the copy.
     fn become_copy(&self) -> Result<(), Error> {
         self.store.transact(|| {
-            self.store.mark_copy(true)?;
+            self.observe(Event::FoundCopy)?;
             self.store.leave_series()?;
             self.draw_address()
         })

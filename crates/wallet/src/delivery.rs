@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use harbormint_crypto::ed25519::Signature;
-use harbormint_protocol::{PaymentRequest, Token};
+use harbormint_protocol::{Digest, PaymentRequest};
 use harbormint_transport::{proxy::Proxy, read_body};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{Error, Miss, Party, Routes, limits::SHOP_ANSWER_BYTES_MAX};
 
-/// Why a shop has taken no note of a token.
+/// Why a shop signs no receipt for a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -27,6 +27,12 @@ pub enum ShopRefusal {
     TooMuch,
     #[error("the shop says that some of the token is spent")]
     Spent,
+    #[error("the cheque is for keys that the mint no longer uses: pay again")]
+    Stale,
+    #[error(
+        "the token is spent, and the shop has lost its record of whether that paid this request"
+    )]
+    Unknown,
 }
 
 #[derive(Deserialize)]
@@ -40,11 +46,11 @@ struct Answer {
 /// The shop's signature for `token`, or its refusal. It asks until there is one, for at most `patience`.
 pub(crate) async fn post(
     request: &PaymentRequest,
-    token: &Token,
+    (token, token_id): (&str, Digest),
     proxy: &Proxy,
     patience: Duration,
 ) -> Result<Result<Signature, ShopRefusal>, Error> {
-    let body = &json!({ "request": request.to_string(), "token": token.to_string() });
+    let body = &json!({ "request": request.to_string(), "token": token });
     let shop = Routes::new(Party::Shop, Vec::from_iter(request.terms().deliver_to.as_deref()));
     let ask = |url: &&str| {
         let call = proxy.client_for(url).build().map(|http| http.post(*url).json(body).send());
@@ -62,7 +68,7 @@ pub(crate) async fn post(
                 Some("pending") => Err(Miss::new("it is still taking the token")),
                 Some("paid") => serde_json::from_value(signature)
                     .ok()
-                    .filter(|it| request.is_acknowledged(token.id(), it))
+                    .filter(|it| request.is_acknowledged(token_id, it))
                     .map(Ok)
                     .ok_or_else(|| Miss::new("its receipt is not signed by the payee")),
                 _ => serde_json::from_value(status).map(Err).map_err(senseless),

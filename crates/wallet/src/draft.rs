@@ -8,10 +8,11 @@ use harbormint_protocol::{
 use rayon::prelude::*;
 
 use crate::{
-    Destination, Error, Kind, Operation, Wallet,
+    Destination, Error, Kind, Operation, Pointer, Wallet,
     counters::Counters,
+    finish::foreign,
     limits::THREAD_KEYS_MIN,
-    operation::InFlight,
+    operation::{InFlight, Place},
     store::{Exposure, Secret},
 };
 
@@ -42,70 +43,73 @@ impl Wanted {
             keyset: Some(terms.keyset),
         }
     }
-
-    /// A lock asks for an amount's binary digits and nothing else. The notes must be sorted.
-    fn could_be_a_lock(&self) -> bool {
-        let rises = |a: &Denomination, b: &Denomination| a < b || *a == Denomination::LARGEST;
-        self.payout.is_none() && self.notes.is_sorted_by(rises)
-    }
 }
 
 impl Wallet {
-    /// Drafts a request under a new tag.
+    /// Drafts a request under a new tag, or under that of the request which its token answers.
+    ///
+    /// If `inputs` have a memo, the request gets one with the same pointer.
     pub(crate) fn draft(
         &self,
         operation: &mut Operation,
-        inputs: Inputs,
+        mut inputs: Inputs,
         wanted: Wanted,
     ) -> Result<(), Error> {
         self.part_from_original()?;
+        // A token pays once: no other operation can make a request with this salt, and share its receipt.
+        let mut salt = Salt(self.store.host.random());
+        if let Some((is_fixed, stamp)) = self.stamp_for(operation)? {
+            inputs = self.pointing(inputs.notes(), Some(stamp));
+            if is_fixed {
+                return self.draft_as(operation, (Place::Fixed, salt), inputs, wanted);
+            }
+        }
         let is_contested = operation.kind.is_contested();
         let take = if is_contested { Counters::take_contested } else { Counters::take_own };
-        // A token pays once: no other operation can make a request with this salt, and share its receipt.
-        let salt = Salt(self.store.host.random());
-        self.draft_as(operation, (self.store.count(take)?, salt), inputs, wanted)
+        let counter = self.store.count(take)?;
+        if matches!(operation.kind, Kind::Restore(_)) {
+            salt = self.keys.restore_salt(counter, self.store.host.random());
+        }
+        self.draft_as(operation, (Place::Series(counter), salt), inputs, wanted)
     }
 
-    /// [`Self::draft`], with a given counter and salt.
+    /// [`Self::draft`], with a given place and salt.
     pub(crate) fn draft_as(
         &self,
         operation: &mut Operation,
-        (counter, salt): (u64, Salt),
+        (place, salt): (Place, Salt),
         mut inputs: Inputs,
         mut wanted: Wanted,
     ) -> Result<(), Error> {
-        let tag = Tag::of(&self.keys.tag(counter));
         // Any other order could show which outputs are the payment and which the change, or which
         // inputs are padding.
         wanted.notes.sort_unstable();
         // A payment that is asked for again keeps its inputs digest, by which copies of the files know it.
         let is_repeat = matches!(inputs, Inputs::Salted(_, had) if had == salt);
         if !is_repeat && !matches!(inputs, Inputs::Deposit(_)) {
-            let mut notes = inputs.notes().to_vec();
-            notes.sort_unstable_by_key(|note| note.serial);
-            inputs = self.hand_in(operation.kind, notes, (tag, salt), &wanted)?;
+            inputs = self.hand_in(operation, &inputs, (place, salt), &wanted)?;
         }
-        self.draft_exactly(operation, counter, inputs, wanted)
+        self.draft_exactly(operation, place, inputs, wanted)
     }
 
     /// Drafts the request for exactly these inputs, with its outputs in this order.
     pub(crate) fn draft_exactly(
         &self,
         operation: &mut Operation,
-        counter: u64,
+        place: Place,
         inputs: Inputs,
         wanted: Wanted,
     ) -> Result<(), Error> {
         // A backup from before would not know what becomes of these inputs.
         self.outdate_backups()?;
-        let tag_key = self.keys.tag(counter);
+        let tag_key = self.tag_key(operation, place)?;
         let (tag, digest) = (Tag::of(&tag_key), inputs.digest());
         let keyset = wanted.keyset.unwrap_or_else(|| self.federation.active_keyset().id());
         let outputs = if let Kind::Lock(payee) = operation.kind {
-            let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted.notes);
+            let secrets = self.keys.locked_at(place, digest, &payee, keyset, wanted.notes);
             secrets.par_iter().map(LockedSecret::output).collect()
         } else {
-            let secrets = self.keys.outputs(counter, digest, wanted.notes);
+            let secrets = self.keys.outputs_at((place, tag), digest, wanted.notes);
             secrets.par_iter().map(OutputSecret::output).collect()
         };
         let payout = wanted.payout.map(|(to, amount)| match to {
@@ -125,39 +129,54 @@ impl Wallet {
         let request = Request { inputs, terms, witnesses };
         // A request that no guardian would take could never be refused either, nor its notes freed.
         request.check_shape(&self.federation)?;
-        operation.in_flight.push(InFlight { counter, request });
+        operation.in_flight.push(InFlight { place, request });
         Ok(())
     }
 
-    /// Adds to `notes` what the ledger must keep for the other devices on these words.
+    /// Sorts the notes of `inputs`, and adds what the ledger must keep for the other devices on these words.
     fn hand_in(
         &self,
-        kind: Kind,
-        notes: Vec<Note>,
-        (tag, salt): (Tag, Salt),
+        operation: &Operation,
+        inputs: &Inputs,
+        (place, salt): (Place, Salt),
         wanted: &Wanted,
     ) -> Result<Inputs, Error> {
-        let mut is_restoring =
-            matches!(kind, Kind::Restore(_)) || (kind == Kind::Change && self.owes_notice()?);
+        let mut notes = inputs.notes().to_vec();
+        notes.sort_unstable_by_key(|note| note.serial);
+        let pointer = match (operation.kind, place) {
+            (Kind::Lock(payee), Place::Series(_)) => Some(Pointer::to_payee(&payee)),
+            _ => inputs.memo().and_then(|memo| self.keys.read_memo(memo)),
+        };
+        let mut is_restoring = matches!(operation.kind, Kind::Restore(_));
         for note in &notes {
             is_restoring |= self.store.exposure(note.serial)? == Exposure::OtherDevice;
         }
-        Ok(match kind {
-            Kind::Lock(payee) => Inputs::WithMemo(
-                notes,
-                salt,
-                self.keys.memo(salt, Some(crate::Pointer::to_payee(&payee))),
-            ),
-            _ if is_restoring => Inputs::Restoring(notes, salt, self.keys.notice(tag.notice_id())),
-            // A memo would mark a request as a lock if only locks had one.
-            _ if wanted.could_be_a_lock() => {
-                Inputs::WithMemo(notes, salt, self.keys.memo(salt, None))
+        Ok(match place {
+            Place::Series(counter) if is_restoring && pointer.is_none() => {
+                let id = Tag::of(&self.keys.tag(counter)).notice_id();
+                Inputs::Restoring(notes, salt, self.keys.notice(id))
             }
-            _ => Inputs::Salted(notes, salt),
+            _ if wanted.payout.is_some() && pointer.is_none() => Inputs::Salted(notes, salt),
+            // A memo would mark a request if only locks and pointers had one.
+            _ => Inputs::WithMemo(notes, salt, self.keys.memo(salt, pointer)),
         })
     }
 
-    fn witnesses(&self, notes: &[Note], RequestId(id): RequestId) -> Result<Vec<Signature>, Error> {
+    fn tag_key(&self, operation: &Operation, place: Place) -> Result<SigningKey, Error> {
+        Ok(match (place, operation.kind) {
+            (Place::Series(counter), _) => self.keys.tag(counter),
+            (Place::Fixed, Kind::Lock(payee)) => self.keys.root(&payee).tag_key(),
+            (Place::Fixed, _) => {
+                self.store.claim(operation.number)?.ok_or_else(foreign)?.root.root.tag_key()
+            }
+        })
+    }
+
+    pub(crate) fn witnesses(
+        &self,
+        notes: &[Note],
+        RequestId(id): RequestId,
+    ) -> Result<Vec<Signature>, Error> {
         let secrets = notes.iter().map(|note| self.store.secret(note.serial));
         let secrets = secrets.collect::<Result<Vec<_>, _>>()?;
         let sign = |secret: &Secret| match secret {

@@ -55,10 +55,10 @@ pub enum Error {
     #[error("this request is not paid again: operation {} has paid it, or may yet", .0.number)]
     PaidBefore(Box<Operation>),
     #[error(
-        "another device has used your 12 words, and may have paid this request. Pay it there, or \
-         restore this wallet first, which moves all your money here"
+        "another device has used your 12 words, so the wallet must ask the mint which of its notes are \
+         left before it pays. Try again online"
     )]
-    MayBePaidElsewhere,
+    Unchecked,
     #[error("nothing was paid: {0}")]
     ShopRefused(ShopRefusal),
     #[error("operation {0} has no proof that it paid a request")]
@@ -182,7 +182,7 @@ impl Error {
             Self::OtherPayee => 717,
             Self::OtherAddress => 718,
             Self::Words(_) => 719,
-            Self::NoAnswer { .. } => 721,
+            Self::NoAnswer { .. } | Self::Unchecked => 721,
             Self::PayoutsBacklogged => harbormint_client::Error::PAYOUTS_BACKLOGGED,
             Self::Paused => harbormint_client::Error::PAUSED,
             Self::ChangeUnfinished { .. } => 724,
@@ -190,7 +190,7 @@ impl Error {
                 harbormint_reserve::Error::Refused(harbormint_reserve::Refusal::WindingDown).code()
             }
             Self::Stopped => 725,
-            Self::StaleCopy | Self::CopyOf(_) | Self::MayBePaidElsewhere => 727,
+            Self::StaleCopy | Self::CopyOf(_) => 727,
             Self::Gateway(_) | Self::Proxy(_) | Self::NoRoute(_) => 728,
         }
     }

@@ -24,7 +24,8 @@ use crate::{
     limits::QUESTIONS_AT_ONCE_MAX,
     locked,
     network::at_once,
-    operation::InFlight,
+    operation::{InFlight, Place},
+    ownership::Event,
     plan::padding,
     store::State,
     tally::Tally,
@@ -103,7 +104,10 @@ impl Wallet {
             }
             Kind::FindDeposits => self.find_deposits(&network.for_questions(), operation).await,
             Kind::Receive | Kind::Accept | Kind::Restore(_) => {
-                self.reissue(network, operation).await
+                match self.store.claim(operation.number)? {
+                    Some(claim) => self.step_claim(network, operation, claim).await,
+                    None => self.reissue(network, operation).await,
+                }
             }
             Kind::Redeem(to, RedeemStep::Spending) => {
                 self.commit(operation, |op| self.draft_first_part(op, to))
@@ -206,6 +210,13 @@ impl Wallet {
                 Outcome::Superseded(keyset) => self.move_request(op, sent, keyset),
                 Outcome::Copied(record) => self.follow_copy(op, sent, record),
                 Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
+                Outcome::Taken(spent) => {
+                    if spent.contains(&true) {
+                        self.release(op, &sent.request.inputs, &spent)?;
+                    }
+                    op.status = Status::Failed(Cause::PaidBefore);
+                    self.free_notes(op.number)
+                }
                 Outcome::TransferLost(refusal) => {
                     op.status = Status::Failed(Cause::Reserve(refusal));
                     // The mint has not refused it, so it is the claim to make if the transfer comes back.
@@ -226,19 +237,18 @@ impl Wallet {
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
         if let Some(notice) = sent.request.restore_notice() {
             self.store.add_own_notice(notice.id)?;
-            self.mark_announced(sent.counter)?;
         }
         self.note_payout(sent.request.inputs.digest(), sent.request.terms.payout)?;
-        let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
+        let InFlight { place, request: Request { inputs, terms, .. } } = sent;
         let denominations = terms.outputs.iter().map(|output| output.denomination);
         if let Kind::Lock(payee) = operation.kind {
             let secrets =
-                self.keys.locked(counter, inputs.digest(), &payee, terms.keyset, denominations);
+                self.keys.locked_at(place, inputs.digest(), &payee, terms.keyset, denominations);
             let token = locked::unblind(payee, &secrets, &terms, &issued.signatures)?;
             self.store.add_locked_token(operation.number, &token)?;
             operation.status = Status::Unclaimed;
         } else {
-            let secrets = self.keys.outputs(counter, inputs.digest(), denominations);
+            let secrets = self.keys.outputs_at((place, terms.tag), inputs.digest(), denominations);
             // All outputs follow from the same words and counter, so one shows whose they are.
             if secrets.first().map(OutputSecret::output).as_ref() != terms.outputs.first() {
                 return Err(foreign());
@@ -256,9 +266,12 @@ impl Wallet {
         }
         let id = issued.receipt.fact.id;
         operation.receipts.push(issued.receipt);
-        self.store.count_with(counter, Counters::mark_recorded)?;
+        if let Place::Series(counter) = place {
+            self.store.count_with(counter, Counters::mark_recorded)?;
+        }
         match operation.kind {
             Kind::Redeem(to, _) if operation.paid_out() < operation.amount => {
+                let Place::Series(counter) = place else { return Err(foreign()) };
                 self.draft_part_after(operation, to, counter, id)?;
             }
             Kind::Redeem(to, _) => operation.kind = Kind::Redeem(to, RedeemStep::Delivering),
@@ -271,7 +284,9 @@ impl Wallet {
 
     /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
-        let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
+        let InFlight { place, request: Request { inputs, terms, .. } } = sent;
+        // A token's next step reads what is under its fixed tag.
+        let Place::Series(counter) = place else { return Ok(()) };
         self.meet_used_tag(counter)?;
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
@@ -286,7 +301,7 @@ impl Wallet {
                 if operation.kind.is_payment() =>
             {
                 let counter = self.store.count_with(counter, Counters::take_after)?;
-                self.draft_as(operation, (counter, salt), inputs, wanted)
+                self.draft_as(operation, (Place::Series(counter), salt), inputs, wanted)
             }
             _ => self.draft(operation, inputs, wanted),
         }
@@ -315,14 +330,12 @@ impl Wallet {
             operation.lost = operation.lost.try_add(note.denomination.amount())?;
         }
         self.refuse_whole_tokens(operation, &lost)?;
-        for note in self.store.notes_of(operation.number, State::Pending)? {
-            self.store.move_note(note.serial, State::Held, operation.number)?;
-        }
+        self.free_notes(operation.number)?;
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
             operation.status = Status::Failed(Cause::Spent);
             if !operation.is_shared {
-                self.store.set_met_other_device(true)?;
+                self.observe(Event::Refused)?;
             }
         }
         // If another device has spent this padding, it has probably spent the next as well.
@@ -331,6 +344,12 @@ impl Wallet {
             self.exchange(operation, Inputs::Notes(locked))?;
         }
         Ok(())
+    }
+
+    /// Puts the notes that this operation has set aside back in the balance.
+    fn free_notes(&self, number: u64) -> Result<(), Error> {
+        let notes = self.store.notes_of(number, State::Pending)?;
+        Ok(notes.iter().try_for_each(|it| self.store.move_note(it.serial, State::Held, number))?)
     }
 
     /// Drafts the request for a token's `locked` notes, and sets its `padding` aside.
@@ -348,7 +367,7 @@ impl Wallet {
 
     /// What to hand in beside `locked` notes. A copy's notes may be in a token that a payee holds.
     pub(crate) fn padding_for(&self, locked: &[Note]) -> Result<Vec<Note>, Error> {
-        let held = if self.is_copy()? { Vec::new() } else { self.store.newest_held()? };
+        let held = if self.may_pay().is_err() { Vec::new() } else { self.store.newest_held()? };
         Ok(padding(locked, &held, self.fee())?)
     }
 
@@ -395,6 +414,9 @@ impl Wallet {
             if operation.kind == Kind::Receive && operation.status != Status::Pending {
                 self.end_returns(operation.number)?;
             }
+            if matches!(operation.status, Status::Spent | Status::Overtaken) {
+                self.book_cheque(operation)?;
+            }
             Ok(self.store.save(operation)?)
         })
     }
@@ -411,6 +433,8 @@ pub(crate) enum Outcome {
     Copied(Record),
     /// Whether each of its notes is.
     Spent(Vec<bool>),
+    /// Its tag is fixed, and holds another request. With that comes whether each note is spent, if any is.
+    Taken(Vec<bool>),
     /// The mint has said nothing of a claim, and the reserve now refuses its transfer.
     TransferLost(Refusal),
 }
@@ -420,7 +444,7 @@ pub(crate) async fn outcomes(
     operation: &Operation,
 ) -> Result<Vec<Outcome>, Error> {
     let each = operation.in_flight.iter();
-    let all = at_once(each.map(|sent| outcome(network, operation.kind, &sent.request)));
+    let all = at_once(each.map(|sent| outcome(network, operation.kind, sent)));
     match operation.kind {
         Kind::Deposit(transfer, _) => Ok(renewing(network, (operation, transfer), all)
             .await?
@@ -435,20 +459,27 @@ pub(crate) async fn outcomes(
 async fn outcome(
     network: &Network<impl Mint, impl Accounts + Reserve>,
     kind: Kind,
-    request: &Request,
+    InFlight { place, request }: &InFlight,
 ) -> Result<Outcome, Error> {
-    let tag_used = async || {
-        let is_copy = |it: &Record| {
-            it.inputs_digest == request.inputs.digest() && it.keyset != request.terms.keyset
-        };
-        let record =
-            if kind.is_payment() { Some(network.record(request.terms.tag).await?) } else { None };
-        Ok::<_, Error>(record.filter(is_copy).map_or(Outcome::TagUsed, Outcome::Copied))
+    let tag_used = async |spent| {
+        let is_fixed = *place == Place::Fixed;
+        if !is_fixed && !kind.is_payment() {
+            return Ok(Outcome::TagUsed);
+        }
+        let record = network.record(request.terms.tag).await?;
+        let is_copy = kind.is_payment()
+            && record.inputs_digest == request.inputs.digest()
+            && record.keyset != request.terms.keyset;
+        Ok::<_, Error>(match is_copy {
+            true => Outcome::Copied(record),
+            false if is_fixed && !kind.is_incoming() => Outcome::Taken(spent),
+            false => Outcome::TagUsed,
+        })
     };
     Ok(match network.submit(request).await? {
         Answer::Issued(issued) => Outcome::Issued(issued),
         Answer::Refused(refusal) => match refusal.fact.conflict {
-            Conflict::TagUsed => tag_used().await?,
+            Conflict::TagUsed => tag_used(Vec::new()).await?,
             Conflict::Overdraft => Outcome::Closed(Conflict::Overdraft),
             why @ (Conflict::KeysetClosed | Conflict::KeysetRetired) => {
                 successor(network.federation(), request.terms.keyset)
@@ -461,7 +492,7 @@ async fn outcome(
                     && let Some(at) = spent.iter().position(|spent| *spent)
                     && !network.is_free_after(notes[at].serial, request.terms.tag).await?
                 {
-                    return tag_used().await;
+                    return tag_used(spent).await;
                 }
                 Outcome::Spent(spent)
             }

@@ -5,7 +5,7 @@ use harbormint_protocol::{Amount, Note, NoteFee, PaymentRequest, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Failure, Network, Operation, Wallet, Written,
+    Error, Failure, Network, Operation, Pointer, Wallet, Written,
     change::select,
     gather::Fit,
     keyed::Purpose,
@@ -45,28 +45,9 @@ impl Wallet {
         amount: Amount,
         request: Option<&PaymentRequest>,
     ) -> Result<Vec<Note>, Error> {
-        // The stock for a large token brings more notes than its request hands in.
-        if self.fee() == NoteFee::default()
-            && self.rehearse_renewal(amount)?.is_some()
-            && let Some(plan) = sweep(self.spendable(amount)?)?
-        {
-            match self.prepare(network, plan).await {
-                Err(Error::Preparing(Failure::Closed(_))) => {}
-                swept => _ = swept?,
-            }
-        }
-        while self.rehearse_renewal(amount)?.is_some()
-            && let Some(plan) = renew(self.spendable(amount)?, amount, self.fee())?
-        {
-            let is_last = makes_short_token(&plan.outputs, amount);
-            let change = match self.prepare(network, plan).await {
-                Err(Error::Preparing(Failure::Closed(_))) => break,
-                made => made?,
-            };
-            let fresh = select(self.store.notes_of(change, State::Held)?, amount);
-            if is_last && fresh.missing == Amount::ZERO {
-                return Ok(fresh.taken);
-            }
+        self.get_ready_to_pay(network).await?;
+        if let Some(fresh) = self.renewed_notes(network, amount, None).await? {
+            return Ok(fresh);
         }
         let taken = self.gather(network, amount, Fit::of_token(request)).await?;
         let spent = network.for_questions().spent_of(taken.iter().map(|it| it.serial)).await?;
@@ -78,8 +59,41 @@ impl Wallet {
         Err(Error::Preparing(Failure::Spent { lost: worth(&gone)?, kept: Amount::ZERO }))
     }
 
+    /// New notes for exactly `amount`, from a change with this `pointer`, unless fees or a closed keyset forbid it.
+    pub(crate) async fn renewed_notes(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        pointer: Option<Pointer>,
+    ) -> Result<Option<Vec<Note>>, Error> {
+        // The stock for a large token brings more notes than its request hands in.
+        if self.fee() == NoteFee::default()
+            && self.rehearse_renewal(amount)?.is_some()
+            && let Some(plan) = sweep(self.spendable(amount)?)?
+        {
+            match self.prepare(network, plan, None).await {
+                Err(Error::Preparing(Failure::Closed(_))) => {}
+                swept => _ = swept?,
+            }
+        }
+        while self.rehearse_renewal(amount)?.is_some()
+            && let Some(plan) = renew(self.spendable(amount)?, amount, self.fee())?
+        {
+            let is_last = makes_short_token(&plan.outputs, amount);
+            let change = match self.prepare(network, plan, pointer).await {
+                Err(Error::Preparing(Failure::Closed(_))) => break,
+                made => made?,
+            };
+            let fresh = select(self.store.notes_of(change, State::Held)?, amount);
+            if is_last && fresh.missing == Amount::ZERO {
+                return Ok(Some(fresh.taken));
+            }
+        }
+        Ok(None)
+    }
+
     /// The fees for reissuing a token's notes, if the wallet can have that done.
-    fn rehearse_renewal(&self, amount: Amount) -> Result<Option<Amount>, Error> {
+    pub(crate) fn rehearse_renewal(&self, amount: Amount) -> Result<Option<Amount>, Error> {
         self.check_outlasts_fees(amount, 1)?;
         let mut held = self.spendable(amount)?;
         let (total, is_closed) = (worth(&held)?, self.has_met_closed_keyset()?);

@@ -8,12 +8,12 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Doubt, Error, Failure, Kind, Network, Operation, Progress, Wallet, Written,
+    Doubt, Error, Failure, Kind, Network, Operation, Pointer, Progress, Wallet, Written,
     breakdown::merges,
     change::{price, select},
     draft::Wanted,
     limits::{DELIVERED_NOTES_MAX, PILE_NOTES_MIN, STOCK_NOTES},
-    plan::{Plan, merge, play, renew, shorten, split, tidy},
+    plan::{Plan, merge, play, shorten, split, tidy},
     store::State,
     tally::Tally,
     wallet::worth,
@@ -23,8 +23,6 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fit {
     Request,
-    /// A request that must follow a change, even if the wallet has the notes.
-    RequestAfterChange,
     Token,
     /// A token that is short enough for a chat or a QR code.
     ShortToken,
@@ -39,13 +37,9 @@ impl Fit {
         if is_delivered { Self::Delivery } else { Self::Token }
     }
 
-    fn after_change(self) -> Self {
-        if self == Self::RequestAfterChange { Self::Request } else { self }
-    }
-
     pub fn notes_max(self) -> usize {
         match self {
-            Self::Request | Self::RequestAfterChange | Self::ShortToken => INPUTS_MAX,
+            Self::Request | Self::ShortToken => INPUTS_MAX,
             Self::Token => TOKEN_NOTES_MAX,
             Self::Delivery => DELIVERED_NOTES_MAX,
         }
@@ -61,6 +55,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
     ) -> Result<(), Error> {
+        self.get_ready_to_pay(network).await?;
         let fit = self.fit_for_token(amount)?;
         match self.gather(network, amount, fit).await {
             Err(Error::Preparing(Failure::Closed(_)) | Error::NoAnswer { .. })
@@ -88,6 +83,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Progress>, Error> {
         let (network, mut made) = (&network.for_questions(), Vec::new());
+        self.check_ownership(network).await?;
         // A payment that waits for its turn gets it after one round.
         while let _turn = self.spending.lock().await
             && self.merge_pile(network).await?
@@ -95,13 +91,13 @@ impl Wallet {
         while self.fee() == NoteFee::default()
             && matches!(made.last(), None | Some(Progress::Done(_)))
             && let _turn = self.spending.lock().await
-            && !self.is_copy()?
+            && self.may_pay().is_ok()
             && !self.has_met_closed_keyset()?
             && let held = self.choice(&self.sound_keysets()?, Tally::EMPTY)?
             && let Some(plan) = self.plan_move(&held)?.or(tidy(held)?)
         {
             network.ping().await?;
-            let change = self.begin_change(plan)?;
+            let change = self.begin_change(plan, None)?;
             made.push(self.run(network, change).await);
         }
         Ok(made)
@@ -118,7 +114,7 @@ impl Wallet {
         pile[Denomination::LARGEST] = 0;
         let is_due = pile.count() >= PILE_NOTES_MIN
             && self.fee() == NoteFee::default()
-            && !self.is_copy()?
+            && self.may_pay().is_ok()
             && !self.has_met_closed_keyset()?;
         if is_due {
             network.ping().await?;
@@ -132,12 +128,11 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
-        mut fit: Fit,
+        fit: Fit,
     ) -> Result<Vec<Note>, Error> {
         self.rehearse(amount, fit)?;
         while let Some(plan) = next_change(self.spendable(amount)?, amount, fit, self.fee())? {
-            self.prepare(network, plan).await?;
-            fit = fit.after_change();
+            self.prepare(network, plan, None).await?;
         }
         Ok(select(self.spendable(amount)?, amount).taken)
     }
@@ -145,12 +140,11 @@ impl Wallet {
     /// Plays [`Self::gather`] through on denominations alone. Returns its fees, or fails if it would.
     ///
     /// Otherwise the wallet could pay for a split or a merge, and then lack that very fee.
-    pub(crate) fn rehearse(&self, amount: Amount, mut fit: Fit) -> Result<Amount, Error> {
+    pub(crate) fn rehearse(&self, amount: Amount, fit: Fit) -> Result<Amount, Error> {
         let mut held = self.spendable(amount)?;
         let total = worth(&held)?;
         while let Some(plan) = next_change(held.clone(), amount, fit, self.fee())? {
             play(&mut held, &plan);
-            fit = fit.after_change();
             if worth(&held)? < amount {
                 return Err(Error::NoneLeftForMerging(total.try_sub(worth(&held)?)?));
             }
@@ -165,9 +159,10 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         change: Plan,
+        pointer: Option<Pointer>,
     ) -> Result<u64, Error> {
         network.ping().await?;
-        let written = self.begin_change(change)?;
+        let written = self.begin_change(change, pointer)?;
         match self.run(network, written).await {
             Progress::Failed(_, failure) => Err(Error::Preparing(failure)),
             Progress::Pending { number, why }
@@ -182,21 +177,31 @@ impl Wallet {
     }
 
     /// Drafts the request of `operation` that hands in these notes of our own.
-    pub(crate) fn set_aside(
+    pub(crate) fn spend(
         &self,
         operation: &mut Operation,
         notes: &[Note],
         wanted: Wanted,
     ) -> Result<(), Error> {
+        self.draft(operation, self.set_aside(operation, notes, None)?, wanted)
+    }
+
+    /// Takes `notes` out of the balance, as the inputs of a request with this `pointer`.
+    pub(crate) fn set_aside(
+        &self,
+        operation: &Operation,
+        notes: &[Note],
+        pointer: Option<Pointer>,
+    ) -> Result<Inputs, Error> {
         for note in notes {
             self.store.move_note(note.serial, State::Pending, operation.number)?;
         }
-        self.draft(operation, Inputs::Notes(notes.to_vec()), wanted)
+        Ok(self.pointing(notes, pointer))
     }
 
-    fn begin_change(&self, Plan { inputs, outputs }: Plan) -> Result<Written, Error> {
-        self.begin(Kind::Change, worth(&inputs)?, |op| {
-            self.set_aside(op, &inputs, Wanted::notes(outputs))
+    fn begin_change(&self, plan: Plan, pointer: Option<Pointer>) -> Result<Written, Error> {
+        self.begin(Kind::Change, worth(&plan.inputs)?, |op| {
+            self.draft(op, self.set_aside(op, &plan.inputs, pointer)?, Wanted::notes(plan.outputs))
         })
     }
 
@@ -225,10 +230,6 @@ fn next_change(
     } else if selection.missing > Amount::ZERO {
         let fees = price(selection.missing, fee)?.try_sub(selection.missing)?;
         let plan = split(selection, amount, fee)?.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
-        plan.map(Some).ok_or(Error::NoneLeftForFee(fees))
-    } else if fit == Fit::RequestAfterChange {
-        let fees = price(amount, fee)?.try_sub(amount)?;
-        let plan = renew([selection.taken, selection.left].concat(), amount, fee)?;
         plan.map(Some).ok_or(Error::NoneLeftForFee(fees))
     } else {
         Ok(None)

@@ -124,7 +124,7 @@ impl Wallet {
             let (notes, wanted) =
                 (self.exact(keysets, *inputs)?, outputs.denominations().collect());
             self.add(Kind::Change, inputs.worth()?, |op| {
-                self.set_aside(op, &notes, Wanted::notes(wanted))
+                self.spend(op, &notes, Wanted::notes(wanted))
             })
         };
         self.in_groups(network, &[Series::Main], (round, GROUP_EXCHANGES), add).await

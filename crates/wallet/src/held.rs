@@ -8,7 +8,7 @@ impl Wallet {
     /// The [notes to choose from](Self::choice) for `amount`, if the wallet can spend that much.
     pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
-        self.refuse_copy()?;
+        self.may_pay()?;
         let keysets = self.keysets_for(amount)?;
         let held = self.store.tally_held(&keysets)?;
         let taken = held.select(amount);

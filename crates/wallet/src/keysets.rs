@@ -29,7 +29,7 @@ impl Wallet {
     pub(crate) fn move_request(
         &self,
         operation: &mut Operation,
-        InFlight { counter, request }: InFlight,
+        InFlight { place, request }: InFlight,
         keyset: KeysetId,
     ) -> Result<(), Error> {
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
@@ -47,7 +47,7 @@ impl Wallet {
         }
         let wanted =
             Wanted { keyset: Some(keyset), ..Wanted::again(operation.kind, &request.terms) };
-        self.draft_exactly(operation, counter, request.inputs, wanted)
+        self.draft_exactly(operation, place, request.inputs, wanted)
     }
 
     /// What each note of this keyset costs.
@@ -74,12 +74,12 @@ impl Wallet {
     pub(crate) fn follow_copy(
         &self,
         operation: &mut Operation,
-        InFlight { counter, request }: InFlight,
+        InFlight { place, request }: InFlight,
         record: Record,
     ) -> Result<(), Error> {
         let again = Wanted::again(operation.kind, &request.terms);
         let wanted = Wanted { notes: record.denominations, keyset: Some(record.keyset), ..again };
-        self.draft_exactly(operation, counter, request.inputs, wanted)
+        self.draft_exactly(operation, place, request.inputs, wanted)
     }
 
     /// Follows the amendments that a payer has handed over, and keeps them. Needs no network.

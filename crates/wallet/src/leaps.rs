@@ -23,7 +23,7 @@ impl Wallet {
             self.outdate_backups()?;
             self.store.set_leaps(position.leaps())?;
             self.store.leave_series()?;
-            self.store.set_notices_read(0, self.store.notices_read()?.1)?;
+            self.store.set_notices_read(0)?;
             self.share_pending()?;
             // A copy must not take the money from its original unasked.
             if !self.is_copy()? {

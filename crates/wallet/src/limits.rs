@@ -115,3 +115,12 @@ pub(crate) const UPDATE_BYTES_MAX: usize = 512 << 10;
 
 /// How long a guardian may take to show its amendments.
 pub(crate) const AMENDMENTS_PATIENCE_MS: u64 = 10_000;
+
+/// A restore's request with more notes may be the first of several, so it does not show all that was taken.
+pub(crate) const GUESSED_NOTES_MAX: usize = 127;
+
+/// The sets of its tokens that an overtaken wallet adds up, to find those that a restore may have taken.
+pub(crate) const CHOICES_MAX: usize = 100_000;
+
+/// Those with the right sum that it tests. Each takes 65,536 hashes.
+pub(crate) const GUESSES_MAX: usize = 16;

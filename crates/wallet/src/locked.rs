@@ -11,7 +11,6 @@ use harbormint_protocol::{
     Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms, encode,
 };
 use harbormint_reserve::{Accounts, Reserve};
-use harbormint_transport::proxy::Proxy;
 use rayon::prelude::*;
 
 use crate::{
@@ -64,38 +63,33 @@ impl Wallet {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
+        self.get_ready_to_pay(network).await?;
         self.quote_lock(amount)?;
-        let exact = self.gather(network, price(amount, self.fee())?, self.fit_for_lock()?).await?;
-        if let Purpose::Request(request) = purpose {
-            self.finish_takeover(network).await?;
-            self.look_up_next_tag(network).await?;
-            self.check_payable(request, &Proxy::default())?;
-            self.refuse_unread_notice(network).await?;
-        }
+        let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
         let wanted = Wanted::notes(amount.denominations().collect());
         let written = self.begin(Kind::Lock(payee), amount, |operation| {
             self.record(operation.number, purpose)?;
-            self.set_aside(operation, &exact, wanted)
+            self.spend(operation, &exact, wanted)
         })?;
         Ok(self.run(network, written).await)
     }
 
     /// What [`Self::lock`] would pay the mint, with the change that it must make first.
     pub fn quote_lock(&self, amount: Amount) -> Result<Amount, Error> {
+        let cost = self.cost_of_lock(amount)?;
+        Ok(cost.try_sub(amount)?.try_add(self.rehearse(cost, Fit::Request)?)?)
+    }
+
+    /// What the notes must be worth that lock `amount`, if the wallet has that much.
+    pub(crate) fn cost_of_lock(&self, amount: Amount) -> Result<Amount, Error> {
         self.check_outlasts_fees(amount, 1)?;
         check_amount(amount)?;
         let cost = price(amount, self.fee())?;
-        let fees = cost.try_sub(amount)?;
         if self.store.tally(State::Held)?.worth()? < cost {
             self.spendable(amount)?;
-            return Err(Error::NoneLeftForFee(fees));
+            return Err(Error::NoneLeftForFee(cost.try_sub(amount)?));
         }
-        Ok(fees.try_add(self.rehearse(cost, self.fit_for_lock()?)?)?)
-    }
-
-    /// A lock has its memo where a restore notice would be.
-    fn fit_for_lock(&self) -> Result<Fit, Error> {
-        Ok(if self.owes_notice()? { Fit::RequestAfterChange } else { Fit::Request })
+        Ok(cost)
     }
 
     /// The token of a locked payment, again.
@@ -133,7 +127,11 @@ impl Wallet {
         if !is_ours {
             return Err(Error::OtherAddress);
         }
-        self.take_locked(token, Kind::Accept, shown.or(request.as_ref()))
+        self.take_locked(
+            token,
+            Kind::Accept,
+            request.as_ref().or(shown.filter(|_| token.payee == standing)),
+        )
     }
 
     /// [`Self::accept_offline`], and reissues the notes at once.
@@ -200,29 +198,41 @@ impl Wallet {
     ) -> Result<Written, Error> {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
-        let state = State::incoming(kind);
         let fee = self.quote_receive(&AnyToken::Locked(token.clone()))?;
+        // By serial alone: signatures have other forms, and tokens can be regrouped.
+        if self.has_had(&token.plain_notes())? {
+            return Err(Error::SeenBefore);
+        }
         self.begin(kind, amount, |operation| {
             self.store.add_quote(operation.number, fee)?;
-            for locked in &token.notes {
-                // By serial alone: signatures have other forms, and tokens can be regrouped.
-                let note = token.payee.note(locked);
-                if self.store.is_known(note.serial)? {
-                    return Err(Error::SeenBefore);
-                }
-                let lock = (token.payee, locked.lock);
-                self.store.add_locked_note(&note, &lock, state, operation.number)?;
-            }
-            // A member may pay itself, and the money must not count twice.
-            if let Some(serial) = telltale(token) {
-                for mut payment in self.store.unclaimed_with(serial)? {
-                    if self.store.locked_token(payment.number)?.as_ref() == Some(token) {
-                        self.end(&mut payment, Status::Done)?;
-                    }
-                }
-            }
+            self.add_locked_notes(operation, token)?;
             self.record(operation.number, request.map_or(Purpose::None, Purpose::Request))
         })
+    }
+
+    /// Gives `operation` the notes of `token` to reissue.
+    pub(crate) fn add_locked_notes(
+        &self,
+        operation: &Operation,
+        token: &LockedToken,
+    ) -> Result<(), Error> {
+        for locked in &token.notes {
+            let (lock, state) = ((token.payee, locked.lock), State::incoming(operation.kind));
+            self.store.add_locked_note(
+                &token.payee.note(locked),
+                &lock,
+                state,
+                operation.number,
+            )?;
+        }
+        // A member may pay itself, and the money must not count twice.
+        let Some(serial) = telltale(token) else { return Ok(()) };
+        for mut payment in self.store.unclaimed_with(serial)? {
+            if self.store.locked_token(payment.number)?.as_ref() == Some(token) {
+                self.end(&mut payment, Status::Done)?;
+            }
+        }
+        Ok(())
     }
 }
 

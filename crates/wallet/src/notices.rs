@@ -11,7 +11,8 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     Error, Network, Operation, Status, Wallet,
-    store::{State, Suspicion},
+    ownership::{Event, Ownership, Suspicion},
+    store::State,
     tally::Tally,
 };
 
@@ -26,6 +27,7 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let leaps = self.store.leaps()?;
         let mut changed = self.follow_notices(network).await?;
+        changed.extend(self.check_ownership(network).await?);
         if self.store.leaps()? > leaps {
             changed.extend(self.resume(network).await?);
         }
@@ -39,10 +41,10 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let network = &network.for_questions();
         self.read_notices_again(network).await?;
-        let (read, suspicion) = self.store.notices_read()?;
+        let (read, before) = (self.store.notices_read()?, self.store.ownership()?);
         let in_flight = self.notices_in_flight()?;
         // A restore that is over cannot take notes that a new wallet is yet to get. Later it skips
-        // none, since even an empty wallet must learn that another device pays its requests.
+        // none, since even an empty wallet must learn that another device may have had payouts.
         let at_risk = [self.store.tally(State::Held)?, self.store.tally(State::Sent)?];
         let may_skip = read == 0 && in_flight.is_empty() && at_risk == [Tally::EMPTY; 2];
         let is_ours = |id, mac| self.keys.notice(id) == mac;
@@ -57,68 +59,45 @@ impl Wallet {
                 unexplained.push((place, id));
             }
         }
-        let others = unexplained.iter().map(|(_, id)| *id).rfind(|id| !in_flight.contains(id));
-        if let Some(id) = others {
-            self.store.set_met_other_device(true)?;
-            self.store.set_others_notice(id)?;
+        let others = unexplained.iter().map(|(_, id)| *id).filter(|id| !in_flight.contains(id));
+        let others = Vec::from_iter(others);
+        if let Some(&id) = others.last() {
+            self.observe(Event::NoticeRead(id))?;
         }
-        let is_overtaken = others.is_some()
-            || match suspicion {
-                Suspicion::None | Suspicion::ReadNotice => false,
-                Suspicion::IfSpent(oldest) => network.check(&[oldest]).await? == [true],
-                Suspicion::AnyNote => true,
-            };
-        let spent = if is_overtaken {
-            network.spent_after_notices(&self.notes_at_risk()?, end).await?
-        } else {
-            BTreeSet::new()
+        let is_overtaken = match before {
+            _ if !others.is_empty() => true,
+            Ownership::Unverified(Suspicion::IfSpent(it)) => network.check(&[it]).await? == [true],
+            Ownership::Unverified(_) | Ownership::Overtaken => true,
+            _ => false,
         };
+        let (mut spent, mut claimed) = (BTreeSet::new(), BTreeSet::new());
+        if is_overtaken {
+            spent = network.spent_after_notices(&self.notes_at_risk()?, end).await?;
+            claimed = self.claimed_by_payees(network, &others, &spent).await?;
+        }
         // A late answer may bring notes that the restore has taken, so the notice is then read again.
-        let now = match unexplained.first() {
-            _ if in_flight.is_empty() => (end, Suspicion::None),
-            Some((place, _)) => (*place, suspicion),
-            None => (end, if is_overtaken { suspicion } else { Suspicion::None }),
-        };
-        if spent.is_empty() && now == (read, suspicion) && !is_past_loss {
+        let now = unexplained.first().filter(|_| !in_flight.is_empty()).map_or(end, |it| it.0);
+        let is_unverified = matches!(before, Ownership::Unverified(_));
+        if !is_overtaken && !is_unverified && now == read && !is_past_loss {
             return Ok(Vec::new());
         }
         self.store.transact(|| {
-            let changed = self.drop_all(&spent, Status::Overtaken)?;
+            let mut changed = self.update_payments(&claimed, Status::Spent)?;
+            if is_overtaken || is_unverified {
+                changed.splice(..0, self.drop_all(&(&spent - &claimed), Status::Overtaken)?);
+            }
+            if is_overtaken && is_unverified && !in_flight.is_empty() {
+                self.store.set_ownership(self.store.ownership()?.max(before))?;
+            }
             // A copy that has lost all it had is up to date. To restore it would empty the other device.
-            if is_overtaken && in_flight.is_empty() && self.store.notes(State::Held)?.is_empty() {
+            if is_overtaken && in_flight.is_empty() && self.store.tally(State::Held)?.count() == 0 {
                 self.part_from_original()?;
-                self.store.mark_copy(false)?;
+                self.observe(Event::Restored)?;
             }
             self.meet_leap(reached)?;
-            self.store.set_notices_read(now.0, now.1)?;
+            self.store.set_notices_read(now)?;
             Ok(changed)
         })
-    }
-
-    /// Fails if another device has filed a notice since the last reading. It names no note and drops
-    /// none, so it may take any route that the lock after it takes.
-    pub(crate) async fn refuse_unread_notice(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<(), Error> {
-        let (read, suspicion) = self.store.notices_read()?;
-        let is_ours = |id, mac| self.keys.notice(id) == mac;
-        let (ours, end, _) = network.notices(read, false, is_ours).await?;
-        let (in_flight, mut settled) = (self.notices_in_flight()?, end);
-        for (place, id) in ours {
-            if self.store.is_own_notice(id)? {
-                continue;
-            }
-            if !in_flight.contains(&id) {
-                return Err(Error::MayBePaidElsewhere);
-            }
-            settled = settled.min(place);
-        }
-        // Payments that all began to read at one old page could be told from other members'.
-        if settled > read {
-            self.store.set_notices_read(settled, suspicion)?;
-        }
-        Ok(())
     }
 
     fn notices_in_flight(&self) -> Result<BTreeSet<NoticeId>, Error> {
@@ -132,7 +111,10 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
-        let (read, Suspicion::ReadNotice) = self.store.notices_read()? else { return Ok(()) };
+        if self.store.ownership()? != Ownership::Unverified(Suspicion::ReadNotice) {
+            return Ok(());
+        }
+        let read = self.store.notices_read()?;
         let (ours, ..) = network.notices(0, false, |id, mac| self.keys.notice(id) == mac).await?;
         self.store.transact(|| {
             let mut is_before_restore = false;
@@ -142,10 +124,10 @@ impl Wallet {
                     // Whose an unread one is, the usual reading decides.
                     _ if place >= read => {}
                     true => self.store.add_own_notice(id)?,
-                    false => self.store.set_met_other_device(true)?,
+                    false => self.store.set_other_device(Some(id))?,
                 }
             }
-            Ok(self.store.set_notices_read(read, Suspicion::None)?)
+            self.observe(Event::Checked)
         })
     }
 

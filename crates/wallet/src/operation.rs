@@ -1,5 +1,7 @@
 //! One thing that a member asked for, and how far it has come. `docs/wallet.md` has the table.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
     Account, Amount, Conflict, KeysetId, Payee, Payout, Receipt, Request, TrySum,
@@ -128,7 +130,7 @@ pub enum Status {
     Returned(u64),
     /// The deposit was made, and another device with these words has its notes.
     Elsewhere,
-    /// A locked token has proved spent, which only a device with these words can have done. A copy of
+    /// Another device with these words has taken the token, as its lock or its tag shows. A copy of
     /// the files may have finished this very operation, or the payer may have paid with it before.
     Unknown,
 }
@@ -146,13 +148,37 @@ pub enum Cause {
     GivenUp,
     /// The same for a later keyset.
     ClosedLater(Conflict, KeysetId),
+    /// The tag that its request fixes holds another payment. The notes are not spent.
+    PaidBefore,
 }
 
-/// A request, and the counter from which its secrets follow.
+/// A request, and what its tag and its secrets follow from.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InFlight {
-    pub counter: u64,
+    pub place: Place,
     pub request: Request,
+}
+
+/// Where a request is filed. It is stored as a counter, of which no series has the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    /// Under the tag of this counter.
+    Series(u64),
+    /// Under the tag that a payment request fixes: see `pointers.rs`.
+    Fixed,
+}
+
+impl BorshSerialize for Place {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Self::Series(counter) = *self { counter } else { u64::MAX }.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Place {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let counter = u64::deserialize_reader(reader)?;
+        Ok(if counter == u64::MAX { Self::Fixed } else { Self::Series(counter) })
+    }
 }
 
 impl Operation {
@@ -162,6 +188,7 @@ impl Operation {
         let failure = match cause {
             Cause::Reserve(refusal) => Failure::Reserve(refusal),
             Cause::GivenUp => Failure::GivenUp,
+            Cause::PaidBefore => Failure::PaidBefore,
             Cause::Closed(Conflict::KeysetRetired)
             | Cause::ClosedLater(Conflict::KeysetRetired, _) => Failure::FeeChanged,
             Cause::Closed(why) | Cause::ClosedLater(why, _) => Failure::Closed(why),
@@ -197,9 +224,7 @@ impl Operation {
         match self.status {
             Status::Pending => None,
             _ if !comes_in => None,
-            Status::Failed(Cause::Reserve(_) | Cause::Closed(_) | Cause::ClosedLater(..)) => {
-                Some(self.cashed_out())
-            }
+            Status::Failed(cause) if cause != Cause::Spent => Some(self.cashed_out()),
             _ => self.amount.try_sub(self.lost).and_then(|rest| rest.try_sub(self.fee)).ok(),
         }
     }

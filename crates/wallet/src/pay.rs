@@ -3,21 +3,27 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, PaymentEvidence, PaymentProof, PaymentRequest, Token};
+use harbormint_protocol::{
+    Amount, Conflict, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt, Tag, Token,
+};
 use harbormint_reserve::{Accounts, Reserve};
 use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 
 use crate::{
-    Error, Network, Operation, Progress, Status, Wallet, Written,
+    Error, Failure, Kind, Network, Operation, Pointer, Progress, Status, Wallet, Written,
+    change::price,
     delivery::{self, ShopRefusal},
+    draft::Wanted,
     gather::Fit,
     keyed::Purpose,
+    operation::Place,
+    search::{Collecting, Found, Past},
 };
 
 /// How a token's delivery to a shop has ended.
 #[derive(Debug)]
 pub enum Delivery {
-    /// The shop has signed for it: see [`Wallet::proof`].
+    /// The shop has signed for it, or the ledger shows that it has cashed the cheque: see [`Wallet::proof`].
     Paid(Operation),
     /// The shop has refused it, and this operation takes it back. If it was spent, this is the payment.
     Refused(ShopRefusal, Progress),
@@ -28,25 +34,95 @@ impl Wallet {
     /// that with a network.
     pub fn quote_pay(&self, request: &PaymentRequest, proxy: &Proxy) -> Result<Amount, Error> {
         self.check_payable(request, proxy)?;
-        match request.terms().deliver_to {
-            Some(_) => self.quote_fresh(request.terms().amount, Some(request)),
-            None => self.quote_lock(request.terms().amount),
+        let amount = request.terms().amount;
+        match (&request.terms().deliver_to, self.quote_cheque(request)?) {
+            (None, _) => self.quote_fixed_lock(amount),
+            (Some(_), Some(fees)) => Ok(fees),
+            (Some(_), None) => self.quote_fresh(amount, Some(request)),
         }
     }
 
     /// Pays a request that has no `deliver_to`, with a token that is locked to it.
     ///
-    /// Once it is done, [`Self::locked_token`] gives the token to show to the payee.
+    /// Once it is done, [`Self::locked_token`] gives the token to show to the payee. Every device on
+    /// these words files that lock under one tag, so the mint takes only one.
     pub async fn pay_in_person(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         request: &PaymentRequest,
     ) -> Result<Progress, Error> {
+        let PaymentTerms { payee, amount, .. } = *request.terms();
         self.check_payable(request, &Proxy::default())?;
-        self.finish_takeover(network).await?;
+        self.refuse_paid(network, request).await?;
+        self.get_ready_to_pay(network).await?;
+        let (fee, cost) = (self.fee(), self.cost_of_lock(amount)?);
+        self.quote_fixed_lock(amount)?;
+        let notes = self.renewed_notes(network, cost, Some(Pointer::to_payee(&payee))).await?;
+        let notes = notes.ok_or_else(closed)?;
+        if self.fee() != fee {
+            return Err(Error::Preparing(Failure::FeeChanged));
+        }
         self.check_payable(request, &Proxy::default())?;
-        let terms = request.terms();
-        self.lock_for(network, terms.amount, terms.payee, Purpose::Request(request)).await
+        let written = self.begin(Kind::Lock(payee), amount, |lock| {
+            self.record(lock.number, Purpose::Request(request))?;
+            let (salt, inputs) =
+                (Salt(self.store.host.random()), self.set_aside(lock, &notes, None)?);
+            let wanted = Wanted::notes(amount.denominations().collect());
+            self.draft_as(lock, (Place::Fixed, salt), inputs, wanted)
+        })?;
+        let progress = self.run(network, written).await;
+        if matches!(progress, Progress::Failed(_, Failure::PaidBefore)) {
+            // This lists the first payment. If the mint is silent, the next try at this request does.
+            let _ = self.refuse_paid(network, request).await;
+        }
+        Ok(progress)
+    }
+
+    /// The fees for a lock under a fixed tag, with those of the change that must point to it first.
+    pub(crate) fn quote_fixed_lock(&self, amount: Amount) -> Result<Amount, Error> {
+        let cost = self.cost_of_lock(amount)?;
+        match self.rehearse_renewal(cost)? {
+            Some(fees) => Ok(fees.try_add(cost.try_sub(amount)?)?),
+            None if self.has_met_closed_keyset()? => Err(closed()),
+            None => Err(Error::NoneLeftForFee(price(cost, self.fee())?.try_sub(amount)?)),
+        }
+    }
+
+    /// Fails if the ledger has a payment of `request` by these words, which it then adds to the history.
+    pub(crate) async fn refuse_paid(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        request: &PaymentRequest,
+    ) -> Result<(), Error> {
+        let (PaymentTerms { payee, amount, .. }, tag) = (request.terms(), self.tag_of(request));
+        let Some(record) = network.find(&[tag], None).await?.pop().flatten() else { return Ok(()) };
+        let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid: &[] };
+        let past = Past::payment(*payee, tag, record);
+        let first = match collecting.collect_all(network, &[&past], &[].into()).await?.pop() {
+            Some(Found::Locked(lock)) => self.store.transact(|| {
+                let payment = self.add_lock(lock)?;
+                self.record(payment.number, Purpose::Request(request)).map(|()| payment)
+            })?,
+            // A shop's tag may hold anybody's payment, and only the shop can tell whose.
+            _ if request.terms().deliver_to.is_some() => return Ok(()),
+            // Only a token that was not locked has given the payee this tag.
+            _ => self.store.transact(|| {
+                self.add(Kind::Send, *amount, |payment| {
+                    (payment.status, payment.lost) = (Status::Spent, *amount);
+                    self.record(payment.number, Purpose::Request(request))
+                })
+            })?,
+        };
+        Err(Error::PaidBefore(first.into()))
+    }
+
+    /// The one tag under which these words can pay `request`. A shop's is the same for all payers.
+    pub(crate) fn tag_of(&self, request: &PaymentRequest) -> Tag {
+        let payee = &request.terms().payee;
+        match request.terms().deliver_to {
+            Some(_) => payee.tag(),
+            None => Tag::of(&self.keys.root(payee).tag_key()),
+        }
     }
 
     /// Pays a request with a token of the notes at hand, which is not locked.
@@ -99,14 +175,20 @@ impl Wallet {
         let request = self.request_of(number)?.ok_or(Error::NoToken(number))?;
         let origin = request.terms().origin().ok_or(Error::NoToken(number))?;
         check_gateway_via(origin, proxy)?;
-        match delivery::post(&request, &token, proxy, patience).await? {
+        let text = self.cheque(number)?.map_or_else(|| token.to_string(), |it| it.to_string());
+        match delivery::post(&request, (&text, token.id()), proxy, patience).await? {
             Err(refusal) => {
-                let back = match self.stop_asking_shop(number)? {
-                    Some(spent) => Progress::Done(spent),
-                    None => self.take_back(network, number).await?,
+                let back = match self.kept_for_shop(number)? {
+                    Some(_) => None,
+                    None => Some(self.take_back(network, number).await?),
                 };
+                let is_cashed = self.prove_cheque(network, number).await?;
                 self.stop_asking_shop(number)?;
-                Ok(Delivery::Refused(refusal, back))
+                let payment = self.store.operation(number)?.ok_or(Error::NoToken(number))?;
+                Ok(match is_cashed {
+                    true => Delivery::Paid(payment),
+                    false => Delivery::Refused(refusal, back.unwrap_or(Progress::Done(payment))),
+                })
             }
             Ok(signature) => self.store.transact(|| {
                 self.store
@@ -124,7 +206,8 @@ impl Wallet {
             return Ok(None);
         };
         let locked = self.store.locked_token(number)?.as_ref().map(PaymentEvidence::of);
-        Ok(acknowledged.or(locked).map(|evidence| PaymentProof { request, evidence }))
+        let cashed = self.store.cheque(number)?.and_then(|(_, proof)| proof);
+        Ok(acknowledged.or(locked).or(cashed).map(|evidence| PaymentProof { request, evidence }))
     }
 
     /// Fails if `request` is paid already, or cannot be paid whatever the wallet holds.
@@ -144,15 +227,10 @@ impl Wallet {
         if terms.expires.is_some_and(|at_s| at_s <= self.store.host.now_s()) {
             return Err(Error::Expired);
         }
-        match terms.origin() {
-            Some(origin) => Ok(check_gateway_via(origin, proxy)?),
-            None => self.refuse_partial_past(),
-        }
+        Ok(terms.origin().map_or(Ok(()), |origin| check_gateway_via(origin, proxy))?)
     }
+}
 
-    /// Fails if another device may have paid requests. Only a restore's search finds its locks.
-    fn refuse_partial_past(&self) -> Result<(), Error> {
-        self.refuse_copy()?;
-        if self.store.has_met_other_device()? { Err(Error::MayBePaidElsewhere) } else { Ok(()) }
-    }
+fn closed() -> Error {
+    Error::Preparing(Failure::Closed(Conflict::KeysetClosed))
 }

@@ -15,6 +15,7 @@ use crate::{
     counters::{Counters, Series},
     draft::Wanted,
     limits::GROUP_PAYMENTS,
+    operation::Place,
     store::State,
     tally::Tally,
     wallet::check_amount,
@@ -58,6 +59,7 @@ impl Wallet {
     ) -> Result<(), Error> {
         let _turn = self.spending.lock().await;
         self.finish_change(network).await?;
+        self.get_ready_to_pay(network).await?;
         let mut begun = Vec::new();
         for payment in payments {
             begun.extend(self.paid_before(payment)?.filter(|it| it.status == Status::Pending));
@@ -109,7 +111,7 @@ impl Wallet {
             }
         }
         if !unpaid.is_empty() {
-            self.refuse_copy()?;
+            self.may_pay()?;
         }
         let total = unpaid.iter().map(|(payment, _)| payment.amount).try_sum()?;
         let wanted: Tally = unpaid.iter().flat_map(|(_, notes)| notes.denominations()).collect();
@@ -145,7 +147,7 @@ impl Wallet {
             let counter = self.store.count_in(series, Counters::take_own)?;
             self.draft_as(
                 op,
-                (counter, Salt(self.store.host.random())),
+                (Place::Series(counter), Salt(self.store.host.random())),
                 Inputs::Notes(exact),
                 wanted,
             )

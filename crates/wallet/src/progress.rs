@@ -61,6 +61,8 @@ pub enum Failure {
     DepositMissed(Amount),
     #[error("the mint lost its record of this redemption. A restore took back what was not spent")]
     GivenUp,
+    #[error("the request has been paid already, so these notes stay their owner's")]
+    PaidBefore,
 }
 
 /// Why an operation has neither succeeded nor failed here, and will not.
@@ -68,7 +70,7 @@ pub enum Failure {
 pub enum Doubt {
     /// Another device with these words has claimed the deposit.
     ClaimedElsewhere,
-    /// Another device with these words has taken the locked token.
+    /// Another device with these words has taken the token.
     TakenElsewhere,
     /// The files failed while it was being written down, and do not say whether it was.
     MaybeWritten(Error),
@@ -141,6 +143,7 @@ impl Failure {
             Self::Closed(why) => why.code(),
             Self::FeeChanged => Conflict::KeysetRetired.code(),
             Self::PartlyPaid { .. } => 723,
+            Self::PaidBefore => 731,
             Self::GivenUp => 736,
         }
     }

@@ -31,8 +31,8 @@ impl Wallet {
         self.begin_receive(token, None)
     }
 
-    /// Takes a token of either kind. The history holds it against the request that is `shown`, even if
-    /// it is locked to another.
+    /// Takes a token of either kind. It counts for the request that it was made for, which
+    /// [`Self::request_of`] then gives. Only one that names no request counts for the one that is `shown`.
     ///
     /// With no network, to write it down is all that is asked, and counts as done.
     pub async fn take_token(
@@ -62,10 +62,20 @@ impl Wallet {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
         self.refuse_repeat(&token.plain_notes())?;
-        let fee = self.quote_receive(&AnyToken::Open(token.clone()))?;
+        let fee = self.quote_reissue(&AnyToken::Open(token.clone()))?;
+        let claim = self.claim_for(token)?;
+        let request = match claim.map(|claim| claim.root.salt) {
+            Some(salt) => (shown.filter(|it| it.terms().payee.salt == salt).cloned())
+                .or(self.store.own_request(salt)?),
+            None => shown.filter(|_| token.root.is_none()).cloned(),
+        };
         self.begin(Kind::Receive, amount, |operation| {
             self.store.add_quote(operation.number, fee)?;
-            self.record(operation.number, shown.map_or(Purpose::None, Purpose::Request))?;
+            self.record(
+                operation.number,
+                request.as_ref().map_or(Purpose::None, Purpose::Request),
+            )?;
+            claim.iter().try_for_each(|claim| self.store.save_claim(operation.number, claim))?;
             let mut holders = BTreeSet::new();
             for owned in &token.notes {
                 holders.extend(self.store.holder(owned.note.serial)?.map(|it| it.number));
@@ -83,6 +93,7 @@ impl Wallet {
     /// Reissues the notes of an unclaimed payment, so that its token is worth nothing.
     ///
     /// If the payee has been quicker, it ends in [`Failure::Spent`](crate::Failure::Spent).
+    /// If that was a shop with a cheque, [`Self::proof`] then has the proof.
     /// A second call then stops waiting for a shop's receipt, with [`Error::ShopGivenUp`].
     pub async fn take_back(
         &mut self,
@@ -94,10 +105,19 @@ impl Wallet {
         }
         let token = self.kept_token(number)?;
         if self.came_too_late(number)? {
+            self.prove_cheque(network, number).await?;
             self.stop_asking_shop(number)?;
             return Err(Error::ShopGivenUp(number));
         }
-        self.receive(network, &token).await
+        let back = self.receive(network, &token).await?;
+        // The payment stays undelivered, so its next delivery asks again.
+        let _ = self.prove_cheque(network, number).await;
+        Ok(back)
+    }
+
+    /// Whether the wallet knows the serial of any of these notes.
+    pub(crate) fn has_had(&self, notes: &[Note]) -> Result<bool, Error> {
+        notes.iter().try_fold(false, |any, note| Ok(any || self.store.is_known(note.serial)?))
     }
 
     /// Refuses `notes` if they are all of a token that one earlier operation took in.

@@ -21,6 +21,7 @@ use crate::{
     change::{fewest, surplus},
     draft::Wanted,
     keyed::Purpose,
+    operation::Place,
     plan::{merge, restock, to_redeem},
     store::State,
     tally::Tally,
@@ -52,6 +53,7 @@ impl Wallet {
             return Err(Rejection::BadPayout.into());
         }
         let mut may_merge = self.fee() == NoteFee::default();
+        self.get_ready_to_pay(network).await?;
         let written = loop {
             let is_change_free = may_merge && !self.has_met_closed_keyset()?;
             let (taken, change) = self.plan_redemption(amount, is_change_free)?;
@@ -59,12 +61,14 @@ impl Wallet {
                 let wanted = Wanted { notes: change, payout: Some((to, amount)), keyset: None };
                 break self.begin(Kind::Redeem(to, RedeemStep::Spending), amount, |operation| {
                     self.record(operation.number, purpose)?;
-                    self.set_aside(operation, &taken, wanted)
+                    self.spend(operation, &taken, wanted)
                 })?;
             } else if may_merge {
                 let needs_no_change = worth(&taken)? == amount;
                 let merged = match self.merge_pile(network).await {
-                    Ok(false) => self.prepare(network, merge(taken, self.fee())?).await.map(drop),
+                    Ok(false) => {
+                        self.prepare(network, merge(taken, self.fee())?, None).await.map(drop)
+                    }
                     merged => merged.map(drop),
                 };
                 match merged {
@@ -83,6 +87,7 @@ impl Wallet {
                 let gone: Vec<_> =
                     taken.into_iter().filter(|it| spent.contains(&it.serial)).collect();
                 self.store.transact(|| self.write_off(&gone))?;
+                self.check_ownership(network).await?;
             }
         };
         Ok(self.run(network, written).await)
@@ -159,7 +164,7 @@ impl Wallet {
         &self,
         operation: &mut Operation,
         to: Destination,
-        counter_and_salt: (u64, Salt),
+        (counter, salt): (u64, Salt),
     ) -> Result<(), Error> {
         let mut notes = self.store.notes_of(operation.number, State::Pending)?;
         notes.sort_by_key(|note| note.denomination);
@@ -168,6 +173,6 @@ impl Wallet {
         let inputs = Inputs::Notes(notes);
         let notes = fewest(surplus(&inputs, amount, self.fee())?, self.fee());
         let wanted = Wanted { notes, payout: Some((to, amount)), keyset: None };
-        self.draft_as(operation, counter_and_salt, inputs, wanted)
+        self.draft_as(operation, (Place::Series(counter), salt), inputs, wanted)
     }
 }

@@ -6,7 +6,7 @@ use harbormint_protocol::{
     PaymentTerms, Salt,
 };
 
-use crate::{Error, Kind, Wallet, Written};
+use crate::{Error, Kind, Wallet, Written, ownership::NO_NOTICE};
 
 /// What a payee asks for. See [`PaymentTerms`].
 #[derive(Clone, Debug, Default)]
@@ -52,7 +52,7 @@ impl Wallet {
         Ok(Waiting {
             request: Some(self.sign_request(order, None)?),
             after: self.last_number()?,
-            others_notice: self.store.others_notice()?,
+            others_notice: self.store.other_device()?,
         })
     }
 
@@ -76,7 +76,8 @@ impl Wallet {
     ) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
         let is_overtaken = self.since(waiting.after)?.iter().any(|op| op.kind == Kind::Overtaken)
-            || self.store.others_notice()? != waiting.others_notice;
+            || ![None, Some(NO_NOTICE), waiting.others_notice]
+                .contains(&self.store.other_device()?);
         let request =
             waiting.request().filter(|it| it.terms().payee == token.payee && !is_overtaken);
         let written =

@@ -16,10 +16,10 @@ use crate::{
     accounts::account_of,
     counters::{Counters, series_of},
     network::at_once,
+    ownership::{Event, Ownership},
     resume::Round,
-    search::{Collecting, Found, FoundLock, Past, look_up},
+    search::{Collecting, Found, FoundLock, Past, Source, look_up},
     store::State,
-    takeover::Takeover,
     wallet::worth,
 };
 
@@ -72,8 +72,6 @@ impl Wallet {
         if let Some((number, why)) = delays.pop().filter(|_| !parts.is_empty()) {
             return Ok(Progress::Pending { number, why });
         }
-        // The money is here whatever comes of this, and a payment asks again.
-        let _ = self.finish_takeover(network).await;
         // Another request may have taken a part's inputs after the search, which then lacks its notes.
         let missed = ended.iter().filter(|op| is_part(op)).find_map(|op| match op.status {
             Status::Elsewhere => Some(Failure::DepositMissed(op.amount)),
@@ -91,11 +89,11 @@ impl Wallet {
     fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
         self.outdate_backups()?;
         // A known copy has drawn an address of its own, and may have been paid to it.
-        match self.store.is_marked_copy()? {
+        match self.store.ownership()? == Ownership::Copy {
             true => self.retire_address()?,
             false => self.draw_address()?,
         }
-        self.store.mark_copy(false)?;
+        self.observe(Event::Restored)?;
         for note in self.store.notes(State::Held)? {
             self.store.move_note(note.serial, State::Received, restore.number)?;
         }
@@ -164,9 +162,11 @@ impl Wallet {
             .collect();
         // To ask about a locked payment that the wallet knows would tie it to its payee's request.
         let locks = self.store.locks()?.into_iter().flat_map(|lock| lock.receipts);
-        let locks: BTreeSet<_> = locks.map(|receipt| receipt.fact.id).collect();
+        let locks = locks.map(|receipt| receipt.fact.id).chain(self.store.cheque_ids()?);
+        let locks = BTreeSet::from_iter(locks);
         let wanted = past.iter().filter(|past| {
-            past.serials.iter().any(|serial| unknown.contains(serial))
+            (matches!(past.source, Source::Payment(_))
+                || past.serials.iter().any(|serial| unknown.contains(serial)))
                 && !in_flight.contains(&past.record.acceptance.id)
                 && !locks.contains(&past.record.acceptance.id)
                 && !paying.contains(&past.record.inputs_digest)
@@ -180,14 +180,14 @@ impl Wallet {
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
-            let taken = past.iter().map(|past| series_of(past.counter)).collect();
+            let taken = past.iter().filter_map(Past::counter).map(series_of).collect();
             self.store.count_anew(Counters::draw(&self.store.host, &taken))?;
             let mut gone = self.store.notes_of(operation.number, State::Received)?;
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
-            self.store.set_met_other_device(false)?;
-            self.store.set_takeover(Takeover::Unannounced)?;
+            self.observe(Event::Checked)?;
+            self.store.set_other_device(None)?;
             // After a loss the notices are read again, and those of these requests are then no news.
             past.iter().try_for_each(|it| self.store.add_own_notice(it.tag.notice_id()))?;
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
@@ -311,7 +311,7 @@ impl Wallet {
                     self.store.add_note(owned, State::Received, restore)?;
                 }
             }
-            Found::Locked(lock) => self.add_lock(lock)?,
+            Found::Locked(lock) => _ = self.add_lock(lock)?,
             Found::Untraced(amount) => return Ok(amount),
         }
         Ok(Amount::ZERO)
@@ -321,13 +321,14 @@ impl Wallet {
     pub(crate) fn add_lock(
         &self,
         FoundLock { token, receipt, is_claimed }: FoundLock,
-    ) -> Result<(), Error> {
+    ) -> Result<Operation, Error> {
         let mut payment = self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
         payment.receipts.push(receipt);
         let fees = token.notes.iter().map(|it| self.fee_of(it.lock.keyset).0);
         payment.fee = fees.try_sum()?;
         self.store.add_locked_token(payment.number, &token)?;
-        self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })
+        self.end(&mut payment, if is_claimed { Status::Done } else { Status::Unclaimed })?;
+        Ok(payment)
     }
 }
 

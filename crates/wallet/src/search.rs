@@ -8,20 +8,22 @@ use std::{
 
 use harbormint_client::{Issued, Mint};
 use harbormint_protocol::{
-    Amount, Federation, LockedSecret, LockedToken, Memo, Output, OutputSecret, OwnedNote, Payee,
-    Position, Receipt, Record, Serial, Summary, Tag, Terms, TrySum,
+    Amount, Federation, LockedSecret, LockedToken, Output, OutputSecret, Overflow, OwnedNote,
+    Payee, Position, Receipt, Record, Root, Serial, Summary, Tag, Terms, TrySum,
 };
 use harbormint_reserve::{Accounts, Reserve};
 use rayon::prelude::*;
 
 use crate::{
-    Error, Keys, Network,
+    Error, Keys, Network, Pointer,
     accounts::account_of,
     counters::{first_of, series_of},
     finish::foreign,
     limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
     locked,
     network::{aside, at_once},
+    operation::Place,
+    pointers::{follow_pointers, pointers_of},
 };
 
 impl Keys {
@@ -45,22 +47,22 @@ pub(crate) async fn look_up(
     since: Option<Position>,
 ) -> Result<Vec<Past>, Error> {
     let mut ranges = beginnings();
-    let known: BTreeSet<_> = known.iter().map(|past| past.counter).collect();
-    for &counter in &known {
+    let counters: BTreeSet<_> = known.iter().filter_map(Past::counter).collect();
+    for &counter in &counters {
         ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
     }
-    follow(network, keys, ranges, &known, since).await
-}
-
-/// Every request that the ledger has accepted from these words in another `series`.
-pub(crate) async fn look_up_outside(
-    network: &Network<impl Mint, impl Accounts + Reserve>,
-    keys: &Keys,
-    series: u64,
-) -> Result<Vec<Past>, Error> {
-    let mut ranges = beginnings();
-    ranges.remove(series as usize);
-    follow(network, keys, ranges, &BTreeSet::new(), None).await
+    let mut past = follow(network, keys, ranges, &counters, since).await?;
+    let pointers = pointers_of(
+        network,
+        keys,
+        Vec::from_iter(past.iter().map(|it| (it.tag, it.record.acceptance.position))),
+    )
+    .await?;
+    past.iter_mut().zip(pointers).for_each(|(past, pointer)| past.pointer = pointer);
+    let all = Vec::from_iter(known.iter().chain(&past));
+    let outside = follow_pointers(network, keys, &all, since).await?;
+    past.extend(outside);
+    Ok(past)
 }
 
 /// The counters to ask for first, by series. The guardians will know a tag that was shown when it is used.
@@ -88,7 +90,13 @@ async fn follow(
             let denominations = record.denominations.iter().copied();
             let secrets = keys.outputs(counter, record.inputs_digest, denominations);
             let serials = secrets.iter().map(OutputSecret::serial).collect();
-            past.push(Past { counter, tag, record, serials });
+            past.push(Past {
+                source: Source::Series(counter),
+                tag,
+                record,
+                pointer: None,
+                serials,
+            });
             ends.insert(series_of(counter), counter + 1 + ABSENT_TAGS_MIN);
         }
         let further = |range: &Range<_>| Some(range.end..*ends.get(&series_of(range.start))?);
@@ -99,11 +107,50 @@ async fn follow(
 
 /// An accepted request, as far as the ledger and the words tell.
 pub(crate) struct Past {
-    pub counter: u64,
+    pub source: Source,
     pub tag: Tag,
     pub record: Record,
+    /// What its memo points to, if it is in a series.
+    pub pointer: Option<Pointer>,
     /// Those of its new notes, unless it locked them to a payee. Then no note has these.
     pub serials: Vec<Serial>,
+}
+
+/// How the words lead to a request.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    /// By this counter.
+    Series(u64),
+    /// It is under the tag of a payment to the member, and its memo says that these words made it.
+    Claim,
+    /// It is under the tag of a request with this address, so it may be the member's payment.
+    Payment(Payee),
+}
+
+impl Past {
+    pub fn payment(payee: Payee, tag: Tag, record: Record) -> Self {
+        Self { source: Source::Payment(payee), tag, record, pointer: None, serials: Vec::new() }
+    }
+
+    pub fn counter(&self) -> Option<u64> {
+        if let Source::Series(counter) = self.source { Some(counter) } else { None }
+    }
+
+    /// What its new notes are worth.
+    pub fn amount(&self) -> Result<Amount, Overflow> {
+        self.record.denominations.iter().map(|it| it.amount()).try_sum()
+    }
+
+    fn place(&self) -> Place {
+        self.counter().map_or(Place::Fixed, Place::Series)
+    }
+
+    /// What it asked for, if that was `outputs`.
+    fn summary(&self, federation: &Federation, outputs: Vec<Output>) -> Option<Summary> {
+        let Record { acceptance, inputs_digest, keyset, .. } = self.record;
+        let terms = Terms { tag: self.tag, keyset, outputs, payout: acceptance.payout };
+        Some(Summary { inputs_digest, terms }).filter(|s| s.id(federation.id()) == acceptance.id)
+    }
 }
 
 /// What is left of one request.
@@ -137,21 +184,21 @@ impl Collecting<'_> {
         requests: &[&Past],
         wanted: &BTreeSet<Serial>,
     ) -> Result<Vec<Found>, Error> {
-        let accepted: Vec<_> =
-            requests.iter().map(|it| (it.tag, it.record.acceptance.position)).collect();
-        let memos = network.memos(&accepted).await?;
-        let lock_of = |(past, memo): (&&Past, Option<Memo>)| {
-            let payee = self.keys.read_memo(memo?)?.payee(self.federation.id())?;
+        let lock_of = |past: &&Past| {
+            let payee = match past.source {
+                Source::Payment(payee) => payee,
+                _ => past.pointer?.payee(self.federation.id())?,
+            };
             Some((payee, self.telltale(past, &payee)?))
         };
-        let locks: Vec<_> = requests.par_iter().zip(memos).map(lock_of).collect();
+        let locks: Vec<_> = requests.par_iter().map(lock_of).collect();
         let telltales: Vec<_> = locks.iter().flatten().map(|(_, telltale)| *telltale).collect();
         let claimed = network.spent_of(telltales).await?;
         let each = requests.iter().zip(locks).map(|(past, lock)| {
             let lock = lock.map(|(payee, telltale)| (payee, claimed.contains(&telltale)));
             self.collect(network, past, lock, wanted)
         });
-        at_once(each).await
+        Ok(at_once(each).await?.into_iter().flatten().collect())
     }
 
     /// `in_memo` is the payee of a lock, and whether it has claimed the token.
@@ -161,21 +208,28 @@ impl Collecting<'_> {
         past: &Past,
         in_memo: Option<(Payee, bool)>,
         wanted: &BTreeSet<Serial>,
-    ) -> Result<Found, Error> {
+    ) -> Result<Option<Found>, Error> {
+        let found = async |lock: RebuiltLock, is_claimed| {
+            let (token, receipt) = lock.collect(network).await?;
+            Ok(Some(Found::Locked(FoundLock { token, receipt, is_claimed })))
+        };
         if let Some((payee, is_claimed)) = in_memo
             && let Some(lock) = self.rebuild_lock(past, &[payee]).await
         {
-            return lock.collect(network, is_claimed).await;
+            return found(lock, is_claimed).await;
         }
         if let Some(notes) = self.collect_notes(network, past, wanted).await? {
-            return Ok(Found::Notes(notes));
+            return Ok(Some(Found::Notes(notes)));
+        }
+        // Others can file under a fixed tag too.
+        if past.counter().is_none() {
+            return Ok(None);
         }
         let Some(lock) = self.rebuild_lock(past, self.paid).await else {
-            let amounts = past.record.denominations.iter().map(|it| it.amount());
-            return Ok(Found::Untraced(amounts.try_sum()?));
+            return Ok(Some(Found::Untraced(past.amount()?)));
         };
         let is_claimed = !network.spent_of(self.telltale(past, &lock.payee)).await?.is_empty();
-        lock.collect(network, is_claimed).await
+        found(lock, is_claimed).await
     }
 
     /// The `wanted` notes of a request, unless it has locked its notes to a payee.
@@ -186,10 +240,11 @@ impl Collecting<'_> {
         wanted: &BTreeSet<Serial>,
     ) -> Result<Option<Vec<OwnedNote>>, Error> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
+        let secrets =
+            self.keys.outputs_at((past.place(), past.tag), inputs_digest, denominations.clone());
         let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
         let (outputs, secrets) = aside(blind).await;
-        let Some(summary) = self.summary(past, outputs) else { return Ok(None) };
+        let Some(summary) = past.summary(self.federation, outputs) else { return Ok(None) };
         let mut signed: Vec<_> =
             secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
         signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
@@ -203,10 +258,8 @@ impl Collecting<'_> {
     async fn rebuild_lock(&self, past: &Past, payees: &[Payee]) -> Option<RebuiltLock> {
         for &payee in payees {
             let secrets = self.locked_secrets(past, &payee);
-            let blind = || (secrets.iter().map(LockedSecret::output).collect::<Vec<_>>(), secrets);
-            let (outputs, secrets) = aside(blind).await;
-            if let Some(summary) = self.summary(past, outputs) {
-                return Some(RebuiltLock { payee, summary, secrets });
+            if let Some(lock) = RebuiltLock::new(self.federation, past, payee, secrets).await {
+                return Some(lock);
             }
         }
         None
@@ -219,34 +272,49 @@ impl Collecting<'_> {
 
     fn locked_secrets(&self, past: &Past, payee: &Payee) -> Vec<LockedSecret> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone())
-    }
-
-    /// What the request asked for, if that was `outputs`.
-    fn summary(&self, past: &Past, outputs: Vec<Output>) -> Option<Summary> {
-        let Record { acceptance, inputs_digest, keyset, .. } = past.record;
-        let terms = Terms { tag: past.tag, keyset, outputs, payout: acceptance.payout };
-        Some(Summary { inputs_digest, terms })
-            .filter(|s| s.id(self.federation.id()) == acceptance.id)
+        self.keys.locked_at(past.place(), inputs_digest, payee, keyset, denominations.clone())
     }
 }
 
 /// An accepted request that has locked notes, and the secrets that unblind them.
-struct RebuiltLock {
-    payee: Payee,
-    summary: Summary,
-    secrets: Vec<LockedSecret>,
+pub(crate) struct RebuiltLock {
+    pub payee: Payee,
+    pub summary: Summary,
+    pub secrets: Vec<LockedSecret>,
 }
 
 impl RebuiltLock {
-    async fn collect(
+    /// The request, if it has locked its notes to `payee` with these `secrets`.
+    async fn new(
+        federation: &Federation,
+        past: &Past,
+        payee: Payee,
+        secrets: Vec<LockedSecret>,
+    ) -> Option<Self> {
+        let blind = || (secrets.iter().map(LockedSecret::output).collect::<Vec<_>>(), secrets);
+        let (outputs, secrets) = aside(blind).await;
+        Some(Self { payee, summary: past.summary(federation, outputs)?, secrets })
+    }
+
+    /// The same with the secrets of a payer's `root`.
+    pub async fn from_root(
+        federation: &Federation,
+        past: &Past,
+        payee: Payee,
+        root: &Root,
+    ) -> Option<Self> {
+        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
+        let secrets = root.locked(&payee, inputs_digest, keyset, denominations.clone());
+        Self::new(federation, past, payee, secrets).await
+    }
+
+    pub async fn collect(
         self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        is_claimed: bool,
-    ) -> Result<Found, Error> {
+    ) -> Result<(LockedToken, Receipt), Error> {
         let Self { payee, summary, secrets } = self;
         let Issued { receipt, signatures, .. } = network.collect(&summary).await?;
         let unblind = move || locked::unblind(payee, &secrets, &summary.terms, &signatures);
-        Ok(Found::Locked(FoundLock { token: aside(unblind).await?, receipt, is_claimed }))
+        Ok((aside(unblind).await?, receipt))
     }
 }

@@ -13,7 +13,7 @@ use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use crate::limits::THREAD_KEYS_MIN;
+use crate::{limits::THREAD_KEYS_MIN, operation::Place};
 
 /// 12 English BIP39 words.
 #[derive(Clone)]
@@ -55,7 +55,7 @@ impl Pointer {
     }
 
     /// Its key, if that is a tag. To ask for any other would show the guardians whom the member has paid.
-    pub fn tag(self) -> Option<Tag> {
+    pub(crate) fn tag(self) -> Option<Tag> {
         (self.salt.is_marked() || self == Self::to_tag(self.key)).then_some(self.key)
     }
 }
@@ -159,6 +159,34 @@ impl Keys {
             OutputSecret::from_seed(denomination, &seed)
         };
         for_each_output(denominations, secret)
+    }
+
+    /// [`Self::outputs`] or [`Self::claimed`], as the request's `place` has it.
+    pub(crate) fn outputs_at(
+        &self,
+        (place, tag): (Place, Tag),
+        inputs_digest: Digest,
+        denominations: impl IntoIterator<Item = Denomination>,
+    ) -> Vec<OutputSecret> {
+        match place {
+            Place::Series(counter) => self.outputs(counter, inputs_digest, denominations),
+            Place::Fixed => self.claimed(tag, inputs_digest, denominations),
+        }
+    }
+
+    /// [`Self::locked`], or those of the payee's [root](Self::root) under a fixed tag.
+    pub(crate) fn locked_at(
+        &self,
+        place: Place,
+        inputs_digest: Digest,
+        payee: &Payee,
+        keyset: KeysetId,
+        denominations: impl IntoIterator<Item = Denomination>,
+    ) -> Vec<LockedSecret> {
+        match place {
+            Place::Series(at) => self.locked(at, inputs_digest, payee, keyset, denominations),
+            Place::Fixed => self.root(payee).locked(payee, inputs_digest, keyset, denominations),
+        }
     }
 
     /// [`Self::outputs`], for a request under the `tag` of a payment to the member.

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use harbormint_protocol::{Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TrySum};
+use harbormint_protocol::{
+    Amount, Federation, Note, NoteFee, Overflow, OwnedNote, Token, TokenRoot, TrySum,
+};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -12,6 +14,7 @@ use crate::{
     keyed::Purpose,
     limits::AMOUNT_MAX,
     store::{State, Store},
+    tally::Tally,
 };
 
 /// A member's money at one mint. Only one process can have a wallet open.
@@ -90,7 +93,7 @@ impl Wallet {
 
     /// The wallet can pay any one price up to this without a network.
     pub fn reach(&self) -> Result<Amount, Error> {
-        Ok(if self.is_copy()? { Amount::ZERO } else { self.store.tally(State::Held)?.reach()? })
+        Ok(self.may_pay().map_or(Ok(Tally::EMPTY), |()| self.store.tally(State::Held))?.reach()?)
     }
 
     /// The last `count` operations, newest first.
@@ -150,8 +153,9 @@ impl Wallet {
         let mut token = Token { root: None, federation: self.federation.id(), notes: Vec::new() };
         let written = self.begin(Kind::Send, amount, |operation| {
             self.hand_out(operation.number, taken)?;
+            self.record(operation.number, purpose)?;
             token = self.token(operation.number)?;
-            self.record(operation.number, purpose)
+            Ok(())
         })?;
         Ok(written.map(|operation| (operation, token)))
     }
@@ -182,7 +186,12 @@ impl Wallet {
         }
         let own = |note: Note| Ok(OwnedNote { note, key: self.store.key(note.serial)? });
         let notes = notes.into_iter().map(own).collect::<Result<_, Error>>()?;
-        Ok(Token { root: None, federation: self.federation.id(), notes })
+        let in_person = self.request_of(number)?.filter(|it| it.terms().deliver_to.is_none());
+        let root = in_person.map(|request| {
+            let payee = request.terms().payee;
+            TokenRoot { salt: payee.salt, key: payee.key.encode(), root: self.keys.root(&payee) }
+        });
+        Ok(Token { federation: self.federation.id(), notes, root })
     }
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.

@@ -15,8 +15,8 @@ use super::{
 
 const STALE_COPY: &str = "These files are a copy or a backup, and may be out of date. `harbormint wallet \
                           restore` restores them, which moves all that is left here from the original.";
-const COPY_IN_USE: &str = "Another copy of this wallet may be in use. `harbormint wallet check --all` \
-                           finds all that it has spent.";
+const COPY_IN_USE: &str = "Another copy of this wallet may be in use. The next command that is online \
+                           drops all that it has spent.";
 
 /// One command's result, in both forms.
 #[derive(Default)]

@@ -89,6 +89,22 @@ pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) 
     report
 }
 
+/// For a token that was made for another request than the one that is `shown`, which so stays unpaid.
+pub fn for_another(mut report: Report, shown: &PaymentRequest) -> Report {
+    let asked = shown.terms().amount;
+    report.json["counted_for"] = report.json["request"].take();
+    (report.json["request"], report.json["missing"]) = (request_json(shown), json!(asked));
+    let unpaid = report::error(&Error::Underpaid { missing: asked, asked });
+    let taken = format!("{}\nThat token was made for another request.", report.text);
+    if report.ending == Ending::Unfinished {
+        return report.adding(taken.trim());
+    }
+    report.json["error"] = unpaid.json["error"].clone();
+    // With no deed, a command at a terminal goes on waiting.
+    let report = Report { text: String::new(), ending: unpaid.ending, deed: None, ..report };
+    report.adding(taken.trim()).adding(&unpaid.aside)
+}
+
 /// For a payment whose shop has not answered.
 pub fn undelivered(wallet: &Wallet, number: u64, why: Error) -> Report {
     report::progress(wallet, &Progress::Pending { number, why }).adding(&format!(
@@ -134,16 +150,20 @@ impl Visit<'_> {
         let mut report = if !offline && terms.deliver_to.is_none() {
             let progress = wallet.pay_in_person(&self.network, request).await?;
             report::progress(wallet, &progress)
-        } else {
-            let written = if offline || as_offline {
-                wallet.pay_by_token(request, &self.proxy)?
-            } else {
-                wallet.pay_by_fresh_token(&self.network, request, &self.proxy).await?
-            };
-            match written.saved() {
+        } else if offline {
+            match wallet.pay_by_token(request, &self.proxy)?.saved() {
                 Err(in_doubt) => report::progress(wallet, &in_doubt),
-                Ok((payment, token)) if offline => report::sent(wallet, &payment, &token),
-                Ok((payment, _)) => self.deliver(payment.number, self.network.timeout).await,
+                Ok((payment, token)) => report::sent(wallet, &payment, &token),
+            }
+        } else {
+            let written = if as_offline {
+                wallet.pay_by_token(request, &self.proxy)?.saved().map(|(payment, _)| payment)
+            } else {
+                wallet.pay_at_shop(&self.network, request, &self.proxy).await?.saved()
+            };
+            match written {
+                Err(in_doubt) => report::progress(wallet, &in_doubt),
+                Ok(payment) => self.deliver(payment.number, self.network.timeout).await,
             }
         };
         report.json["request"] = request_json(request);
@@ -175,7 +195,7 @@ impl Visit<'_> {
                 let proof = wallet.proof(number).ok().flatten();
                 report.json["proof"] = json!(proof.map(|proof| proof.to_string()));
                 let text = format!(
-                    "Paid {}. `harbormint wallet proof {number}` prints the shop's receipt.",
+                    "Paid {}. `harbormint wallet proof {number}` prints the proof.",
                     payment.amount
                 );
                 Report { deed: Some(text.clone()), text, ..report }

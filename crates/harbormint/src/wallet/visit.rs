@@ -289,6 +289,14 @@ impl Visit<'_> {
         Ok(match (action, &progress) {
             (Action::Restore { .. }, _) => report.of_restore(self.backup.is_none()),
             (Action::TakeBack { number }, Progress::Failed(..))
+                if wallet.proof(*number).is_ok_and(|proof| proof.is_some()) =>
+            {
+                report.adding(&format!(
+                    "That came too late: the shop has cashed the cheque. `harbormint wallet proof \
+                     {number}` prints the proof that you have paid."
+                ))
+            }
+            (Action::TakeBack { number }, Progress::Failed(..))
                 if wallet.undelivered().is_ok_and(|all| all.contains(number)) =>
             {
                 report.adding(
@@ -336,7 +344,7 @@ impl Visit<'_> {
         })
     }
 
-    /// Holds the token against the request that is `shown`, or else the one that it is locked to.
+    /// Holds the token against the request that it was made for, or else the one that is `shown`.
     pub async fn receive(
         &mut self,
         token: &str,
@@ -356,8 +364,15 @@ impl Visit<'_> {
             }
             _ => return Ok(report),
         };
-        Ok(match shown.or_else(|| wallet.request_of(number).ok()?) {
-            Some(request) => requests::with_standing(report, &request, got),
+        let counted_for = wallet.request_of(number).unwrap_or_else(|_| shown.clone());
+        let report = match &counted_for {
+            Some(request) => requests::with_standing(report, request, got),
+            None => report,
+        };
+        Ok(match shown {
+            Some(shown) if counted_for.as_ref() != Some(&shown) => {
+                requests::for_another(report, &shown)
+            }
             _ => report,
         })
     }
@@ -373,7 +388,10 @@ impl Visit<'_> {
 
     fn token(&self, number: u64) -> Result<Report, Error> {
         Ok(match self.wallet.token(number) {
-            Ok(token) => report::token(&token, token.amount()?),
+            Ok(token) => match self.wallet.cheque(number)? {
+                Some(cheque) => report::token(&cheque, cheque.amount),
+                None => report::token(&token, token.amount()?),
+            },
             Err(Error::NoToken(_)) => {
                 let token = self.wallet.locked_token(number)?;
                 report::token(&token, token.amount()?)

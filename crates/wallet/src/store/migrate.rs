@@ -6,14 +6,15 @@
 use std::io;
 
 use borsh::BorshDeserialize;
-use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt};
+use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt, Serial};
 use harbormint_reserve::{Refusal, SignedTransfer};
 use rusqlite::Row;
 
-use super::{SCHEMA, Store, Suspicion, VERSION, decoded};
+use super::{SCHEMA, Store, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
-    operation::InFlight, takeover::Takeover,
+    operation::InFlight,
+    ownership::{NO_NOTICE, Ownership, Suspicion},
 };
 
 const FROM_2_TO_5: &str = "
@@ -43,7 +44,6 @@ const FROM_7_TO_8: &str = "
     CREATE TABLE quotes (operation INTEGER PRIMARY KEY, fee INTEGER NOT NULL) STRICT;
     CREATE TABLE unpaid_requests (id BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 ";
-const FROM_8_TO_9: &str = "ALTER TABLE wallet ADD COLUMN takeover BLOB NOT NULL DEFAULT x'00';";
 const TABLES_9: [&str; 13] = [
     "wallet",
     "operations",
@@ -61,7 +61,11 @@ const TABLES_9: [&str; 13] = [
 ];
 /// The triggers of the new schema tally the notes as they come.
 const COPY_FROM_9: &str = "
-    INSERT INTO wallet SELECT * FROM old_wallet;
+    INSERT INTO wallet (words, federation, gateways, amendments, salt, next_counter, recorded_counter,
+            is_backed_up, home, notices_read, leaps, checksum, other_device)
+        SELECT words, federation, gateways, amendments, salt, next_counter, recorded_counter,
+            is_backed_up, home, notices_read, leaps, checksum,
+            iif(met_other_device, coalesce(others_notice, zeroblob(16)), NULL) FROM old_wallet;
     INSERT INTO notes SELECT * FROM old_notes ORDER BY rowid;
     INSERT INTO anchor SELECT * FROM old_anchor;
     INSERT INTO named_payees SELECT * FROM old_named_payees;
@@ -75,6 +79,14 @@ const COPY_FROM_9: &str = "
 /// Of the balance, or failing that of an unclaimed token.
 const OLDEST_NOTE_5: &str =
     "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
+
+#[derive(BorshDeserialize)]
+enum Suspicion9 {
+    None,
+    IfSpent(Serial),
+    AnyNote,
+    ReadNotice,
+}
 
 #[derive(BorshDeserialize)]
 struct Operation5 {
@@ -124,25 +136,21 @@ impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
         match version {
             6.. => {
-                let steps = [FROM_6_TO_7, FROM_7_TO_8, FROM_8_TO_9];
-                self.connection.lock().execute_batch(&steps[version as usize - 6..].concat())?;
+                // Version 9 added only a column that is no longer kept.
+                let steps = [FROM_6_TO_7, FROM_7_TO_8];
+                self.connection
+                    .lock()
+                    .execute_batch(&steps[version.min(8) as usize - 6..].concat())?;
                 self.rebuild_from_9()?;
             }
             _ => self.rebuild_from_5(version)?,
         }
         // Release `c2d3a44` left a copy in its original's series.
-        if version == 6 && self.is_marked_copy()? {
+        if version == 6 && self.ownership()? == Ownership::Copy {
             self.leave_series()?;
         }
-        let history = self.history(u32::MAX)?;
-        let restore = (history.iter())
-            .position(|op| matches!(op.kind, Kind::Restore(RestoreStep::Reissuing { .. })));
         if version < 8 {
-            self.recall_other_device(&history, restore)?;
-        }
-        if let Some(at) = restore.filter(|_| version < 9) {
-            let has_filed = !history[at].receipts.is_empty();
-            self.set_takeover(if has_filed { Takeover::Announced } else { Takeover::Unannounced })?;
+            self.recall_other_device()?;
         }
         // One that is there already must go on showing any damage.
         if version < 7 {
@@ -152,25 +160,26 @@ impl Store {
     }
 
     /// Works out whether the wallet has met another device since its last restore's search.
-    fn recall_other_device(
-        &self,
-        history: &[Operation],
-        restore: Option<usize>,
-    ) -> Result<(), Error> {
+    fn recall_other_device(&self) -> Result<(), Error> {
+        let history = self.history(u32::MAX)?;
+        let restore = (history.iter())
+            .position(|op| matches!(op.kind, Kind::Restore(RestoreStep::Reissuing { .. })));
         let since = history[..restore.unwrap_or(history.len())].iter().rev();
         let mut since = since.filter(|op| op.kind != Kind::Gone).peekable();
         // The search writes off spent notes in the next line. The notices tell if a later restore did.
         since.next_if(|op| restore.is_some() && op.kind == Kind::Overtaken);
-        self.set_met_other_device(since.any(|op| match op.status {
+        let has_met = since.any(|op| match op.status {
             Status::Overtaken => true,
             Status::Failed(Cause::Spent) => !op.kind.is_incoming() && !op.is_shared,
             _ => op.kind == Kind::Overtaken,
-        }))?;
+        });
+        self.set_other_device(has_met.then_some(NO_NOTICE))?;
         // A restore that found nothing filed no notice, so the last one may be older than it.
-        if let (read @ 1.., Suspicion::None) = self.notices_read()?
+        if self.notices_read()? > 0
+            && self.ownership()? == Ownership::Sole
             && restore.is_none_or(|at| !history[at].receipts.is_empty())
         {
-            self.set_notices_read(read, Suspicion::ReadNotice)?;
+            self.set_ownership(Ownership::Unverified(Suspicion::ReadNotice))?;
         }
         Ok(())
     }
@@ -201,6 +210,20 @@ impl Store {
     fn rebuild_from_9(&self) -> Result<(), Error> {
         self.rebuild(&TABLES_9, || {
             self.connection.lock().execute_batch(COPY_FROM_9)?;
+            let parse = |row: &Row| {
+                Ok(match decoded(row, 1)? {
+                    _ if row.get(0)? => Ownership::Copy,
+                    Suspicion9::None => Ownership::Sole,
+                    Suspicion9::IfSpent(oldest) => {
+                        Ownership::Unverified(Suspicion::IfSpent(oldest))
+                    }
+                    Suspicion9::AnyNote => Ownership::Unverified(Suspicion::AnyNote),
+                    Suspicion9::ReadNotice => Ownership::Unverified(Suspicion::ReadNotice),
+                })
+            };
+            for ownership in self.read("SELECT is_copy, suspicion FROM old_wallet", (), parse)? {
+                self.set_ownership(ownership)?;
+            }
             for old in self.read("SELECT operation FROM old_operations", (), |it| decoded(it, 0))? {
                 self.save(&old)?;
             }
@@ -235,18 +258,18 @@ impl Store {
         // Restores filed no notices. One that found any note of this wallet found the oldest, unless
         // it found those of a request whose answer is still to come.
         let oldest = self.read(OLDEST_NOTE_5, (), |row| decoded(row, 0))?.pop();
-        let mut suspicion = oldest.map_or(Suspicion::None, Suspicion::IfSpent);
+        let mut suspicion = oldest.map(Suspicion::IfSpent);
         for old in self.read("SELECT operation FROM old_operations", (), |row| decoded(row, 0))? {
             if let Operation5 { kind: Kind5::Restore(Some(payee)), .. } = &old {
                 self.add_named_payee(payee)?;
             }
             let operation = Operation::from(old);
             if !operation.in_flight.is_empty() {
-                suspicion = Suspicion::AnyNote;
+                suspicion = Some(Suspicion::AnyNote);
             }
             self.save(&operation)?;
         }
-        Ok(self.set_notices_read(0, suspicion)?)
+        Ok(self.set_ownership(suspicion.map_or(Ownership::Sole, Ownership::Unverified))?)
     }
 }
 

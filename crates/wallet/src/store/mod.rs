@@ -16,11 +16,9 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use harbormint_anchor::Anchor;
-use harbormint_protocol::{
-    Chain, Digest, Federation, NoticeId, Payee, Salt, Serial, decode, encode,
-};
+use harbormint_protocol::{Chain, Digest, Federation, NoticeId, Payee, Salt, decode, encode};
 pub(crate) use notes::{Exposure, Secret, State};
 use parking_lot::ReentrantMutex;
 use rusqlite::{
@@ -28,7 +26,7 @@ use rusqlite::{
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Error, Host, Seed, takeover::Takeover};
+use crate::{Error, Host, Seed, ownership::Ownership};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
@@ -46,17 +44,6 @@ pub(crate) struct Membership {
     pub seed: Seed,
     pub federation: Federation,
     pub gateways: Vec<String>,
-}
-
-/// What an earlier release has left open. The first filed no notices, so notes may be spent without one.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Suspicion {
-    None,
-    /// If a restore has taken any note, it has taken this one.
-    IfSpent(Serial),
-    AnyNote,
-    /// The last notice of these words that was read may be another device's.
-    ReadNotice,
 }
 
 const FILE: &str = "wallet.sqlite";
@@ -178,23 +165,23 @@ impl Store {
         self.write("UPDATE wallet SET is_backed_up = 1", ())
     }
 
-    /// Whether the files were found to be a copy, before they got an anchor of their own.
-    pub fn is_marked_copy(&self) -> Result<bool> {
-        self.connection.lock().query_row("SELECT is_copy FROM wallet", (), |row| row.get(0))
+    /// As it was last written. The files may have been copied since.
+    pub fn ownership(&self) -> Result<Ownership> {
+        let query = "SELECT ownership FROM wallet";
+        self.connection.lock().prepare_cached(query)?.query_row((), |row| decoded(row, 0))
     }
 
-    pub fn mark_copy(&self, is_copy: bool) -> Result<()> {
-        self.write("UPDATE wallet SET is_copy = ?", [is_copy])
+    pub fn set_ownership(&self, ownership: Ownership) -> Result<()> {
+        self.write("UPDATE wallet SET ownership = ?1 WHERE ownership != ?1", [encode(&ownership)])
     }
 
-    /// How many restore notices the wallet has dealt with, and what it suspects beyond them.
-    pub fn notices_read(&self) -> Result<(u64, Suspicion)> {
-        let query = "SELECT notices_read, suspicion FROM wallet";
-        self.connection.lock().query_row(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))
+    /// How many restore notices the wallet has dealt with.
+    pub fn notices_read(&self) -> Result<u64> {
+        self.connection.lock().query_row("SELECT notices_read FROM wallet", (), |row| row.get(0))
     }
 
-    pub fn set_notices_read(&self, count: u64, suspicion: Suspicion) -> Result<()> {
-        self.write("UPDATE wallet SET notices_read = ?, suspicion = ?", (count, encode(&suspicion)))
+    pub fn set_notices_read(&self, count: u64) -> Result<()> {
+        self.write("UPDATE wallet SET notices_read = ?", [count])
     }
 
     /// How many of the mint's accepted losses the wallet has dealt with.
@@ -206,33 +193,14 @@ impl Store {
         self.write("UPDATE wallet SET leaps = ?", [leaps])
     }
 
-    pub fn others_notice(&self) -> Result<Option<NoticeId>> {
-        let query = "SELECT others_notice FROM wallet";
-        self.connection
-            .lock()
-            .query_row(query, (), |row| Ok(row.get::<_, Option<_>>(0)?.map(NoticeId)))
+    /// The last notice of another device that has been at work since this one's last restore, if any has.
+    pub fn other_device(&self) -> Result<Option<NoticeId>> {
+        let parse = |row: &Row| Ok(row.get::<_, Option<_>>(0)?.map(NoticeId));
+        self.connection.lock().query_row("SELECT other_device FROM wallet", (), parse)
     }
 
-    pub fn set_others_notice(&self, id: NoticeId) -> Result<()> {
-        self.write("UPDATE wallet SET others_notice = ?", [id.0])
-    }
-
-    pub fn has_met_other_device(&self) -> Result<bool> {
-        self.connection
-            .lock()
-            .query_row("SELECT met_other_device FROM wallet", (), |row| row.get(0))
-    }
-
-    pub fn set_met_other_device(&self, has_met: bool) -> Result<()> {
-        self.write("UPDATE wallet SET met_other_device = ?", [has_met])
-    }
-
-    pub fn takeover(&self) -> Result<Takeover> {
-        self.connection.lock().query_row("SELECT takeover FROM wallet", (), |row| decoded(row, 0))
-    }
-
-    pub fn set_takeover(&self, takeover: Takeover) -> Result<()> {
-        self.write("UPDATE wallet SET takeover = ?", [encode(&takeover)])
+    pub fn set_other_device(&self, notice: Option<NoticeId>) -> Result<()> {
+        self.write("UPDATE wallet SET other_device = ?", [notice.map(|id| id.0)])
     }
 
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
@@ -284,7 +252,10 @@ impl Store {
         }
         let anchor = Anchor::create(&self.folder, LOCK)?;
         let home = fs::canonicalize(&self.folder)?.into_os_string().into_vec();
-        self.write("UPDATE wallet SET home = ? WHERE NOT is_copy", [home])?;
+        self.write(
+            "UPDATE wallet SET home = ? WHERE ownership != ?",
+            (home, encode(&Ownership::Copy)),
+        )?;
         Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
     }
 

@@ -1,10 +1,12 @@
 //! The tables of payment requests: those that this device has made, and those that operations answer.
 
-use harbormint_protocol::{Digest, PaymentEvidence, PaymentRequest, Salt, encode};
+use harbormint_protocol::{
+    Cheque, Digest, PaymentEvidence, PaymentRequest, RequestId, Salt, encode,
+};
 use rusqlite::Result;
 
 use super::{Store, decoded};
-use crate::{Operation, Status};
+use crate::{Operation, Status, tagged::Claim};
 
 impl Store {
     pub fn add_request(&self, request: &PaymentRequest) -> Result<()> {
@@ -60,6 +62,42 @@ impl Store {
         let query = "SELECT request, acknowledgement FROM answers WHERE operation = ?";
         let parse = |row: &rusqlite::Row| Ok((decoded(row, 0)?, decoded(row, 1)?));
         Ok(self.read(query, [operation.cast_signed()], parse)?.pop())
+    }
+
+    pub fn add_cheque(&self, operation: u64, cheque: &Cheque) -> Result<()> {
+        let values = (operation, encode(cheque), cheque.summary().id(cheque.payee.federation).0);
+        self.write("INSERT INTO cheques (operation, cheque, id) VALUES (?, ?, ?)", values)
+    }
+
+    /// With the notes that prove it cashed, once the wallet has them.
+    pub fn cheque(&self, operation: u64) -> Result<Option<(Cheque, Option<PaymentEvidence>)>> {
+        let query = "SELECT cheque, proof FROM cheques WHERE operation = ?";
+        let parse = |row: &rusqlite::Row| Ok((decoded(row, 0)?, decoded(row, 1)?));
+        Ok(self.read(query, [operation.cast_signed()], parse)?.pop())
+    }
+
+    pub fn prove_cheque(&self, operation: u64, proof: &PaymentEvidence) -> Result<()> {
+        let query = "UPDATE cheques SET proof = ? WHERE operation = ?";
+        self.write(query, (encode(&Some(proof)), operation))
+    }
+
+    /// Those of the requests that cash them.
+    pub fn cheque_ids(&self) -> Result<Vec<RequestId>> {
+        self.read("SELECT id FROM cheques", (), |row| decoded(row, 0))
+    }
+
+    pub fn save_claim(&self, operation: u64, claim: &Claim) -> Result<()> {
+        self.write("REPLACE INTO claims VALUES (?, ?, ?)", (operation, claim.change, encode(claim)))
+    }
+
+    /// The claim that this operation has, or makes the change for.
+    pub fn claim(&self, operation: u64) -> Result<Option<Claim>> {
+        let query = "SELECT claim FROM claims WHERE operation = ?1 OR change = ?1";
+        Ok(self.read(query, [operation], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn remove_claim(&self, operation: u64) -> Result<()> {
+        self.write("DELETE FROM claims WHERE operation = ?", [operation])
     }
 
     /// Those that answer the request with this digest.

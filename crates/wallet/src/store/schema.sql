@@ -11,22 +11,17 @@ CREATE TABLE wallet (
     recorded_counter INTEGER NOT NULL DEFAULT 0,
     -- The member has typed the words back.
     is_backed_up INTEGER NOT NULL DEFAULT 0,
-    -- The files were found to be a copy, and no restore has begun since.
-    is_copy INTEGER NOT NULL DEFAULT 0,
+    -- What the wallet knows of other devices.
+    ownership BLOB NOT NULL DEFAULT x'00',
     -- The folder in which the last operation began, unless that was in a copy.
     home BLOB,
     notices_read INTEGER NOT NULL DEFAULT 0,
-    suspicion BLOB NOT NULL DEFAULT x'00',
     -- How many of the mint's accepted losses the wallet has dealt with.
     leaps INTEGER NOT NULL DEFAULT 0,
-    -- The id of the last restore notice that another device with these words has filed.
-    others_notice BLOB,
+    -- Another device has been at work since this one's last restore: the id of its last notice, or zeros.
+    other_device BLOB,
     -- Of the words and the counters.
-    checksum BLOB NOT NULL DEFAULT x'',
-    -- Another device with these words has been at work since this one's last restore.
-    met_other_device INTEGER NOT NULL DEFAULT 0,
-    -- What the last restore has left to do before a request is paid in person.
-    takeover BLOB NOT NULL DEFAULT x'00'
+    checksum BLOB NOT NULL DEFAULT x''
 ) STRICT;
 
 -- Further series of counters, for many payments at once.
@@ -129,6 +124,18 @@ CREATE TABLE answers (
 ) STRICT;
 CREATE INDEX answers_by_digest ON answers (digest);
 CREATE INDEX unacknowledged ON answers (operation) WHERE is_for_a_shop AND acknowledgement = x'00';
+
+-- The cheque of a payment, the id of its request, and the notes that prove it cashed.
+CREATE TABLE cheques (
+    operation INTEGER PRIMARY KEY,
+    cheque BLOB NOT NULL,
+    id BLOB NOT NULL,
+    proof BLOB NOT NULL DEFAULT x'00'
+) STRICT;
+
+-- The open tokens that are yet to take their request's tag, each with the change that helps it to.
+CREATE TABLE claims (operation INTEGER PRIMARY KEY, change INTEGER, claim BLOB NOT NULL) STRICT;
+CREATE INDEX claims_by_change ON claims (change);
 
 -- Of the address and the requests that a copy had until it was restored.
 CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;

@@ -284,7 +284,7 @@ async fn an_image_does_not_pay_again_however_it_hears_of_its_original() {
             image.receive(&network, &token(&world, &[6])).await.unwrap();
         }
         let again = image.pay_in_person(&network, &request).await;
-        assert_eq!(again.err().map(|it| it.code()), Some(727), "{way}");
+        assert_eq!(again.err().map(|it| it.code()), Some(731), "{way}");
         image.restore(&network, None).await.unwrap();
         assert_eq!(image.pay_in_person(&network, &request).await.unwrap_err().code(), 731);
         pays_with_new_money(&world, &mut image).await;
@@ -337,4 +337,21 @@ fn copy_files(from: &Path, to: &Path) {
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
     }
+}
+
+/// Its files and the ledger's tags are the same whether the original has paid or not. Only its notes tell.
+#[tokio::test(start_paused = true)]
+async fn an_image_hands_out_nothing_online_that_its_original_has_paid_offline() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (mut image, mut asking) = (alice.copy(), alice.copy());
+    Member::new(&world).receive(&network, &alice.send(Amount(8)).unwrap().1).await.unwrap();
+    world.state().asked.clear();
+    image.read_notices(&network).await.unwrap();
+    image.look_for_copy(&network).await.unwrap();
+    assert!(world.state().asked.is_empty(), "it has named its notes unasked");
+    assert_eq!(image.send_fresh(&network, Amount(100)).await.unwrap_err().code(), 201);
+    assert_eq!(image.send(Amount(1)).unwrap_err().code(), 721);
+    asking.check_all(&network).await.unwrap();
+    asking.prove(&world, 92).await;
 }

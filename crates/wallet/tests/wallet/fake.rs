@@ -10,16 +10,20 @@ use std::{
 use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
-    Fact, GuardianId, Header, LedgerHead, LedgerKey, Listing, Memo, Nonce, Note, NoticePage,
-    Output, Paid, Position, Proof, Reading, Receipt, Record, Refusal, Rejection, Request,
-    RestoreNotice, Serial, Statement, Summary, Tag, TransferId, Verified, verify_all,
+    Acceptance, Account, Amendment, Amount, Attested, Bulletin, Certificate, Change, Conflict,
+    Dealt, Deposit, Digest, Endorsement, Fact, Federation, GuardianId, GuardianKeys, Header,
+    KeysetId, LedgerHead, LedgerKey, Link, Listing, Memo, Nonce, Note, NoteFee, NoticePage, Output,
+    Paid, Position, Proof, Reading, Receipt, Record, Refusal, Rejection, Request, RestoreNotice,
+    Serial, Statement, Summary, Tag, TransferId, Verified, verify_all,
 };
 use harbormint_reserve::{self as reserve, Accounts, Page, Reserve, SignedTransfer, Transfer};
 use harbormint_reserve_server::LocalReserve;
+use harbormint_wallet::Wallet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::Notify;
+
+use crate::host;
 
 pub type Network = harbormint_wallet::Network<Route, Route>;
 
@@ -50,6 +54,8 @@ pub struct State {
     pub overdrafts: Vec<Arc<Request>>,
     /// Every request that any route has been shown.
     pub seen: Vec<Arc<Request>>,
+    /// Every tag that was asked for.
+    pub looked_up: BTreeSet<Tag>,
     /// The serials of every check.
     pub asked: Vec<Vec<Serial>>,
     /// How many more moments pass before the wallet crashes. A call has one at each end.
@@ -62,6 +68,10 @@ pub struct State {
     pub losses: Option<ChaCha20Rng>,
     /// The reserve answers that it has not paid yet.
     pub holds_payouts: bool,
+    /// The mint gets only so many more requests. With `true` the last one's answer is lost.
+    pub submits_left: Option<(u64, bool)>,
+    /// The whole keys of the keysets after the first.
+    later_keys: BTreeMap<KeysetId, Vec<bls::SecretKey>>,
     /// Every transfer that a wallet has sent.
     pub transfers: Vec<SignedTransfer>,
 }
@@ -134,6 +144,37 @@ impl World {
         self.network(&[Conduct::Honest], Conduct::Honest)
     }
 
+    /// An honest network through which `wallet` learns of amendments.
+    pub fn network_of(self: &Arc<Self>, wallet: &Wallet) -> Network {
+        let route = Route(self.clone(), Conduct::Honest);
+        Network::new(
+            wallet.federation().clone(),
+            vec![route.clone()],
+            route,
+            Duration::from_secs(30),
+        )
+    }
+
+    /// Activates new keys with this fee, and retires the others.
+    pub fn rotate(&self, fee: u64) {
+        let (federation, rng) =
+            (&self.dealt.federation, &mut ChaCha20Rng::from_seed(host().random()));
+        let Dealt { federation: other, mint_keys, .. } = Dealt::new(4, rng, |_| ()).unwrap();
+        let (spec, id) = (other.keyset_specs()[0].clone(), other.active_keyset().id());
+        self.state().later_keys.insert(id, mint_keys);
+        let announce = Change::AnnounceKeyset(spec.into(), NoteFee(Amount(fee)));
+        for change in [announce, Change::ActivateKeyset(id), Change::RetireBefore(id)] {
+            let previous = federation.amendments().head(federation.id());
+            let amendment = Amendment { previous, changes: vec![change] };
+            let endorse = |(guardian, keys): (_, &GuardianKeys)| {
+                Endorsement::sign(&keys.identity, federation.id(), guardian, amendment.id())
+            };
+            let endorsements =
+                federation.guardian_ids().zip(&self.dealt.guardians).map(endorse).collect();
+            federation.follow(&[Link { amendment, endorsements }]);
+        }
+    }
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
     }
@@ -144,12 +185,17 @@ impl World {
         let (id, terms, mut state) = (verified.id(), &verified.request().terms, self.state());
         let refuse = |conflict| Ok(Answer::Refused(self.certify(Refusal { id, conflict }, 2)));
         match state.records.get(&terms.tag) {
-            Some(record) if record.acceptance.id == id => return Ok(self.issue(&verified, record)),
+            Some(record) if record.acceptance.id == id => {
+                return Ok(self.issue(&state, &verified, record));
+            }
             _ if verified.input_keys().iter().any(|key| state.spent.contains(key)) => {
                 return refuse(Conflict::InputSpent);
             }
             Some(_) => return refuse(Conflict::TagUsed),
             None => {}
+        }
+        if terms.keyset != self.dealt.federation.active_keyset().id() && !terms.outputs.is_empty() {
+            return refuse(Conflict::KeysetRetired);
         }
         if let Some(left) = &mut state.closed_with {
             let notes = verified.request().inputs.notes().iter();
@@ -174,7 +220,8 @@ impl World {
         if let harbormint_protocol::Inputs::WithMemo(_, _, memo) = request.inputs {
             state.memos.insert(terms.tag, memo);
         }
-        Ok(self.issue(&verified, state.records.entry(terms.tag).or_insert(record)))
+        state.records.insert(terms.tag, record.clone());
+        Ok(self.issue(&state, &verified, &record))
     }
 
     /// Delivers every redemption's receipt to the reserve, as the guardians would.
@@ -186,9 +233,9 @@ impl World {
         }
     }
 
-    fn issue(&self, verified: &Verified, record: &Record) -> Answer {
-        let keys =
-            record.denominations.iter().map(|d| &self.dealt.mint_keys[d.exponent() as usize]);
+    fn issue(&self, state: &State, verified: &Verified, record: &Record) -> Answer {
+        let keys = state.later_keys.get(&record.keyset).unwrap_or(&self.dealt.mint_keys);
+        let keys = record.denominations.iter().map(|d| &keys[d.exponent() as usize]);
         let outputs = verified.request().terms.outputs.iter();
         let blinded: Vec<_> =
             outputs.flat_map(|it| bls::BlindedMessage::decode(&it.blinded)).collect();
@@ -256,6 +303,12 @@ impl Mint for Route {
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
         let Self(world, conduct) = self;
         world.state().seen.push(request.clone());
+        let limit = world.state().submits_left;
+        world.state().submits_left = limit.map(|(left, is_lost)| (left.saturating_sub(1), is_lost));
+        if let Some((left @ 0, _) | (left @ 1, true)) = limit {
+            let _unheard = (left == 1).then(|| world.order(request));
+            return pending().await;
+        }
         let is_withheld = |note: &Note| world.state().withheld.contains(&note.serial);
         let is_free = !world.state().records.contains_key(&request.terms.tag);
         if is_free && request.inputs.notes().iter().any(is_withheld) {
@@ -371,7 +424,9 @@ impl Mint for Route {
         let sign = |output: &Output| {
             let exponent =
                 if *conduct == Conduct::Honest { output.denomination.exponent() } else { 0 };
-            let key = &world.dealt.mint_keys[usize::from(exponent)];
+            let state = world.state();
+            let keys = state.later_keys.get(&record.keyset).unwrap_or(&world.dealt.mint_keys);
+            let key = &keys[usize::from(exponent)];
             bls::sign_all(&[(key, &bls::BlindedMessage::decode(&output.blinded).unwrap())])[0]
         };
         let signatures = summary.terms.outputs.iter().map(sign).collect();
@@ -381,6 +436,7 @@ impl Mint for Route {
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
         let Self(world, conduct) = self;
+        world.state().looked_up.extend(&tags);
         let (nonce, signers, hides) = match conduct {
             Conduct::ColludesWithF => (nonce, 1, true),
             Conduct::Replays => (Nonce([0; 32]), 4, true),
@@ -427,6 +483,11 @@ impl Mint for Route {
         let reading = Reading { nonce, position: world.position(), items };
         let said = Statement::Listed(Listing { page, count: all.len() as u64, reading });
         self.call(async { Ok(Readings(world.attest(said, signers))) }).await
+    }
+
+    async fn follow_amendments(&self, federation: &Federation) -> bool {
+        federation.follow(&self.0.dealt.federation.amendments().0);
+        true
     }
 
     async fn accuse(&self, _: Proof) -> Result<(), Error> {

@@ -287,5 +287,5 @@ async fn the_reissue_after_a_loss_does_not_hide_another_devices_restore() {
     alice.resume(&network).await.unwrap();
     alice.read_notices(&network).await.unwrap();
     let again = alice.pay_in_person(&network, &request).await;
-    assert_eq!(again.map(|it| it.code()).map_err(|it| it.code()), Err(727));
+    assert_eq!(again.map(|it| it.code()).map_err(|it| it.code()), Err(731));
 }

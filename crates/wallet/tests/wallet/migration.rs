@@ -101,7 +101,7 @@ async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
     let alice = Member::funded(&world, 100).await;
     let copy = alice.copy();
     copy.file()
-        .execute_batch(&["UPDATE wallet SET is_copy = 1;", TO_9, TO_8, TO_7, TO_6].concat())
+        .execute_batch(&[TO_9, "UPDATE wallet SET is_copy = 1;", TO_8, TO_7, TO_6].concat())
         .unwrap();
     copy.restart().receive(&world.honest(), &crate::token(&world, &[3])).await.unwrap();
     alice.look_for_copy(&world.honest()).await.unwrap();
@@ -133,7 +133,7 @@ async fn a_wallet_that_was_overtaken_before_its_upgrade_pays_no_request_again() 
         alice.read_notices(&network).await.unwrap();
         alice.receive(&network, &crate::token(&world, &[6])).await.unwrap();
         let again = alice.pay_in_person(&network, &request).await;
-        assert_eq!(again.err().map(|it| it.code()), Some(727), "{was_restored} {has_sent_all}");
+        assert_eq!(again.err().map(|it| it.code()), Some(731), "{was_restored} {has_sent_all}");
     }
 }
 
@@ -163,7 +163,14 @@ const TO_9: &str = "DROP TABLE labels; DROP TABLE whole_tokens; DROP TABLE side_
     DROP INDEX unacknowledged; ALTER TABLE answers DROP COLUMN is_for_a_shop;
     ALTER TABLE operations DROP COLUMN began_at_s; ALTER TABLE locked_tokens DROP COLUMN telltale;
     ALTER TABLE notes DROP COLUMN keyset; ALTER TABLE notes DROP COLUMN denomination;
-    ALTER TABLE notes DROP COLUMN counts_as; PRAGMA user_version = 9;";
+    ALTER TABLE notes DROP COLUMN counts_as; DROP TABLE cheques; DROP TABLE claims;
+    ALTER TABLE wallet ADD COLUMN is_copy INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE wallet ADD COLUMN suspicion BLOB NOT NULL DEFAULT x'00';
+    ALTER TABLE wallet ADD COLUMN met_other_device INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE wallet ADD COLUMN takeover BLOB NOT NULL DEFAULT x'00';
+    UPDATE wallet SET is_copy = ownership = x'04', met_other_device = other_device IS NOT NULL;
+    ALTER TABLE wallet RENAME COLUMN other_device TO others_notice;
+    ALTER TABLE wallet DROP COLUMN ownership; PRAGMA user_version = 9;";
 const TO_8: &str = "ALTER TABLE wallet DROP COLUMN takeover; PRAGMA user_version = 8;";
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
     DROP TABLE quotes; DROP TABLE unpaid_requests; PRAGMA user_version = 7;";

@@ -138,3 +138,44 @@ async fn only_payments_fall_back_on_the_guardians() {
     let mut heir = Member::with_seed(&world, alice.seed());
     assert_eq!(heir.restore(&network, None).await.unwrap_err().code(), 722);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_device_doubts_only_the_tokens_that_the_restore_has_taken() {
+    use Status::{Overtaken, Spent};
+    let days: [&[_]; 3] = [
+        &[(80, Spent), (300, Spent)],
+        &[(80, Spent), (300, Overtaken), (500, Spent), (20, Overtaken)],
+        &[(80, Spent), (80, Overtaken), (80, Spent)],
+    ];
+    for (fee, day) in [0, 3].into_iter().flat_map(|fee| days.map(|day| (fee, day))) {
+        let world = World::with_fee(1, fee);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 10_000).await);
+        let mut expected = Vec::new();
+        for &(amount, status) in day {
+            alice.make_change(&network, Amount(amount)).await.unwrap();
+            let (payment, token) = alice.send(Amount(amount)).unwrap();
+            if status == Spent {
+                Member::new(&world).receive(&network, &token).await.unwrap();
+            }
+            expected.push((payment.number, status));
+        }
+        restored(&world, alice.seed(), None).await;
+        alice.read_notices(&network).await.unwrap();
+        for (number, status) in expected {
+            assert_eq!(alice.operation(number).unwrap().unwrap().status, status, "{fee} {day:?}");
+        }
+    }
+}
+
+/// The copy's 8 and the unclaimed 16 have the sum of the claimed 24.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_has_found_other_notes_too_leaves_every_token_in_doubt() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 1000).await);
+    let (unclaimed, _) = alice.send(Amount(16)).unwrap();
+    Member::new(&world).receive(&network, &alice.send(Amount(24)).unwrap().1).await.unwrap();
+    alice.copy().receive(&network, &token(&world, &[3])).await.unwrap();
+    restored(&world, alice.seed(), None).await;
+    alice.read_notices(&network).await.unwrap();
+    assert_eq!(alice.operation(unclaimed.number).unwrap().unwrap().status, Status::Overtaken);
+}

@@ -8,9 +8,8 @@ use harbormint_wallet::{Balance, Status};
 use crate::{
     Member,
     fake::{Conduct::*, World},
-    spendable,
-    takeovers::{pay, request_for},
-    token,
+    paid_once::{pay, request_for},
+    spendable, token,
 };
 
 fn last_request(world: &World) -> Arc<Request> {

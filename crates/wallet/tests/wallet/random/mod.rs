@@ -1,7 +1,7 @@
 //! Random days of a member with several devices, copies and restores, on a bad network and a bad disk.
 //!
 //! After every step, `judge.rs` holds all that the wallets show against the mint's ledger. A seed fixes
-//! the steps and the faults, but not the wallets' own random choices. For more seeds:
+//! the steps and the faults, and the wallets' own random choices are seeded too. For more seeds:
 //!
 //! ```sh
 //! WALLET_SEEDS=100..400 cargo test -p harbormint-wallet --test wallet random

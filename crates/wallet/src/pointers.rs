@@ -1,0 +1,98 @@
+//! Filing and following the memos that lead a restore to requests outside the series.
+//!
+//! A payment request fixes the tag of its payment, and no counter gives that tag. So no request goes under
+//! a fixed tag until a pointer to it is in the ledger, in the series of whoever can rebuild its outputs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harbormint_client::Mint;
+use harbormint_protocol::{Amount, Inputs, Note, OutputSecret, Position, Salt, Tag};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    Error, Keys, Network, Pointer, Wallet,
+    change::fewest,
+    plan::Plan,
+    search::{Past, Source},
+    tally::Tally,
+};
+
+impl Wallet {
+    /// Inputs for [`Self::draft`], which keeps their pointer and draws their salt.
+    pub(crate) fn pointing(&self, notes: &[Note], pointer: Option<Pointer>) -> Inputs {
+        let salt = Salt([0; 16]);
+        Inputs::WithMemo(notes.to_vec(), salt, self.keys.memo(salt, pointer))
+    }
+
+    /// The cheapest request that can carry a memo: the smallest note, for the fewest. With it comes its fee.
+    pub(crate) fn cheapest_change(&self) -> Result<Option<(Plan, Amount)>, Error> {
+        if self.may_pay().is_err() || self.has_met_closed_keyset()? {
+            return Ok(None);
+        }
+        let keysets = self.sound_keysets()?;
+        let smallest = self.store.tally_held(&keysets)?.denominations().next();
+        let Some(smallest) = smallest else { return Ok(None) };
+        self.change_of_smallest(self.exact(&keysets, Tally::from_iter([smallest]))?)
+    }
+
+    /// The same with the smallest of these `notes`.
+    pub(crate) fn change_of_smallest(
+        &self,
+        notes: Vec<Note>,
+    ) -> Result<Option<(Plan, Amount)>, Error> {
+        let Some(note) = notes.into_iter().min_by_key(|it| it.denomination) else {
+            return Ok(None);
+        };
+        let budget = note.denomination.amount();
+        let plan = Plan { inputs: vec![note], outputs: fewest(budget, self.fee()) };
+        Ok(Some((plan, self.fee_for_fewest(budget)?)))
+    }
+
+    pub(crate) fn fee_for_fewest(&self, budget: Amount) -> Result<Amount, Error> {
+        Ok(budget.try_sub(Tally::from_iter(fewest(budget, self.fee())).worth()?)?)
+    }
+}
+
+/// What the memo of each request points to that was accepted under these tags, at these positions.
+pub(crate) async fn pointers_of(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    keys: &Keys,
+    accepted: Vec<(Tag, Position)>,
+) -> Result<Vec<Option<Pointer>>, Error> {
+    Ok(network.memos(&accepted).await?.into_iter().map(|memo| keys.read_memo(memo?)).collect())
+}
+
+/// The requests under the fixed tags that `past` points to, but for those that are in it.
+pub(crate) async fn follow_pointers(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    keys: &Keys,
+    past: &[&Past],
+    since: Option<Position>,
+) -> Result<Vec<Past>, Error> {
+    let mut payees = BTreeMap::new();
+    for pointer in past.iter().filter_map(|past| past.pointer) {
+        let payee = pointer.payee(network.federation().id());
+        let in_person = payee.map(|payee| Tag::of(&keys.root(&payee).tag_key()));
+        for tag in in_person.into_iter().chain(pointer.tag()) {
+            // A member who pays itself points to one tag as both payer and payee.
+            payees.entry(tag).or_insert_with(Vec::new).extend(payee);
+        }
+    }
+    let known = BTreeSet::from_iter(past.iter().map(|past| past.tag));
+    let tags = Vec::from_iter(payees.keys().copied().filter(|tag| !known.contains(tag)));
+    let records = tags.iter().zip(network.find(&tags, since).await?);
+    let records = Vec::from_iter(records.filter_map(|(tag, record)| Some((*tag, record?))));
+    let accepted = records.iter().map(|(tag, it)| (*tag, it.acceptance.position)).collect();
+    let pointers = pointers_of(network, keys, accepted).await?;
+    let mut found = Vec::new();
+    for ((tag, record), pointer) in records.into_iter().zip(pointers) {
+        if pointer.is_some_and(|it| it.key == tag) {
+            let secrets = keys.claimed(tag, record.inputs_digest, record.denominations.clone());
+            let serials = secrets.iter().map(OutputSecret::serial).collect();
+            found.push(Past { source: Source::Claim, tag, record, pointer: None, serials });
+        } else if let Some(&payee) = payees[&tag].first() {
+            found.push(Past::payment(payee, tag, record));
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,109 @@
+//! Whatever a shop says of a cheque, its payer ends with the money or with a proof.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, Router, routing::post};
+use harbormint_protocol::{Amount, Cheque, PaymentRequest, PaymentTerms, Salt};
+use harbormint_transport::proxy::Proxy;
+use harbormint_wallet::{Delivery, Keys, ShopRefusal, Status};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::{Member, fake::World, host, restores::restored, words};
+
+const PRICE: Amount = Amount(41);
+
+/// A shop that gives this `status` to every delivery, and perhaps `cashes` it first.
+async fn shop(world: &Arc<World>, cashes: bool, status: &'static str) -> (Keys, PaymentRequest) {
+    let keys = words().keys(world.dealt.federation.id());
+    let (salt, listener) =
+        (Salt(host().random()).marked(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let terms = PaymentTerms {
+        payee: keys.payee(salt),
+        amount: PRICE,
+        id: String::new(),
+        memo: String::new(),
+        expires: None,
+        deliver_to: Some(format!("http://{}/", listener.local_addr().unwrap())),
+    };
+    let (world, key) = (world.clone(), keys.payee_key(salt));
+    let request = PaymentRequest::sign(terms, &key).unwrap();
+    let signed = request.clone();
+    let answer = move |Json(body): Json<Value>| async move {
+        let cheque: Cheque = body["token"].as_str().unwrap().parse().unwrap();
+        if cashes {
+            world.order(cheque.endorse(&key).into()).unwrap();
+        }
+        Json(json!({ "status": status, "signature": signed.acknowledge(cheque.token_id(), &key) }))
+    };
+    tokio::spawn(axum::serve(listener, Router::new().route("/", post(answer))).into_future());
+    (keys, request)
+}
+
+/// Returns the payment's number, and what the payer should have left if it is made.
+async fn write(world: &Arc<World>, payer: &mut Member, request: &PaymentRequest) -> (u64, u64) {
+    let fees = payer.quote_pay(request, &Proxy::default()).unwrap();
+    let left = payer.holds().spendable.0 - PRICE.0 - fees.0;
+    let written = payer.pay_at_shop(&world.honest(), request, &Proxy::default()).await.unwrap();
+    (written.saved().unwrap().number, left)
+}
+
+async fn deliver(world: &Arc<World>, payer: &mut Member, number: u64) -> Delivery {
+    let way = (&Proxy::default(), Duration::from_secs(600));
+    payer.deliver(&world.honest(), way, number).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_cheque_that_is_cashed_is_paid_and_proved_whatever_the_shop_says() {
+    for (fee, status) in [(0, "spent"), (1, "invalid"), (1, "paid")] {
+        let world = World::with_fee(1, fee);
+        let (mut ada, (_, request)) =
+            (Member::funded(&world, 1000).await, shop(&world, true, status).await);
+        let (number, left) = write(&world, &mut ada, &request).await;
+        let Delivery::Paid(paid) = deliver(&world, &mut ada, number).await else { panic!() };
+        assert_eq!((paid.status, paid.amount, paid.fee), (Status::Spent, PRICE, Amount(3 * fee)));
+        ada.verify_proof(&ada.proof(number).unwrap().unwrap()).unwrap();
+        assert_eq!((ada.holds(), ada.undelivered().unwrap()), (crate::spendable(left), vec![]));
+        ada.restore(&world.honest(), None).await.unwrap();
+        assert_eq!(ada.holds().unclaimed, Amount::ZERO, "the restore has listed it again");
+    }
+}
+
+#[tokio::test]
+async fn a_cheque_that_is_refused_comes_back_and_can_no_longer_be_cashed() {
+    let world = World::new(1);
+    let (mut ada, (keys, request)) =
+        (Member::funded(&world, 1000).await, shop(&world, false, "stale").await);
+    let (number, _) = write(&world, &mut ada, &request).await;
+    let refused = deliver(&world, &mut ada, number).await;
+    assert!(matches!(refused, Delivery::Refused(ShopRefusal::Stale, _)), "{refused:?}");
+    let (cheque, key) =
+        (ada.cheque(number).unwrap().unwrap(), keys.payee_key(request.terms().payee.salt));
+    world.order(cheque.endorse(&key).into()).unwrap();
+    assert!(!world.state().records.contains_key(&cheque.payee.tag()));
+    ada.check_payable(&request, &Proxy::default()).unwrap();
+    ada.prove(&world, 1000).await;
+}
+
+#[tokio::test]
+async fn a_silent_shop_that_has_cashed_is_still_offered_the_cheque_and_a_restore_finds_it() {
+    let world = World::new(1);
+    let (mut ada, (keys, request)) =
+        (Member::funded(&world, 1000).await, shop(&world, false, "pending").await);
+    let (number, left) = write(&world, &mut ada, &request).await;
+    let (cheque, key) =
+        (ada.cheque(number).unwrap().unwrap(), keys.payee_key(request.terms().payee.salt));
+    world.order(cheque.endorse(&key).into()).unwrap();
+    let mut image = ada.copy();
+    assert_eq!(ada.take_back(&world.honest(), number).await.unwrap_err().code(), 201);
+    ada.verify_proof(&ada.proof(number).unwrap().unwrap()).unwrap();
+    assert_eq!(ada.undelivered().unwrap(), [number]);
+
+    let heir = restored(&world, ada.seed(), None).await;
+    assert_eq!([heir.holds().spendable.0, heir.holds().unclaimed.0], [left, PRICE.0]);
+    assert_eq!(heir.check_payable(&request, &Proxy::default()).unwrap_err().code(), 731);
+    image.read_notices(&world.honest()).await.unwrap();
+    assert!(image.overtaken_tokens().unwrap().is_empty());
+    image.check_payment(&world.honest(), number).await.unwrap();
+    assert!(image.proof(number).unwrap().is_some());
+}
