@@ -54,7 +54,8 @@ fn fixed_tags_and_cheques_are_those_of_the_shared_vectors() {
     let seed = hex::decode(text("claimed_seed")).unwrap().try_into().unwrap();
     let claimed = OutputSecret::from_seed(notes[1], &seed);
     assert_eq!(keys.claimed(tag, digest, notes)[1].serial(), claimed.serial());
-    assert!(text("stamp").starts_with(&hex::encode(&stamp.salt.0[..12])) && stamp.salt.is_marked());
+    is("stamp", &stamp.salt.0);
+    is("claim_memo", &keys.memo(salt, Some(stamp)).0);
     is("payer_pointer", &keys.memo(salt, Some(Pointer::to_payee(&payee))).0);
     is("payee_pointer", &keys.memo(salt, Some(Pointer::to_tag(tag))).0);
     is("marked_salt", &payee.salt.marked().0);
