@@ -109,6 +109,7 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     let mut local = federation(folder.path());
     let alice = Member::funded(&local, folder.path());
     alice.succeeds("faucet 1000");
+    let next = Member::join(&local, folder.path().join("next"));
     deafen_first_gateway(&mut local, folder.path());
 
     assert!(amend(&local, 3, &["propose", "--wind-down", "Oops"]).contains("Oops"));
@@ -139,7 +140,6 @@ fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
     assert_eq!(alice.succeeds("account")["amount"], 2000);
 
     // Any address will do, such as the member's own at the next mint.
-    let next = Member::join(&local, folder.path().join("next"));
     let to = next.succeeds("account")["address"].as_str().unwrap().to_string();
     assert_eq!(alice.succeeds(&format!("transfer all --to {to}"))["operation"]["amount"], 2000);
     assert_eq!([&alice, &next].map(|it| it.succeeds("account --all")["amount"].clone()), [0, 2000]);

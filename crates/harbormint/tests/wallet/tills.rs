@@ -190,15 +190,22 @@ fn a_restored_history_ends_with_the_lock_that_is_still_to_be_handed_over() {
 }
 
 #[test]
-fn the_history_names_the_order_that_the_till_has_named() {
+fn a_token_counts_for_the_order_that_it_was_made_for_or_else_for_the_tills() {
     let folder = tempfile::tempdir().unwrap();
     let (_local, alice, bob) = alice_and_bob(folder.path());
-    let earlier = bob.succeeds("request 8 --id earlier");
-    let pay = format!("pay {}", earlier["request"]["text"].as_str().unwrap());
-    for (id, payment) in [("locked", pay.as_str()), ("open", "send 8")] {
-        let mut till = Till::open(&bob, &format!("8 --id {id} --timeout 600"));
-        till.give(&alice.token(payment));
-        assert_eq!(till.ends(0)["request"]["id"], id);
-        assert_eq!(bob.succeeds("history --last 1")["operations"][0]["request"]["id"], id);
+    for (id, how) in [("locked", ""), ("open", " --offline")] {
+        let earlier = bob.succeeds(&format!("request 8 --id {id}"));
+        let pay = format!("pay {}{how}", earlier["request"]["text"].as_str().unwrap());
+        let mut till = Till::open(&bob, "8 --id shown --timeout 600");
+        till.give(&alice.token(&pay));
+        let said = till.ends(1);
+        assert!(said["error"]["code"] == 735 && said["missing"] == 8, "{said}");
+        assert_eq!([&said["request"]["id"], &said["counted_for"]["id"]], ["shown", id]);
     }
+    let mut till = Till::open(&bob, "8 --id shown --timeout 600");
+    till.give(&alice.token("send 8"));
+    assert_eq!(till.ends(0)["request"]["id"], "shown");
+    let history = bob.succeeds("history")["operations"].take();
+    let ids = history.as_array().unwrap().iter().filter_map(|it| it["request"]["id"].as_str());
+    assert_eq!(Vec::from_iter(ids), ["locked", "open", "shown"]);
 }

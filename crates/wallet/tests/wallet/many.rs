@@ -273,3 +273,22 @@ async fn calls_can_move_between_threads() {
     };
     assert_eq!(tokio::spawn(calls).await.unwrap(), Amount(90));
 }
+
+#[tokio::test(start_paused = true)]
+async fn side_series_are_under_the_checksum_and_a_copy_leaves_them_to_its_original() {
+    let world = World::new(1);
+    let office = holding(&world, &[0; 180]);
+    let to = Recipient::Payee(Member::new(&world).payee().unwrap());
+    let wages: Vec<_> = (0..180).map(|at| payment(at, to, 1)).collect();
+    office.pay_many(&world.honest(), &wages).await.unwrap();
+    let side_series = |member: &Member| -> u64 {
+        member.file().query_row("SELECT count(*) FROM side_series", (), |row| row.get(0)).unwrap()
+    };
+    let (copy, office) = (office.plain_copy(), office.restart());
+    copy.payee().unwrap();
+    assert_eq!([side_series(&office), side_series(&copy.restart())], [1, 0]);
+
+    office.file().execute("UPDATE side_series SET next_counter = next_counter + 256", ()).unwrap();
+    drop(office.wallet);
+    assert_eq!(crate::host().open(office.folder.path()).err().map(|it| it.code()), Some(704));
+}

@@ -3,9 +3,15 @@
 use std::fs;
 
 use harbormint_protocol::{Amount, encode};
-use harbormint_wallet::{Cause, Kind, Status};
+use harbormint_transport::proxy::Proxy;
+use harbormint_wallet::{Cause, Kind, Order, Status};
 
-use crate::{Member, copies::pays_with_new_money, fake::World, restores::restored};
+use crate::{
+    Member,
+    copies::pays_with_new_money,
+    fake::{Call, World},
+    restores::restored,
+};
 
 impl Member {
     /// Rewrites the files of a wallet that has nothing pending as version 5 had them.
@@ -106,6 +112,36 @@ async fn a_known_copy_of_version_6_leaves_the_series_to_its_original() {
     copy.restart().receive(&world.honest(), &crate::token(&world, &[3])).await.unwrap();
     alice.look_for_copy(&world.honest()).await.unwrap();
     alice.prove(&world, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_of_version_9_keeps_its_requests_and_tokens_and_finishes_what_is_pending() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 1000).await);
+    let (mut bob, order) =
+        (Member::funded(&world, 50).await, Order { amount: Amount(9), ..Order::default() });
+    let (asked, proxy) = (alice.request(order.clone()).unwrap(), Proxy::default());
+    let at_shop = bob.request_at(order, "https://shop.example/").unwrap();
+    let (undelivered, _) = alice.pay_by_token(&at_shop, &proxy).unwrap().saved().unwrap();
+    let (lock, locked) = alice.lock(&network, Amount(21), bob.payee().unwrap()).await.unwrap();
+    world.state().stuck.push(Call::Submit);
+    alice.lock(&network, Amount(1), bob.payee().unwrap()).await.unwrap_err();
+    world.state().stuck.clear();
+    let (before, history) = (alice.holds(), alice.history(99).unwrap().len());
+    alice.file().execute_batch(TO_9).unwrap();
+
+    let mut alice = alice.restart();
+    assert_eq!((alice.holds(), alice.undelivered().unwrap()), (before, vec![undelivered.number]));
+    assert_eq!(alice.history_during(0..i64::MAX, 99).unwrap().len(), history);
+    assert_eq!(alice.check_payable(&at_shop, &proxy).unwrap_err().code(), 731);
+    assert_eq!(alice.resume(&network).await.unwrap()[0].status, Status::Unclaimed);
+    bob.accept(&network, &locked).await.unwrap();
+    assert_eq!(alice.check_payment(&network, lock.number).await.unwrap().status, Status::Done);
+    assert_eq!(alice.holds().unclaimed, Amount(9 + 1));
+    assert_eq!(bob.pay_in_person(&network, &asked).await.unwrap().code(), None);
+    let paid = bob.locked_token(bob.last_number().unwrap()).unwrap();
+    let taken = alice.accept(&network, &paid).await.unwrap();
+    assert_eq!(alice.request_of(taken.number).unwrap(), Some(asked));
 }
 
 /// Opens the files anew, after they were put as release `c2d3a44` had them.
