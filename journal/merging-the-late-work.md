@@ -21,6 +21,8 @@ The late work took `c2d3a44` for unreleased, and changed formats without new ver
 | `parse_amount` was rewritten. | `1.250` would have been refused with three decimals, as in [251](bug-251-amounts-with-three-decimals.md). | It passes both sides' cases. |
 | A guardian took links from the reserve before it had caught up, and links now held keysets. | After a restart that lost a rotation, a replay could have skipped a valid batch. | It [takes keysets only from its ledger](keysets-from-the-ledger.md). |
 | A guardian with a damaged segment showed its checkpoint's amendments early, and keys were opened only when those changed. | It could have lacked the later keysets until the next amendment. | One function does both. |
+| A starting guardian took amendments from the reserve, lost ones too. | It could have accepted outputs in a lost keyset. | It verifies with [its ledger's keysets](keysets-from-the-ledger.md) alone. |
+| `/ready` failed at a mint with a closed keyset. | It would have failed for ever, although a rotation had brought new keys. | It asks about the active keyset. |
 
 ## What stayed out
 
@@ -46,3 +48,18 @@ Its reports show that it read no more pages: 0.189 for a request, against 0.193.
 4. `give_back_freed_memory`, which stayed out. It acts within 400 MB of the memory setting, and the largest guardian was seen 447 MB below it.
 
 To measure, run this on `1de76c81` and on the merge in turn, with 55 GB free in `FOLDER`: `COLD=1 lab/memory/measure.sh mint FOLDER 1000`.
+
+## Its speed
+
+`1de76c81` and the merge at `ba6b75bd` ran in turn, three times each, on 32 otherwise idle EPYC cores without IFMA. The workload was `one_machine.toml`, cut to 20 s and 3 million spent notes.
+
+| | `1de76c81` | the merge |
+|---|---|---|
+| 4,000 a second: p50, ms | 550, 535, 538 | 444, 443, 446 |
+| p99, ms | 656, 638, 649 | 503, 501, 505 |
+| a guardian's CPU for a request, µs | 623, 587, 585 | 659, 657, 665 |
+| 12,000 a second, which overloads the machine: share completed | 48%, 69%, 65% | 57%, 78%, 65% |
+
+So members wait 95 ms less, and a guardian that has cores to spare uses 12% more of them. We take both for the smaller jobs, and did not measure that alone. About 5 ms are the benchmark's own, whose verifier now takes smaller batches.
+
+`rotation.toml` passed in its one run, with a p99 of 647 ms and a longest stall of 132 ms. `thin_links` failed in its one run: the burst's answers took 2,146 ms, where 2,000 are allowed.

@@ -253,7 +253,7 @@ class Upgrade(unittest.TestCase):
 
         wages = mint.folder / "wages.csv"
         wages.write_text(f"payee,amount\n{payee('address')['address']},8\n")
-        first, again = (payer("pay-many", wages, "--key=January")["rows"] for _ in range(2))
+        first, again = (payer("pay-many", wages, "--key=January")["payments"] for _ in range(2))
         self.assertEqual(first[0]["token"], again[0]["token"])
         payee("receive", first[0]["token"])
 
@@ -299,7 +299,7 @@ def open_shop(mint: Mint, invite: str) -> Callable[..., Any]:
 
 
 def done(refunds: Any) -> list[Any]:
-    return [refund for refund in refunds["refunds"] if refund["status"] == "done"]
+    return [refund for refund in refunds["data"] if refund["status"] == "done"]
 
 
 def start_five(mint: Mint) -> None:
