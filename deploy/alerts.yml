@@ -205,3 +205,17 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "Events of {{ $labels.instance }} wait for the merchant's program to take them." }
+
+  - name: harbormint-reserve
+    rules:
+      - alert: ReserveBackupOld
+        expr: harbormint_reserve_backup_age_seconds > 26 * 3600
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "The reserve has had no backup for a day. Run `harbormint reserve backup`." }
+
+      - alert: ReserveWaiting
+        expr: harbormint_reserve_waiting == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The reserve answers no member: too few guardians have confirmed its folder." }

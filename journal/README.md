@@ -47,6 +47,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 
 **Members**
 
+- [reserve-waits](reserve-waits.md): why the reserve answers only once its guardians have confirmed it.
 - [wallet-and-reserve](wallet-and-reserve.md): one outcome for every transfer.
 - [locked-notes](locked-notes.md): a payment that is final without a network.
 - [restore](restore.md): from the 12 words back to the money.
@@ -273,8 +274,8 @@ All are mended unless they say otherwise.
 - [212](bug-212-pin-shuts-true-folders-out.md): a move of the pin shut the true folders out.
 - [213](bug-213-last-lane-never-tried.md): redemptions were turned away while a slow guardian had room.
 - [220](bug-220-repeat-credits-twice.md): the advised repeat of a credit could credit twice.
-- [221](bug-221-reserve-loses-a-credit.md): a restored reserve lost a confirmed credit unnoticed. **Partly mended.**
-- [222](bug-222-withdrawn-approvals.md): withdrawn approvals came back with the reserve's backup. **Partly mended.**
+- [221](bug-221-reserve-loses-a-credit.md): a restored reserve lost a confirmed credit unnoticed.
+- [222](bug-222-withdrawn-approvals.md): withdrawn approvals came back with the reserve's backup.
 - [223](bug-223-deposits-after-wind-down.md): a restarted reserve took deposits after a wind-down.
 - [224](bug-224-move-in-the-file.md): `setup move` did nothing for a guardian that an amendment had moved.
 - [225](bug-225-who-follows-amendments.md): some programs followed no amendment. What is left is 443.
@@ -282,7 +283,7 @@ All are mended unless they say otherwise.
 - [227](bug-227-fee-past-the-expiry.md): a transfer with a fee could land past its expiry.
 - [228](bug-228-audit-without-unit.md): the audit showed 50.00 EUR as 5000.
 - [229](bug-229-carried-shown-as-waiting.md): `amend` said that a carried amendment still lacked an approval.
-- [230](bug-230-rejected-transfer-is-made.md): a rejected transfer can be made later. **Partly mended.**
+- [230](bug-230-rejected-transfer-is-made.md): a rejected transfer can be made later.
 - [231](bug-231-one-unit-fills-the-reserve.md): one unit can fill the reserve's disk. **Open.**
 - [232](bug-232-sealed-era-gives-receipts.md): a sealed era went on giving receipts.
 - [233](bug-233-move-to-ipv6.md): a guardian that was moved to IPv6 never listened there.
@@ -417,7 +418,7 @@ All are mended unless they say otherwise.
 - [501](bug-501-move-misses-a-moved-reserve.md): `setup move` could not ask a reserve that had moved.
 - [502](bug-502-backlog-told-too-soon.md): a client said that payouts wait while a guardian had room.
 - [520](bug-520-passed-on-and-withdrawn.md): a lost payout that was passed on and withdrawn could be spent again.
-- [521](bug-521-image-answers-behind-the-pin.md): an image of the reserve gave verdicts although the pin showed it to be old. **Partly mended.**
+- [521](bug-521-image-answers-behind-the-pin.md): an image of the reserve gave verdicts although the pin showed it to be old.
 - [522](bug-522-rot-in-a-running-reserve.md): rot in a running reserve gave wrong answers.
 - [523](bug-523-audit-passes-a-loss.md): the audit passed two kinds of loss.
 - [540](bug-540-paid-offline-and-again.md): an attempt to know offline payments after a restore. **It lost,** and 255 stays open.
@@ -468,7 +469,7 @@ All are mended unless they say otherwise.
 - [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Open.**
 - [660](bug-660-closed-mint-waits-for-a-paused-guardian.md): in a closed mint, each step of `recover` waited for a paused guardian.
 - [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts. **Open.**
-- [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off. **Partly mended.**
+- [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.
 - [681](bug-681-shortfall-not-exact.md): the audit stated a shortfall as exact that was not.
 - [682](bug-682-look-up-keeps-a-new-mint-closed.md): one look-up of a deposit kept a new mint closed for good.
 - [683](bug-683-repair-ignores-amendments.md): a guardian with a damaged segment ignored its own amendments. What is left is 443.

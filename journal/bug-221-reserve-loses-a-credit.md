@@ -1,5 +1,7 @@
 # Bug 221: a restored reserve lost a confirmed credit unnoticed
 
+**Since then** [the reserve waits for its guardians](reserve-waits.md), which ends what remained here. The rest of this entry describes the earlier fix.
+
 **Found by** a separate review of the known limits, which reproduced it.
 
 **How it showed.** The keeper credited 777. Ten seconds later the reserve started from a backup. The money was gone, `status` said nothing, and the audit passed.

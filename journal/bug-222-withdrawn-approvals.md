@@ -1,5 +1,7 @@
 # Bug 222: withdrawn approvals came back with the reserve's backup
 
+**Since then** [the reserve waits for its guardians](reserve-waits.md), which ends what remained here. The rest of this entry describes the earlier fix.
+
 **Found by** a separate test of the reserve.
 
 **How it showed.** Four operators approved a seal, and withdrew. The reserve went back to a backup from between. One operator's `recover seal` then closed the mint.

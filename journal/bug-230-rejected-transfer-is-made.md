@@ -1,6 +1,8 @@
 # Bug 230: a rejected transfer could be made later
 
-**Open** after a flood. **Found by** a separate review.
+**Since then** [the reserve waits for its guardians](reserve-waits.md), which ends what remained here. The rest of this entry describes the earlier fix.
+
+**Found by** a separate review.
 
 **How it showed.** A key that had never had money signed a transfer, and got `no_funds`. Once the money was there, anybody who had seen the transfer could have it made.
 And the faucet's signed refusal, 605, was not recorded, so a faucet that opened later gave a second verdict.

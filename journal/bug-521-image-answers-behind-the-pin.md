@@ -1,5 +1,7 @@
 # Bug 521: an image of the reserve gave verdicts although the pin showed it to be old
 
+**Since then** [the reserve waits for its guardians](reserve-waits.md), which ends what remained here. The rest of this entry describes the earlier fix.
+
 **Found by** a separate review, as a lead: the folder that a move leaves behind still counts as the original.
 
 **How it showed.** A member paid 40, and guardians pinned that. The reserve started from an earlier image. The mint paused, but the reserve paid the same 40 to somebody else, and had a withdrawn seal on its board.

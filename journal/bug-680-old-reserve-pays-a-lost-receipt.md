@@ -1,5 +1,7 @@
 # Bug 680: a reserve from before an accepted loss paid a receipt that was written off
 
+**Since then** [the reserve waits for its guardians](reserve-waits.md), which ends what remained here. The rest of this entry describes the earlier fix.
+
 **Found by** a separate review, as a lead. We reproduced it on real processes.
 
 **How it showed.** A member redeemed 16 while the reserve was down. The guardians lost that redemption, and restarted with `--accept-loss`, so the note was unspent again.

@@ -1,5 +1,7 @@
 # Bug 784: an image that cannot call out gave verdicts just after its start
 
+**Since then** [the reserve waits for its guardians](reserve-waits.md), which ends what remained here. The rest of this entry describes the earlier fix.
+
 **Found by** a separate test of the reserve. It is what the fix of [521](bug-521-image-answers-behind-the-pin.md) has left.
 
 **How it shows.** An image of a reserve that cannot call out made a pinned debit of 700 again, though all guardians were up. 4 s after its start it refused.

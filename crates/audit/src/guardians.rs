@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_checkpoint::{
     Certified, Credits, Inventory, Redemptions, RedemptionsQuery, Report, SignedInventory, Totals,
 };
 use harbormint_ledger::Credit;
 use harbormint_protocol::{
-    Federation, GuardianId, Nonce, Pin, PinReport, Position, RequestId, decode, encode,
+    Digest, Federation, GuardianId, Nonce, Pin, PinReport, Position, RequestId, decode, encode,
 };
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
@@ -127,6 +127,30 @@ pub async fn inventory(
     signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
 }
 
+/// Whether an honest guardian's pin is of another generation than this one, as after its adoption.
+pub async fn has_left_generation(federation: &Federation, generation: Option<Digest>) -> bool {
+    let Ok(http) = &client(federation, STRAGGLERS_TIMEOUT) else { return false };
+    let nonce = Nonce(rand::random());
+    let call = |(guardian, url): (_, String)| async move {
+        pin(http, federation, guardian, &url, nonce)
+            .await
+            .is_some_and(|it| it.generation != generation)
+    };
+    let answers = join_all(federation.guardian_ids().zip(urls(federation)).map(call)).await;
+    answers.into_iter().filter(|has_left| *has_left).count() > federation.f()
+}
+
+async fn pin(
+    http: &Client,
+    federation: &Federation,
+    guardian: GuardianId,
+    url: &str,
+    nonce: Nonce,
+) -> Option<Pin> {
+    let report: PinReport = get(http, format!("{url}/pin/{nonce}"), REPORT_BYTES_MAX).await.ok()?;
+    report.open(federation, guardian, nonce)
+}
+
 fn urls(federation: &Federation) -> impl Iterator<Item = String> + Clone {
     federation.roster().into_iter().map(|guardian| guardian.url.trim_end_matches('/').into())
 }
@@ -142,8 +166,7 @@ async fn ask_one(
     if !report.verify(federation, guardian, nonce) {
         return Err("the report is not its signed answer to this call".into());
     }
-    let pin = get::<PinReport>(http, format!("{url}/pin/{nonce}"), REPORT_BYTES_MAX).await.ok();
-    let pin = pin.and_then(|it| it.open(federation, guardian, nonce));
+    let pin = pin(http, federation, guardian, url, nonce).await;
     let mut answer = Answer {
         guardian,
         totals: report.totals,

@@ -57,7 +57,7 @@ impl Journal {
     ) -> Result<(), Error> {
         // A page carries no nonce, so it may be a recording. These lengths cannot be. The first
         // has a long journal read before the balance is taken.
-        self.read_to(reserve.journal_length().await?, federation, reserve).await?;
+        self.read_to(reserve.status().await?.length, federation, reserve).await?;
         let (balance, end) = reserve.current_balance(federation.account()).await?;
         self.read_to(end, federation, reserve).await?;
         self.vanished += self.balance().saturating_sub(balance.0.into());

@@ -340,6 +340,7 @@ pub async fn run_on<E: Runtime>(
             ),
         ),
         spawn(&context, "pin", pin::run(guardian.clone(), reserve.clone())),
+        spawn(&context, "report", pin::report::run(guardian.clone(), reserve.clone())),
         spawn(&context, "amend", amend::run(guardian.clone())),
         spawn(&context, "remind", amend::remind_reserve(guardian.clone(), reserve.clone())),
         spawn(&context, "claims", pin::claims::run(guardian.clone(), reserve.clone(), claimed)),

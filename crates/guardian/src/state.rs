@@ -88,7 +88,7 @@ impl<E: Runtime> Guardian<E> {
         let pin = self.monitor.read(|status| status.pin);
         self.monitor.show_books(books);
         if books.pinned().pin() != pin {
-            self.pin.moved.notify_waiters();
+            self.pin.note_move();
         }
         let unpaid = books.unpaid().count_in(self.me);
         self.payout_room.set_unpaid(unpaid);

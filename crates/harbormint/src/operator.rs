@@ -1,12 +1,13 @@
 //! An operator's key, and its mint as amended.
 
 use std::{
+    fs::{File, TryLockError},
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_client::amendments::follow_mint;
 use harbormint_guardian::secrets::{self, Passphrase};
@@ -39,10 +40,27 @@ pub struct Operator {
     pub keys: GuardianKeys,
 }
 
+impl Files {
+    /// Fails while another command holds this lock on the key file.
+    pub fn lock_keys(&self) -> Result<File> {
+        let file = File::open(self.keys_path()?)?;
+        // A file system without locks does not stop a recovery.
+        ensure!(
+            !matches!(file.try_lock(), Err(TryLockError::WouldBlock)),
+            "another `harbormint recover` is running with this key file: stop it first"
+        );
+        Ok(file)
+    }
+
+    fn keys_path(&self) -> Result<&Path> {
+        self.keys.as_deref().context("name your guardian's key file with --keys")
+    }
+}
+
 impl Operator {
     /// `reserve_url` is for a reserve that is not where the mint says.
     pub async fn new(files: &Files, reserve_url: Option<&str>) -> Result<Self> {
-        let path = files.keys.as_deref().context("name your guardian's key file with --keys")?;
+        let path = files.keys_path()?;
         let passphrase = files.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
         let (founded, keys) = secrets::read_keys(path, passphrase.as_ref())?;
         let id = founded.id();

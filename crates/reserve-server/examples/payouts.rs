@@ -17,9 +17,8 @@ use std::{
 
 use common::{Cast, redemption};
 use harbormint_protocol::{Acceptance, Account, Amount, Payout, hash};
-use harbormint_reserve::{Accounts, HttpReserve, Reserve, Terms, limits::DELIVERY_PAYOUTS_MAX};
-use harbormint_reserve_server::{save_identity, serve_on};
-use tokio::{net::TcpListener, task::JoinSet, time::sleep};
+use harbormint_reserve::{Accounts, Reserve, Terms, limits::DELIVERY_PAYOUTS_MAX};
+use tokio::{task::JoinSet, time::sleep};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -27,11 +26,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (payouts, round_trip) = (argument(1, 200_000)?, Duration::from_millis(argument(2, 80)?));
 
     let (cast, folder) = (Arc::new(Cast::new(1)), tempfile::tempdir()?);
-    let federation = &cast.dealt.federation;
-    save_identity(folder.path(), &cast.dealt.reserve)?;
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let reserve = HttpReserve::new(federation, Some(&format!("http://{}", listener.local_addr()?)));
-    tokio::spawn(serve_on(listener, folder.path().into(), vec![federation.clone()], Terms::PLAY));
+    let (reserve, ..) = common::start_alone(Terms::PLAY, &cast, folder.path()).await;
     reserve.transfer(cast.faucet(payouts, 0)).await?;
     reserve.transfer(cast.deposit(payouts, 0)).await?;
 
@@ -52,7 +47,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     guardians.join_all().await;
     let seconds = began.elapsed().as_secs_f64();
 
-    assert_eq!(reserve.balance(federation.account()).await?, Amount::ZERO);
+    assert_eq!(reserve.balance(cast.dealt.federation.account()).await?, Amount::ZERO);
     println!("{payouts} payouts in {seconds:.1} s: {:.0} a second", payouts as f64 / seconds);
     Ok(())
 }

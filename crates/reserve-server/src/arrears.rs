@@ -52,11 +52,7 @@ impl Book {
         Ok(self.all_arrears()?.iter().any(|it| !self.is_mint(it.account)))
     }
 
-    pub fn arrears(&self, account: Account) -> Result<Vec<Adjustment>> {
-        Ok(self.all_arrears()?.into_iter().filter(|it| it.account == account).collect())
-    }
-
-    fn all_arrears(&self) -> Result<Vec<Adjustment>> {
+    pub fn all_arrears(&self) -> Result<Vec<Adjustment>> {
         let rows = rows(&self.tables.0)?;
         self.tables.1.check(Kind::Arrears, [0; 32], Some(encode(&rows)))?;
         Ok(rows.into_iter().map(|(debit, _)| debit).collect())
@@ -82,7 +78,7 @@ impl Book {
         if self.is_mint(account) {
             return Ok(());
         }
-        for debit in self.arrears(account)? {
+        for debit in self.all_arrears()?.into_iter().filter(|it| it.account == account) {
             if debit.amount <= self.tables.balance(account)? {
                 let key = (account.0, debit.id(&self.identity.public()).0);
                 self.change_arrears("DELETE FROM arrears WHERE account = ? AND id = ?", key)?;

@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, io};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Deposit, Federation, FederationId, Nonce, Paid, Position, Receipt,
-    TransferId,
+    Acceptance, Account, Amount, Approval, Deposit, Federation, FederationId, Nonce, Paid,
+    Position, Receipt, TransferId,
 };
+use harbormint_recovery::approvals::Approvals;
 use harbormint_reserve::{
     Holdings, Inquiry, Movement, Page, Rejection, SignedTransfer, Terms, Turnover, payout_id,
     wire::{Balance, Transfers},
@@ -15,7 +16,7 @@ use rusqlite::{Connection, Result};
 
 use crate::{
     endorsements::{Delivery, Endorsements, stands},
-    tables::Tables,
+    tables::{self, Tables},
 };
 
 /// Accounts and their journal.
@@ -25,6 +26,9 @@ pub(crate) struct Book {
     pub identity: SigningKey,
     pub tables: Tables,
     pub terms: Terms,
+    /// Tells the approvals of this start from those of every other.
+    pub run: u32,
+    pub approvals: BTreeMap<FederationId, Approvals<Approval>>,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -43,14 +47,19 @@ struct Mint {
 const WITHIN_SUPPLY: &str = "no balance exceeds the supply";
 
 impl Book {
-    pub fn open(connection: Connection, identity: SigningKey, terms: Terms) -> io::Result<Self> {
+    pub fn open(
+        connection: Connection,
+        identity: SigningKey,
+        terms: Terms,
+        run: u32,
+    ) -> io::Result<Self> {
         let tables = Tables::new(connection, &identity.public()).map_err(io::Error::other)?;
-        if tables.identity().map_err(io::Error::other)? != identity.public() {
+        if tables::identity(&tables.0).map_err(io::Error::other)? != Some(identity.public()) {
             return Err(io::Error::other("the reserve's database was made with another key"));
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, terms, mints };
+        let mut book = Self { identity, tables, terms, run, approvals: BTreeMap::new(), mints };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
@@ -108,12 +117,7 @@ impl Book {
     }
 
     /// Pays what now has t attestations. `delivery` was opened with this mint's federation file.
-    pub fn endorse(
-        &mut self,
-        mint: FederationId,
-        delivery: &Delivery,
-        has_eras: bool,
-    ) -> Result<Paid> {
+    pub fn endorse(&mut self, mint: FederationId, delivery: &Delivery) -> Result<Paid> {
         let (mut paid, mut all_paid) = (Vec::new(), true);
         let written_off = self.eras(mint)?.written_off();
         for (fact, attest) in delivery.redemptions() {
@@ -123,7 +127,7 @@ impl Book {
             // Promise 7: fewer than t guardians move nothing.
             all_paid &= was_paid
                 || match self.endorsements(mint).add(fact, attest(), written_off) {
-                    Some(receipt) => self.pay(mint, receipt, has_eras.then_some(written_off))?,
+                    Some(receipt) => self.pay(mint, receipt, written_off)?,
                     None => false,
                 };
             paid.extend(all_paid.then_some(fact));
@@ -133,15 +137,10 @@ impl Book {
     }
 
     /// Pays on a whole receipt that was verified with this mint's federation file.
-    pub fn present(
-        &mut self,
-        mint: FederationId,
-        receipt: Genuine,
-        has_eras: bool,
-    ) -> Result<Paid> {
+    pub fn present(&mut self, mint: FederationId, receipt: Genuine) -> Result<Paid> {
         let request = receipt.0.fact.id;
         let length = self.tables.length();
-        let written_off = has_eras.then_some(self.eras(mint)?.written_off());
+        let written_off = self.eras(mint)?.written_off();
         let paid = self.pay(mint, receipt.0, written_off)?.then_some(request);
         if self.tables.length() > length {
             self.tables.add_undelivered(mint, length + 1)?;
@@ -196,14 +195,7 @@ impl Book {
     }
 
     /// Makes the payout of a good receipt, unless it is made. Returns whether it now is.
-    ///
-    /// `written_off` is `None` while this folder may be from before a loss that operators have accepted.
-    fn pay(
-        &mut self,
-        mint: FederationId,
-        receipt: Receipt,
-        written_off: Option<Position>,
-    ) -> Result<bool> {
+    fn pay(&mut self, mint: FederationId, receipt: Receipt, written_off: Position) -> Result<bool> {
         let fact = receipt.fact;
         let Some(payout) = fact.payout else { return Ok(false) };
         // Promise 4: each redemption is paid once.
@@ -213,7 +205,6 @@ impl Book {
             return Ok(false);
         }
         if is_paid.is_none() {
-            let Some(written_off) = written_off else { return Ok(false) };
             if !receipt.attestations.iter().all(|it| stands(&fact, it, written_off)) {
                 return Ok(false);
             }

@@ -1,8 +1,7 @@
 //! Notices that the folder is a copy, or that a backup has been copied over it.
 //!
-//! A copy cannot tell what the original has answered since. The pin shows most of that, but not the
-//! last second, nor what came while the mint was closed, nor any refusal or approval. Only the keeper
-//! knows whether there is a newer folder.
+//! The pin shows whether a copy lacks a verdict, but not whether it lacks rows, nor whether the
+//! original still runs. Only the keeper knows whether there is a newer folder.
 
 use std::{
     fs::{self, File},
@@ -29,11 +28,10 @@ pub(crate) const SCHEMA: &str = "
         checksum INTEGER
     ) STRICT;
     CREATE TABLE IF NOT EXISTS restarted_here (mint BLOB PRIMARY KEY, era BLOB NOT NULL) STRICT;
-    CREATE TABLE IF NOT EXISTS excused (mint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
 ";
 
 pub(crate) const COPY_ADVICE: &str = "Transfers, deposits and redemptions wait. If there is no newer \
-    folder, stop the reserve and run `harbormint reserve confirm`: see \"Its folder\" in docs/reserve.md";
+    folder, stop the reserve and run `harbormint reserve confirm`: see \"Restoring a backup\" in docs/reserve.md";
 
 /// Migrates a database from before the flag had a checksum.
 pub(crate) fn add_checksum(connection: &Connection) -> Result<()> {
@@ -43,6 +41,15 @@ pub(crate) fn add_checksum(connection: &Connection) -> Result<()> {
     connection.execute_batch("ALTER TABLE folder ADD checksum INTEGER")?;
     let update = "UPDATE folder SET checksum = iif(is_copy, ?, ?)";
     connection.execute(update, [true, false].map(flag_checksum)).map(drop)
+}
+
+/// Has the next start take the database for a copy, even one from before there were anchors.
+pub(crate) fn forget_anchor(connection: &Connection) -> Result<()> {
+    connection.execute_batch(SCHEMA)?;
+    add_checksum(connection)?;
+    connection
+        .execute("REPLACE INTO folder VALUES (1, x'', 0, ?)", [flag_checksum(false)])
+        .map(drop)
 }
 
 /// Whether the flag is not the one that was written. One bit would make an original of a copy.
@@ -106,15 +113,11 @@ impl Book {
     /// Stops relying on what the original may have changed since.
     pub fn become_copy(&self) -> Result<()> {
         self.tables.set_copy(true)?;
-        self.tables.write("DELETE FROM restarted_here", ())?;
-        self.clear_board(rand::random())
+        self.tables.write("DELETE FROM restarted_here", ())
     }
 
-    /// Goes on with this folder, also while it [lacks a mint's pin](crate::catch_up).
+    /// Takes this folder for the original from now on.
     pub fn vouch(&self) -> Result<()> {
-        for mint in self.federations() {
-            self.tables.write("INSERT OR IGNORE INTO excused VALUES (?)", [mint.id().0])?;
-        }
         self.tables.set_copy(false)
     }
 }
@@ -134,15 +137,6 @@ impl Tables {
 
     pub fn note_restart(&self, mint: FederationId, era: Era) -> Result<()> {
         self.write("REPLACE INTO restarted_here VALUES (?, ?)", [mint.0, era.0])
-    }
-
-    /// Whether somebody has vouched for this folder since it was last seen to have a mint's pin.
-    pub fn is_excused(&self) -> Result<bool> {
-        self.0.prepare_cached("SELECT 1 FROM excused")?.exists(())
-    }
-
-    pub fn end_excuse(&self) -> Result<()> {
-        self.write("DELETE FROM excused WHERE true", ())
     }
 
     fn set_copy(&self, is_copy: bool) -> Result<()> {

@@ -25,8 +25,6 @@ pub(crate) enum Kind {
     /// How many a payer has made.
     Transfers,
     Eras,
-    /// The journal's length at which a refusal is dropped.
-    Expiry,
     /// All the debits that wait, under one key.
     Arrears,
     IsCopy,
@@ -50,7 +48,6 @@ impl Fingerprints {
             (Kind::Balance, "SELECT account, amount FROM balances"),
             (Kind::Number, "SELECT id, number FROM journal"),
             (Kind::Transfers, "SELECT payer, max(ordinal) FROM transfers_by_payer GROUP BY payer"),
-            (Kind::Expiry, "SELECT id, expiry FROM refusals_by_payer WHERE expiry NOTNULL"),
             (Kind::IsCopy, "SELECT zeroblob(32), is_copy FROM folder"),
         ] {
             it.load::<u64>(connection, kind, query)?;

@@ -8,8 +8,9 @@ use std::{
 
 use harbormint_anchor::Watermark;
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::Federation;
 use harbormint_reserve::Terms;
-use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
+use rusqlite::{Connection, OpenFlags, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
 use crate::{book::Book, copies::Anchorage, rot, schema, tables};
@@ -40,6 +41,20 @@ pub fn confirm(folder: &Path) -> io::Result<u64> {
     anchorage.transact(&mut book, |book| book.vouch().map(|()| book.tables.length()))
 }
 
+/// The mints that have accounts at the stopped reserve in `folder`.
+pub fn registered_mints(folder: &Path) -> io::Result<Vec<Federation>> {
+    let database = folder.join(DATABASE);
+    if commits_in(&database)? == 0 {
+        return Ok(Vec::new());
+    }
+    read_only(&database).and_then(|it| tables::mints(&it)).map_err(io::Error::other)
+}
+
+/// A connection that changes nothing, also when it is closed.
+pub(crate) fn read_only(database: &Path) -> rusqlite::Result<Connection> {
+    Connection::open_with_flags(database, OpenFlags::SQLITE_OPEN_READ_ONLY)
+}
+
 /// Opens the book. The folder stays locked until the file that comes with it is dropped.
 pub(crate) fn open(
     folder: &Path,
@@ -49,7 +64,7 @@ pub(crate) fn open(
     let lock = File::create(folder.join("lock"))?;
     let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
     lock.try_lock().map_err(in_use)?;
-    let database = folder.join("reserve.sqlite");
+    let database = folder.join(DATABASE);
     let is_version_0 = is_bare(&Zeroizing::new(fs::read(folder.join(KEY_FILE))?));
     if is_version_0 {
         create(folder, Watermark::NAME, &[Watermark::text(0).as_bytes()])?;
@@ -63,8 +78,12 @@ pub(crate) fn open(
             watermark.commits()
         )));
     }
-    let mut book =
-        Book::open(Connection::open(&database).map_err(io::Error::other)?, identity, terms)?;
+    let mut book = Book::open(
+        Connection::open(&database).map_err(io::Error::other)?,
+        identity,
+        terms,
+        rand::random(),
+    )?;
     if is_version_0 {
         // Only migrated tables can be checked for rot. From now on a missing watermark is damage.
         commits_in(&database)?;
@@ -78,7 +97,7 @@ pub(crate) fn open(
 /// How many commits a sound database holds.
 ///
 /// It changes nothing. Left to itself, SQLite would delete the log of an empty database, and the rest of a damaged log.
-fn commits_in(database: &Path) -> io::Result<u64> {
+pub(crate) fn commits_in(database: &Path) -> io::Result<u64> {
     if !fs::exists(database)? || fs::metadata(database)?.len() == 0 {
         return Ok(0);
     }
@@ -102,6 +121,7 @@ fn commits_in(database: &Path) -> io::Result<u64> {
     Ok(commits)
 }
 
+pub(crate) const DATABASE: &str = "reserve.sqlite";
 const KEY_FILE: &str = "identity.key";
 /// What the key file has before the key.
 const KEY_LINE: &[u8] = b"harbormint reserve key 1\n";
@@ -142,7 +162,7 @@ fn draft(folder: &Path, parts: &[&[u8]]) -> io::Result<tempfile::NamedTempFile> 
 }
 
 /// Syncs the names in `folder`, and its own. A run that was killed may have made them.
-fn sync_names(folder: &Path) -> io::Result<()> {
+pub(crate) fn sync_names(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()?;
     match File::open(folder.join("..")) {
         // Then it was not this user who made the folder.
@@ -156,7 +176,6 @@ mod tests {
     use harbormint_protocol::{Account, Amount, Nonce};
 
     use super::*;
-    use crate::hearing::Heard;
     use harbormint_reserve::Transfer;
 
     /// SQLite syncs the database itself whenever it writes there. Its log is what a kill can leave
@@ -206,7 +225,7 @@ mod tests {
             let refused = Transfer { from: Some(to), amount: Amount(6), ..given };
             for signed in [given.sign(&key.public(), &member), refused.sign(&key.public(), &member)]
             {
-                book.transact(|book| book.transfer(signed, Heard::ALL)).unwrap().unwrap();
+                book.transact(|book| book.transfer(signed, true)).unwrap().unwrap();
             }
             drop(book);
             Connection::open(folder.join("reserve.sqlite")).unwrap().execute(rot, ()).unwrap();
@@ -230,7 +249,7 @@ mod tests {
             let given = Transfer::faucet(member.public(), Amount(5), Nonce([0; 32]));
             let paid = Transfer { from: Some(given.to), to: Account([9; 32]), ..given };
             for signed in [given, paid].map(|it| it.sign(&key.public(), &member)) {
-                book.transact(|book| book.transfer(signed, Heard::ALL)).unwrap().unwrap();
+                book.transact(|book| book.transfer(signed, true)).unwrap().unwrap();
             }
             drop(book);
             let database = Connection::open(folder.join("reserve.sqlite")).unwrap();
@@ -250,7 +269,7 @@ mod tests {
         let (to, nonce) = (Account(member.public().0), Nonce([0; 32]));
         let given = Transfer { from: None, to, amount: Amount(5), claim: None, nonce };
         let (mut book, ..) = open(folder, key.clone(), Terms::PLAY).unwrap();
-        book.transact(|book| book.transfer(given.sign(&key.public(), &member), Heard::ALL))
+        book.transact(|book| book.transfer(given.sign(&key.public(), &member), true))
             .unwrap()
             .unwrap();
 
@@ -273,7 +292,7 @@ mod tests {
         let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
         let reopen = || open(folder, identity(folder).unwrap(), Terms::PLAY).map(drop);
         reopen().and_then(|()| reopen()).unwrap();
-        for version in [1, 2, 3, 4, 9] {
+        for version in [1, 2, 3, 4, schema::VERSION + 1] {
             Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
             let before = fs::read(&path).unwrap();
             assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));

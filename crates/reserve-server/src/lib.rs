@@ -4,16 +4,15 @@
 //! caller's process ([`LocalReserve`]). The crate `reserve` has its interface and its client.
 
 mod arrears;
+mod backup;
 mod board;
 mod book;
-mod catch_up;
 mod chain;
 mod copies;
 mod endorsements;
 mod excerpts;
 mod fingerprints;
 mod folder;
-mod hearing;
 mod local;
 mod merit;
 mod metrics;
@@ -25,7 +24,17 @@ mod schema;
 mod server;
 mod tables;
 mod verdicts;
+mod witnesses;
 
-pub use folder::{confirm, identity, read_key, save_identity};
+use harbormint_protocol::{Federation, Unit};
+
+pub use backup::{back_up, restore};
+pub use folder::{confirm, identity, read_key, registered_mints, save_identity};
 pub use local::LocalReserve;
 pub use server::{Config, serve, serve_on};
+
+/// What the amounts at a reserve with these mints are counted in, if they all have one unit.
+pub fn common_unit(mints: &[Federation]) -> Option<Unit> {
+    let unit = mints.first()?.charter().unit.clone();
+    unit.filter(|unit| mints.iter().all(|it| it.charter().unit.as_ref() == Some(unit)))
+}

@@ -14,12 +14,11 @@ use rusqlite::{Connection, backup::Backup};
 use crate::{
     book::{Book, Genuine},
     endorsements::Delivery,
-    hearing::Heard,
 };
 
 /// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
 ///
-/// Clones share one reserve.
+/// Clones share one reserve. It does not wait for its guardians: that is the server's part.
 #[derive(Clone)]
 pub struct LocalReserve {
     book: Arc<Mutex<Book>>,
@@ -30,26 +29,27 @@ impl LocalReserve {
     /// An empty reserve with a faucet, for `federation`. Panics unless it names `identity`.
     pub fn new(identity: SigningKey, federation: &Federation) -> Self {
         let connection = Connection::open_in_memory().expect(IN_MEMORY);
-        let mut book = Book::open(connection, identity, Terms::PLAY).expect(IN_MEMORY);
+        let mut book = Book::open(connection, identity, Terms::PLAY, 0).expect(IN_MEMORY);
         book.register(federation.clone()).expect("it names this reserve");
         Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
     }
 
     /// Another reserve, started from a copy of this one's database.
     pub fn backup(&self) -> Self {
-        Self { book: Arc::new(Mutex::new(self.copy())), mint: self.mint.clone() }
+        Self { book: Arc::new(Mutex::new(self.copy(0))), mint: self.mint.clone() }
     }
 
     /// Restarts this reserve from a copy of the database of `backup`.
     pub fn restore(&self, backup: &Self) {
-        *self.book.lock().expect("no call panics") = backup.copy();
+        let run = self.call(|book| Ok(book.run + 1));
+        *self.book.lock().expect("no call panics") = backup.copy(run);
     }
 
-    fn copy(&self) -> Book {
+    fn copy(&self, run: u32) -> Book {
         let book = self.book.lock().expect("no call panics");
         let mut copy = Connection::open_in_memory().expect(IN_MEMORY);
         Backup::new(&book.tables.0, &mut copy).and_then(|all| all.step(-1)).expect(IN_MEMORY);
-        Book::open(copy, book.identity.clone(), book.terms).expect(IN_MEMORY)
+        Book::open(copy, book.identity.clone(), book.terms, run).expect(IN_MEMORY)
     }
 
     pub(crate) fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {
@@ -74,12 +74,12 @@ impl Reserve for LocalReserve {
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
         let delivery = Delivery::open(&self.mint, bulletins)?;
-        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery, true)))
+        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery)))
     }
 
     async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
         let receipt = Genuine::verify(&self.mint, receipt)?;
-        Ok(!self.call(|book| book.present(self.mint.id(), receipt, true)).requests.is_empty())
+        Ok(!self.call(|book| book.present(self.mint.id(), receipt)).requests.is_empty())
     }
 
     async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
@@ -93,7 +93,7 @@ impl Accounts for LocalReserve {
     }
 
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
-        let verdict = self.call(|book| book.transfer(transfer, Heard::ALL))?;
+        let verdict = self.call(|book| book.transfer(transfer, true))?;
         verdict.refusal.map_or(Ok(verdict.transfer), |refusal| Err(refusal.into()))
     }
 

@@ -1,13 +1,15 @@
 //! What the reserve shows at `/metrics`.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 use axum::http::StatusCode;
+use harbormint_reserve::Standing;
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
         counter::Counter,
         family::Family,
+        gauge::Gauge,
         histogram::{Histogram, exponential_buckets},
     },
     registry::Registry,
@@ -17,6 +19,8 @@ pub(crate) struct Metrics {
     registry: Registry,
     calls: Family<[(&'static str, u16); 1], Counter>,
     commit_seconds: Histogram,
+    waiting: Gauge,
+    backup_age_seconds: Gauge<f64, AtomicU64>,
 }
 
 impl Metrics {
@@ -30,7 +34,18 @@ impl Metrics {
             "From a batch's start until it is on disk",
             commit_seconds.clone(),
         );
-        Self { registry, calls, commit_seconds }
+        let (waiting, backup_age_seconds) = (Gauge::default(), Gauge::default());
+        registry.register(
+            "waiting",
+            "1 while members get no answer, since too few guardians have confirmed the folder",
+            waiting.clone(),
+        );
+        registry.register(
+            "backup_age_seconds",
+            "Since the last `reserve backup` of this folder, or infinite",
+            backup_age_seconds.clone(),
+        );
+        Self { registry, calls, commit_seconds, waiting, backup_age_seconds }
     }
 
     pub fn count_call(&self, status: StatusCode) {
@@ -41,7 +56,9 @@ impl Metrics {
         self.commit_seconds.observe(time.as_secs_f64());
     }
 
-    pub fn encode(&self) -> String {
+    pub fn encode(&self, standing: Standing, backup_age: Option<Duration>) -> String {
+        self.waiting.set(matches!(standing, Standing::Waiting | Standing::Outdated).into());
+        self.backup_age_seconds.set(backup_age.map_or(f64::INFINITY, |it| it.as_secs_f64()));
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("a string takes all");
         text

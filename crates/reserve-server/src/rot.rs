@@ -25,9 +25,6 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     if crate::copies::has_rotted(connection)? {
         return Ok(Some("it cannot tell whether it is a copy"));
     }
-    if crate::refusals::has_rotted(connection)? {
-        return Ok(Some("a refusal's expiry is not its transfer's"));
-    }
     let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
     for refusal in refusals.query_map((), sound::<Refusal>)? {
         if refusal?.is_none() {
@@ -45,6 +42,7 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     let mut transfers_by = BTreeMap::<Account, u64>::new();
     let query = "SELECT 1 FROM transfers_by_payer WHERE payer = ? AND ordinal = ? AND number = ?";
     let mut listed = connection.prepare(query)?;
+    let mut refused = connection.prepare("SELECT 1 FROM refusals WHERE id = ?")?;
     let query = "SELECT movement, id, checksum, number FROM journal ORDER BY number";
     let mut journal = connection.prepare(query)?;
     // An earlier release kept no chain.
@@ -63,6 +61,11 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
                     return Ok(Some("a transfer is not in its payer's list"));
                 }
             }
+        }
+        if let Movement::Refusal { transfer, .. } = &movement
+            && !refused.exists([transfer.0])?
+        {
+            return Ok(Some("a refusal in the journal is not on record"));
         }
         head = head.then(&movement);
         if number != head.length || is_chained && !chain::passes(connection, head)? {

@@ -9,10 +9,10 @@ use crate::{
 };
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 8;
+pub(crate) const VERSION: u32 = 9;
 
 /// The earlier versions that were released.
-const RELEASED: [u32; 4] = [0, 5, 6, 7];
+const RELEASED: [u32; 5] = [0, 5, 6, 7, 8];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
 const PARTS: &[&str] = &[
@@ -61,6 +61,8 @@ const BOOK: &str = "
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS payouts_by_mint ON journal (substr(movement, 2, 32))
         WHERE substr(movement, 1, 1) = x'01';
+    CREATE INDEX IF NOT EXISTS adjustments_by_reference ON journal (substr(movement, 43))
+        WHERE substr(movement, 1, 1) = x'02';
     CREATE TABLE IF NOT EXISTS undelivered (
         mint BLOB,
         number INTEGER,
@@ -83,6 +85,14 @@ const SET_ASIDE_0: &str = "
     ALTER TABLE reserve RENAME TO reserve_0;
     ALTER TABLE journal RENAME TO journal_0;
     ALTER TABLE refusals RENAME TO refusals_0;
+";
+
+/// Approvals and the keeper's word last for one run, and no refusal is dropped when it expires.
+const DROP_BEFORE_9: &str = "
+    DROP TABLE IF EXISTS approvals;
+    DROP TABLE IF EXISTS board;
+    DROP TABLE IF EXISTS excused;
+    DROP TABLE IF EXISTS refusals_by_payer;
 ";
 
 /// The version of a database that this program cannot open. It writes nothing.
@@ -115,7 +125,7 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
         rows::note_used_mints(connection)?;
     }
     if found != Some(VERSION) {
-        refusals::add_checksums(connection)?;
+        connection.execute_batch(DROP_BEFORE_9)?;
         copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }

@@ -44,16 +44,16 @@ use tokio::{
 use tower_http::cors::CorsLayer;
 
 use crate::{
+    backup,
     book::{Answer, Book, Genuine},
-    catch_up::Asked,
     copies::{Anchorage, COPY_ADVICE},
     endorsements::Delivery,
     excerpts::excerpt,
     folder,
-    hearing::Heard,
     merit::Known,
     metrics::Metrics,
     price,
+    witnesses::{Hold, Witnesses},
 };
 
 /// The server's settings.
@@ -67,6 +67,8 @@ pub struct Config {
     pub http: http::Options,
     /// The mints to open accounts for. Those of earlier runs keep theirs.
     pub mints: Vec<Federation>,
+    /// The mint whose guardians confirm the journal. By default it is the first that had an account.
+    pub witness: Option<FederationId>,
     /// What transfers cost, and whether there is a faucet.
     pub terms: Terms,
 }
@@ -76,18 +78,29 @@ pub fn serve(config: Config) -> io::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
     runtime?.block_on(async {
-        serve_on(config.http.open(config.listen)?, config.folder, config.mints, config.terms).await
+        let Config { folder, listen, http, mints, witness, terms } = config;
+        run(http.open(listen)?, folder, mints, witness, terms).await
     })
 }
 
-/// [`serve`], for a caller that has a Tokio runtime and a socket already.
+/// [`serve`] with the default witness, for a caller that has a Tokio runtime and a socket already.
 pub async fn serve_on(
     entrance: impl Into<Entrance>,
     folder: PathBuf,
     mints: Vec<Federation>,
     terms: Terms,
 ) -> io::Result<()> {
-    let (entrance, identity) = (entrance.into(), folder::identity(&folder)?);
+    run(entrance.into(), folder, mints, None, terms).await
+}
+
+async fn run(
+    entrance: Entrance,
+    folder: PathBuf,
+    mints: Vec<Federation>,
+    witness: Option<FederationId>,
+    terms: Terms,
+) -> io::Result<()> {
+    let identity = folder::identity(&folder)?;
     let (mut book, anchorage, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
     tracing::info!(address = %entrance.listener.local_addr()?, identity = %identity.public(), "reserve ready");
@@ -98,12 +111,11 @@ pub async fn serve_on(
         );
     }
     if book.is_in_arrears().map_err(io::Error::other)? {
-        tracing::error!("{}: see \"Its folder\" in docs/reserve.md", Rejection::Arrears);
+        tracing::error!("{}: see \"Restoring a backup\" in docs/reserve.md", Rejection::Arrears);
     }
 
-    let mints = Vec::from_iter(book.federations().cloned());
-    let asked = mints.iter().map(|it| Asked::new(&book, it.id()));
-    let asked = asked.collect::<Result<_, _>>().map_err(io::Error::other)?;
+    let mints = book.tables.mints().map_err(io::Error::other)?;
+    let witnesses = Witnesses::new(&mints, witness)?;
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let metrics = Arc::new(Metrics::new());
     let (commits, answers) = (metrics.clone(), metrics.clone());
@@ -116,7 +128,7 @@ pub async fn serve_on(
         keep(book, &anchorage, watermark, waiting, &commits)
     });
     let (run, key) = (Nonce(rand::random()), identity.public());
-    let desk = Arc::new(Desk { identity, run, mints, asked, calls, known: Known::default() });
+    let desk = Arc::new(Desk { identity, run, mints, witnesses, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
@@ -135,6 +147,7 @@ pub async fn serve_on(
         .route("/journal", get(journal))
         .merge(crate::rows::routes())
         .merge(crate::board::routes())
+        .merge(crate::witnesses::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(middleware::map_response(count))
@@ -149,8 +162,10 @@ pub async fn serve_on(
     };
     let (start, time) = (Instant::now(), BOOK_TIME_PER_SECOND);
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
+    let shown = desk.clone();
+    let encode_metrics = move || metrics.encode(shown.witnesses.standing(), backup::age(&folder));
     let (shared, site) =
-        (budget.clone(), Site::new(router, turned_out).with_metrics(move || metrics.encode()));
+        (budget.clone(), Site::new(router, turned_out).with_metrics(encode_metrics));
     let greet = move |address: SocketAddr, http: &Allowance| Caller {
         source: address.ip().into(),
         http: http.clone(),
@@ -159,20 +174,18 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(entrance, site, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
-        never = desk.call_guardians() => match never {},
         kept = keeper => kept?,
     }
 }
 
 /// What the handlers share.
 pub(crate) struct Desk {
-    identity: SigningKey,
+    pub identity: SigningKey,
     /// See [`Holdings::run`].
-    run: Nonce,
+    pub run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
     pub mints: Vec<Federation>,
-    /// One for each of them.
-    pub asked: Vec<Asked>,
+    pub witnesses: Witnesses,
     calls: mpsc::Sender<Call>,
     pub known: Known,
 }
@@ -243,34 +256,30 @@ impl Desk {
         answered.await.map_err(|_| Error::Unknown("its disk has failed".into()))
     }
 
-    /// Has the book give a verdict. If that depends on guardians, they get one more chance to be heard.
+    /// Has the book give a verdict, and signs it once guardians have pinned what it rests on.
     async fn judge(
         &self,
         caller: &Caller,
-        payee: Option<Account>,
-        decide: impl FnOnce(&mut Book, Heard) -> Answer<Verdict> + Clone + Send + Sync + 'static,
-    ) -> Reply<Signed<Verdict>> {
-        let decide = &decide;
-        let attempt = |has_asked: bool| async move {
-            let payment = caller.book.pay(price::TRANSFER).await;
-            let ((mut heard, amended), decide) = (self.heard(payee), decide.clone());
-            // Members reach their accounts while a mint is closed.
-            heard.has_pin |= has_asked && !self.lacks_pins();
-            let work = move |book: &mut Book| {
-                if let Some((mint, chain)) = amended {
-                    _ = book.amend(mint, &chain.0)?;
-                }
-                decide(book, heard)
-            };
-            self.call(payment, work).await
+        hold: Option<&Hold<'_>>,
+        decide: impl FnOnce(&mut Book) -> Answer<Verdict> + Send + 'static,
+    ) -> Result<Signed<Verdict>, Error> {
+        let work = |book: &mut Book| match decide(book)? {
+            Ok(verdict) => Ok(Ok((book.basis_of(verdict.transfer)?, verdict))),
+            Err(rejection) => Ok(Err(rejection)),
         };
-        self.pins_compared().await;
-        let mut verdict = attempt(false).await?;
-        if matches!(verdict, Err(Rejection::MintUnheard)) {
-            self.hear_again(payee).await;
-            verdict = attempt(true).await?;
+        let (basis, verdict) = self.call(caller.book.pay(price::TRANSFER).await, work).await??;
+        if let Some(hold) = hold {
+            hold.until_pinned(basis).await?;
         }
-        Ok(Json(self.sign(verdict?)))
+        Ok(self.sign(verdict))
+    }
+
+    /// Returns once the reserve may show `account`. An audit must read a mint's in any folder.
+    async fn until_shown(&self, account: Account) -> Result<(), Rejection> {
+        match self.federation(FederationId(account.0)) {
+            Ok(_) => Ok(()),
+            Err(_) => self.witnesses.hold().until_confirmed().await,
+        }
     }
 
     pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
@@ -325,10 +334,11 @@ async fn endorse(
 ) -> Reply<Paid> {
     let (Path(mint), Json(bulletins)) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let bulletins: Vec<_> = bulletins.into_iter().map(|Hex(bulletin)| bulletin).collect();
-    let has_eras = desk.has_eras(mint).await;
+    let federation = desk.federation(mint)?;
+    desk.witnesses.hold().until_payable(mint).await?;
     let payment = caller.book.pay(price::delivery(&bulletins)).await;
-    let delivery = Delivery::open(desk.federation(mint)?, bulletins)?;
-    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery, has_eras)).await?))
+    let delivery = Delivery::open(federation, bulletins)?;
+    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery)).await?))
 }
 
 async fn holdings(
@@ -352,10 +362,11 @@ async fn present(
     body: Result<Json<Hex<Receipt>>, JsonRejection>,
 ) -> Reply<Paid> {
     let (Path(mint), Json(Hex(receipt))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    let has_eras = desk.has_eras(mint).await;
+    let federation = desk.federation(mint)?;
+    desk.witnesses.hold().until_payable(mint).await?;
     let payment = caller.book.pay(price::receipt(receipt.attestations.len())).await;
-    let receipt = Genuine::verify(desk.federation(mint)?, receipt)?;
-    Ok(Json(desk.call(payment, move |book| book.present(mint, receipt, has_eras)).await?))
+    let receipt = Genuine::verify(federation, receipt)?;
+    Ok(Json(desk.call(payment, move |book| book.present(mint, receipt)).await?))
 }
 
 async fn latest_payouts(
@@ -375,8 +386,18 @@ async fn transfer(
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
-    let payee = Some(transfer.transfer.to);
-    desk.judge(&caller, payee, move |book, heard| book.transfer(transfer, heard)).await
+    let (payee, hold) = (transfer.transfer.to, desk.witnesses.hold());
+    hold.until_confirmed().await?;
+    loop {
+        let has_links = desk.witnesses.has_links(payee);
+        match desk.judge(&caller, Some(&hold), move |book| book.transfer(transfer, has_links)).await
+        {
+            Err(Error::Rejected(Rejection::MintUnheard)) => {
+                hold.until_has_links(FederationId(payee.0)).await?;
+            }
+            verdict => return Ok(Json(verdict?)),
+        }
+    }
 }
 
 async fn adjust<const IS_REPLAY: bool>(
@@ -384,8 +405,20 @@ async fn adjust<const IS_REPLAY: bool>(
     Extension(caller): Extension<Caller>,
     body: Result<Json<Signed<Adjustment>>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
-    let Json(adjustment) = body.map_err(malformed)?;
-    desk.judge(&caller, None, move |book, heard| book.adjust(adjustment, IS_REPLAY, heard)).await
+    let Json(order) = body.map_err(malformed)?;
+    let (payment, key) = (caller.book.pay(price::SIGNATURE).await, desk.identity.public());
+    let adjustment = order.open(&key).ok_or(Rejection::BadSignature)?;
+    // Guardians pin no folder that has gone back until it is mended, so a repair cannot wait for them.
+    let is_unconfirmed = !desk.witnesses.may_answer();
+    let is_repairing = move |book: &mut Book| {
+        Ok(book.is_repair(&adjustment, IS_REPLAY) && (is_unconfirmed || book.tables.is_copy()?))
+    };
+    let hold = (!desk.call(payment, is_repairing).await?).then(|| desk.witnesses.hold());
+    if let Some(hold) = &hold {
+        hold.until_confirmed().await?;
+    }
+    let decide = move |book: &mut Book| book.adjust(adjustment, IS_REPLAY);
+    Ok(Json(desk.judge(&caller, hold.as_ref(), decide).await?))
 }
 
 async fn balance(
@@ -394,6 +427,7 @@ async fn balance(
     path: Result<Path<Account>, PathRejection>,
 ) -> Reply<Signed<Balance>> {
     let Path(account) = path.map_err(malformed)?;
+    desk.until_shown(account).await?;
     let payment = caller.book.pay(price::LOOK_UP).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
 }
@@ -423,6 +457,7 @@ async fn transfers(
 ) -> Reply<Signed<Transfers>> {
     let (Path(account), Query(Bookmark { after })) =
         (path.map_err(malformed)?, query.map_err(malformed)?);
+    desk.until_shown(account).await?;
     let payment = caller.book.pay(price::page(PAGE_MOVEMENTS_MAX, 1)).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.transfers(account, after)).await?)))
 }
@@ -463,12 +498,9 @@ impl IntoResponse for Failure {
                 passing @ (Rejection::Busy
                 | Rejection::Copy
                 | Rejection::Arrears
-                | Rejection::MintUnheard),
+                | Rejection::MintUnheard
+                | Rejection::Unpinned),
             ) => (StatusCode::SERVICE_UNAVAILABLE, Some(passing)),
-            // An earlier release shows only the status of a rejection that it does not know.
-            Error::Rejected(old @ Rejection::OtherSeries) => {
-                (StatusCode::UPGRADE_REQUIRED, Some(old))
-            }
             Error::Rejected(rejection) => (StatusCode::BAD_REQUEST, Some(rejection)),
             Error::Refused(_) | Error::Unknown(_) => (StatusCode::INTERNAL_SERVER_ERROR, None),
         };

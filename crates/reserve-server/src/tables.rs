@@ -5,7 +5,7 @@ use std::hash::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
-    Account, Amount, Federation, FederationId, Position, Receipt, decode, encode, hash,
+    Account, Amount, Federation, FederationId, Nonce, Position, Receipt, decode, encode, hash,
 };
 use harbormint_reserve::{
     Movement, MovementId, Refusal, Transfer,
@@ -45,11 +45,19 @@ pub(crate) fn commits(connection: &Connection) -> Result<u64> {
     Ok(query.query_row((), |row| row.get(0)).optional()?.unwrap_or_default())
 }
 
-/// The federation files of the registered mints.
+/// The key that the tables were made for, if there are any.
+pub(crate) fn identity(connection: &Connection) -> Result<Option<PublicKey>> {
+    if !connection.table_exists(None, "reserve")? {
+        return Ok(None);
+    }
+    connection.query_row("SELECT identity FROM reserve", (), decoded).optional()
+}
+
+/// The federation files of the registered mints, oldest first.
 pub(crate) fn mints(connection: &Connection) -> Result<Vec<Federation>> {
     let parse =
         |row: &Row| Ok(serde_json::from_str(row.get_ref(0)?.as_str()?).map_err(Damaged::other)?);
-    connection.prepare("SELECT file FROM mints")?.query_map((), parse)?.collect()
+    connection.prepare("SELECT file FROM mints ORDER BY rowid")?.query_map((), parse)?.collect()
 }
 
 impl Tables {
@@ -77,7 +85,6 @@ impl Tables {
 
     pub fn commit(&self, Begun(changes): Begun) -> Result<()> {
         if self.0.total_changes() > changes {
-            self.remove_expired_refusals()?;
             self.write("UPDATE reserve SET commits = commits + 1", ())?;
         }
         self.write("COMMIT", ())
@@ -85,11 +92,6 @@ impl Tables {
 
     pub fn commits(&self) -> Result<u64> {
         commits(&self.0)
-    }
-
-    /// The key that these tables were made for.
-    pub fn identity(&self) -> Result<PublicKey> {
-        self.0.query_row("SELECT identity FROM reserve", (), decoded)
     }
 
     /// All the money in the accounts.
@@ -134,6 +136,15 @@ impl Tables {
         let query = "SELECT movement, ?, checksum FROM journal WHERE number = ?";
         let read = |number| self.read(query, (id, number), sound)?.flatten().ok_or_else(rot);
         self.number(id)?.map(read).transpose()
+    }
+
+    /// The adjustments that were made with this reference.
+    pub fn adjustments_with(&self, reference: Nonce) -> Result<Vec<Movement>> {
+        // An adjustment's bytes are its case of `Movement`, and 41 more before its reference.
+        let query = "SELECT movement, id, checksum FROM journal INDEXED BY adjustments_by_reference
+                     WHERE substr(movement, 1, 1) = x'02' AND substr(movement, 43) = ?";
+        let parse = |row: &Row| sound(row)?.ok_or_else(rot);
+        self.0.prepare_cached(query)?.query_map([reference.0], parse)?.collect()
     }
 
     /// Where a movement is in the journal, counting from 1.

@@ -1,21 +1,21 @@
 //! The rules for members' transfers and the keeper's adjustments. Each has at most one verdict.
 
-use harbormint_protocol::{Amount, FederationId, Nonce, TransferId};
+use harbormint_protocol::{Amount, Era, FederationId, Nonce, TransferId};
 use harbormint_reserve::{
     Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
     limits::{FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, SUPPLY_MAX},
-    wire::{Signed, Verdict},
+    refusal_id,
+    wire::Verdict,
 };
 use rusqlite::Result;
 
-use crate::{
-    book::{Answer, Book},
-    hearing::Heard,
-};
+use crate::book::{Answer, Book};
 
 impl Book {
     /// Gives a transfer its one verdict, or repeats the verdict that it has.
-    pub fn transfer(&mut self, signed: SignedTransfer, heard: Heard) -> Answer<Verdict> {
+    ///
+    /// `has_links` says whether the reserve would know if the payee were a mint that has wound down.
+    pub fn transfer(&mut self, signed: SignedTransfer, has_links: bool) -> Answer<Verdict> {
         let Some(id) = signed.verify(&self.identity.public()) else {
             return Ok(Err(Rejection::BadSignature));
         };
@@ -38,9 +38,7 @@ impl Book {
             if self.is_in_arrears()? {
                 return Ok(Err(Rejection::Arrears));
             }
-            let may_have_ended =
-                !heard.has_links && self.expects_to_hear(FederationId(transfer.to.0))?;
-            if may_have_ended || self.may_be_old(heard)? {
+            if !has_links && self.may_have_wound_down(FederationId(transfer.to.0))? {
                 return Ok(Err(Rejection::MintUnheard));
             }
             let balance = self.tables.balance(payer)?;
@@ -64,36 +62,29 @@ impl Book {
         verdict(None)
     }
 
-    /// The same for an adjustment, which only the keeper can sign.
+    /// The same for an adjustment that the keeper has signed.
     ///
     /// `is_replay` is the keeper's word that the original of this folder has made it. Such a debit is
     /// not refused for lack of funds: it [waits](crate::arrears) for them.
-    pub fn adjust(
-        &mut self,
-        signed: Signed<Adjustment>,
-        is_replay: bool,
-        heard: Heard,
-    ) -> Answer<Verdict> {
-        let Some(adjustment) = signed.open(&self.identity.public()) else {
-            return Ok(Err(Rejection::BadSignature));
-        };
+    pub fn adjust(&mut self, adjustment: Adjustment, is_replay: bool) -> Answer<Verdict> {
         let id = adjustment.id(&self.identity.public());
         if let Some(recorded) = self.recorded(id)? {
             return Ok(Ok(recorded));
         }
         let Adjustment { account, direction, amount, .. } = adjustment;
-        if !is_replay && self.arrears(account)?.contains(&adjustment) {
-            return Ok(Err(Rejection::NoFunds));
+        if self.all_arrears()?.contains(&adjustment) {
+            return Ok(Err(Rejection::Undecided));
         }
-        // The member may have spent the money at the original, and would now be handed it again.
-        if direction == Direction::Debit && !is_replay {
-            if self.tables.is_copy()? {
-                return Ok(Err(Rejection::Copy));
-            } else if self.is_in_arrears()? {
-                return Ok(Err(Rejection::Arrears));
-            } else if self.may_be_old(heard)? {
-                return Ok(Err(Rejection::MintUnheard));
-            }
+        // The other entry stays, so this refusal needs no record.
+        if self.is_reference_used(&adjustment)? {
+            return Ok(Ok(Verdict { transfer: id, refusal: Some(Refusal::ReferenceUsed) }));
+        }
+        // The original may have made it, or the member may have spent the money there.
+        if !self.is_repair(&adjustment, is_replay) && self.tables.is_copy()? {
+            return Ok(Err(Rejection::Copy));
+        }
+        if direction == Direction::Debit && !is_replay && self.is_in_arrears()? {
+            return Ok(Err(Rejection::Arrears));
         }
         let refusal = match direction {
             _ if amount == Amount::ZERO => Some(Refusal::NoAmount),
@@ -107,27 +98,46 @@ impl Book {
             }
         };
         match refusal {
-            Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
+            Some(refusal) => self.record_refusal(id, refusal)?,
             None if is_replay && direction == Direction::Debit => self.owe(adjustment)?,
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
-        Ok(Ok(Verdict { transfer: id, refusal }))
+        Ok(self.recorded(id)?.ok_or(Rejection::Undecided))
     }
 
-    /// Whether neither guardians nor the keeper have said since the start that this folder is the newest.
-    fn may_be_old(&self, heard: Heard) -> Result<bool> {
-        Ok(!heard.has_pin && !self.tables.is_excused()?)
+    /// Whether `adjustment` mends a folder that has gone back. Guardians confirm that only afterwards.
+    pub fn is_repair(&self, adjustment: &Adjustment, is_replay: bool) -> bool {
+        is_replay || adjustment.direction == Direction::Credit && self.is_mint(adjustment.account)
     }
 
-    /// Refuses for a reason that may pass. Without room for a record, a payer gets no verdict.
-    fn refuse(&self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
-        let Some(room) = self.tables.room_for_refusal(transfer.from)? else {
-            // No money will come to end a wallet's wait for the faucet, and only play money is at stake.
-            let verdict = Verdict { transfer: id, refusal: Some(refusal) };
-            return Ok(transfer.from.map_or(Ok(verdict), |_| Err(Rejection::NoFunds)));
-        };
-        self.tables.add_refusal(id.0, refusal)?;
-        self.tables.charge_refusal(room, id.0, transfer.expiry())?;
+    /// How much of the journal the verdict on `id` rests on. One without a line may rest on all of it.
+    pub fn basis_of(&self, id: TransferId) -> Result<u64> {
+        let line = self.tables.number(id.0)?.or(self.tables.number(refusal_id(id))?);
+        Ok(line.unwrap_or(self.tables.length()))
+    }
+
+    /// Whether another entry in this direction has the reference of `adjustment`, which is not made.
+    fn is_reference_used(&self, adjustment: &Adjustment) -> Result<bool> {
+        let mut entries = self.tables.adjustments_with(adjustment.reference)?;
+        entries.extend(self.all_arrears()?.into_iter().map(Movement::Adjustment));
+        Ok(entries.iter().any(|entry| {
+            matches!(entry, Movement::Adjustment(it)
+                if it.reference == adjustment.reference && it.direction == adjustment.direction)
+        }))
+    }
+
+    /// Only a mint that has run can have wound down. A deposit may wait for one that is yet to open.
+    fn may_have_wound_down(&self, mint: FederationId) -> Result<bool> {
+        let rows = self.rows(mint)?;
+        Ok(!rows.rows.is_empty() || rows.era != Era::FIRST)
+    }
+
+    /// Refuses for a reason that may pass. Without room for a record, the transfer stays undecided.
+    fn refuse(&mut self, id: TransferId, transfer: &Transfer, refusal: Refusal) -> Answer<Verdict> {
+        if !self.tables.take_room_for_refusal(transfer.from)? {
+            return Ok(Err(Rejection::Undecided));
+        }
+        self.record_refusal(id, refusal)?;
         Ok(Ok(Verdict { transfer: id, refusal: Some(refusal) }))
     }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use axum::{Router, extract::Request};
-use common::{Cast, PAYEE, redemption};
+use common::{Cast, PAYEE, listen, redemption, start_alone};
 use futures::future::join_all;
 use harbormint_protocol::{
     Acceptance, Amount, Federation, Finding, GuardianId, JournalHead, Paid, Pin, Position,
@@ -26,23 +26,15 @@ use harbormint_reserve::{
 };
 use harbormint_reserve_server::{identity, save_identity, serve_on};
 use rusqlite::Connection;
-use tokio::{net::TcpListener, time::sleep};
-
-async fn listen() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
-    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
-    (listener, url)
-}
+use tokio::time::sleep;
 
 async fn start(cast: &Cast, folder: &Path) -> (HttpReserve, String) {
     start_on(Terms::PLAY, cast, folder).await
 }
 
 async fn start_on(terms: Terms, cast: &Cast, folder: &Path) -> (HttpReserve, String) {
-    save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
-    let (listener, url) = listen().await;
-    tokio::spawn(serve_on(listener, folder.into(), vec![cast.dealt.federation.clone()], terms));
-    (HttpReserve::new(&cast.dealt.federation, Some(&url)), url)
+    let (reserve, url, _) = start_alone(terms, cast, folder).await;
+    (reserve, url)
 }
 
 /// A man in the middle, who gives this one answer to every call.

@@ -2,23 +2,20 @@
 
 mod common;
 
-use common::{Cast, PAYEE, redemption};
+use common::{Cast, PAYEE, entry, redemption, start_alone};
 use futures::{StreamExt, stream::iter};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Digest, Era, Finding, LedgerHead, Motion, Nonce, Payout, Pin,
-    Position, Restart,
+    Acceptance, Account, Amount, Digest, Era, LedgerHead, Motion, Nonce, Payout, Position, Restart,
 };
 use harbormint_reserve::{
     Accounts, Adjustment, Board,
     Direction::{self, Credit, Debit},
-    Error, HttpReserve, Refusal, Rejection, Reserve, Subject, Terms, Transfer, adjust,
+    Error, HttpReserve, Keeper, Refusal, Rejection, Reserve, Terms, Transfer,
     limits::{REFUSALS_PER_PAYER_MAX, REFUSALS_SHARED_MAX, SUPPLY_MAX},
-    replay,
 };
-use harbormint_reserve_server::{LocalReserve, save_identity, serve_on};
+use harbormint_reserve_server::LocalReserve;
 use tempfile::TempDir;
-use tokio::net::TcpListener;
 
 struct Kept {
     cast: Cast,
@@ -30,13 +27,9 @@ struct Kept {
 impl Kept {
     async fn start(fee: u64) -> Self {
         let (cast, folder) = (Cast::new(1), tempfile::tempdir().expect("there is room"));
-        save_identity(folder.path(), &cast.dealt.reserve).expect("the folder is ours");
-        let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
-        let url = format!("http://{}", listener.local_addr().expect("it is bound"));
         let terms = Terms { transfer_fee: Amount(fee), ..Terms::default() };
-        let mints = vec![cast.dealt.federation.clone()];
-        tokio::spawn(serve_on(listener, folder.path().into(), mints, terms));
-        Self { reserve: HttpReserve::new(&cast.dealt.federation, Some(&url)), cast, url, folder }
+        let (reserve, url, _) = start_alone(terms, &cast, folder.path()).await;
+        Self { cast, reserve, url, folder }
     }
 
     async fn enter(
@@ -45,19 +38,15 @@ impl Kept {
         account: Account,
         amount: u64,
     ) -> Result<(), Error> {
-        let (amount, reference) = (Amount(amount), Nonce([0; 32]));
-        let adjustment = Adjustment { account, direction, amount, reference };
-        adjust(&self.url, &self.cast.dealt.reserve, adjustment).await
+        self.cast.keeper(&self.url).adjust(entry(direction, account, amount)).await
     }
 
+    /// One that waits for its money counts as entered.
     async fn repeat_debit(&self, account: Account, amount: u64) -> Result<(), Error> {
-        let debit = Adjustment {
-            account,
-            direction: Debit,
-            amount: Amount(amount),
-            reference: Nonce([0; 32]),
-        };
-        replay(&self.url, &self.cast.dealt.reserve, debit).await
+        match self.cast.keeper(&self.url).replay(entry(Debit, account, amount)).await {
+            Err(Error::Rejected(Rejection::Undecided)) => Ok(()),
+            verdict => verdict,
+        }
     }
 
     async fn use_up_shared_refusals(&self) {
@@ -85,7 +74,10 @@ async fn only_the_keeper_brings_money_in_and_each_entry_counts_once() {
     assert_eq!(reserve.transfer(cast.faucet(1, 0)).await, Err(Refusal::FaucetLimit.into()));
     let own =
         Adjustment { account, direction: Credit, amount: Amount(9), reference: Nonce([0; 32]) };
-    assert_eq!(adjust(url, &cast.member, own).await, Err(Rejection::BadSignature.into()));
+    assert_eq!(
+        Keeper { url, identity: &cast.member }.adjust(own).await,
+        Err(Rejection::BadSignature.into())
+    );
 
     for _ in 0..2 {
         assert_eq!(kept.enter(Debit, account, 5).await, Err(Refusal::InsufficientFunds.into()));
@@ -135,41 +127,63 @@ async fn a_transfer_that_can_never_be_made_leaves_no_row() {
 async fn keys_without_money_leave_few_rows_and_get_no_verdict_that_could_change() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
     kept.use_up_shared_refusals().await;
-    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, Err(Rejection::NoFunds.into()));
-    assert_eq!(reserve.transfer(cast.faucet(5, 0)).await, Err(Refusal::FaucetLimit.into()));
+    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, Err(Rejection::Undecided.into()));
+    assert_eq!(reserve.transfer(cast.faucet(5, 0)).await, Err(Rejection::Undecided.into()));
     let rows = ["refusals", "balances", "journal"].map(|it| kept.rows(it));
-    assert_eq!(rows, [REFUSALS_SHARED_MAX, 0, 0]);
+    assert_eq!(rows, [REFUSALS_SHARED_MAX, 0, REFUSALS_SHARED_MAX]);
 }
 
 #[tokio::test]
-async fn a_payer_has_few_refusals_on_record_and_an_expired_one_is_never_made() {
+async fn a_payer_has_few_refusals_on_record_and_an_expiry_frees_no_place() {
     let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
     kept.use_up_shared_refusals().await;
     kept.enter(Credit, cast.account(), 2).await.unwrap();
-    let expiring = |amount, number: usize| {
-        let nonce = Transfer::expiring_nonce(4, [number as u8; 16]);
-        reserve.transfer(cast.sign(Transfer { nonce, ..cast.deposit(amount, 0).transfer }))
+    let overdraw = async |number: usize| {
+        let nonce = Transfer::expiring_nonce(kept.rows("journal") as u64 + 1, [number as u8; 16]);
+        reserve.transfer(cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer })).await
     };
-    let refused = Err(Refusal::InsufficientFunds.into());
+    let (refused, undecided) =
+        (Err(Refusal::InsufficientFunds.into()), Err(Rejection::Undecided.into()));
     assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, refused);
     for number in 1..REFUSALS_PER_PAYER_MAX {
-        assert_eq!(expiring(5, number).await, refused);
+        assert_eq!(overdraw(number).await, refused);
     }
-    assert_eq!(expiring(5, 0).await, Err(Rejection::NoFunds.into()));
-    let made = expiring(1, 0).await.unwrap();
+    assert_eq!(overdraw(0).await, undecided);
+    reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+    assert_eq!([overdraw(0).await, overdraw(0).await], [refused.clone(), undecided]);
 
     kept.enter(Credit, cast.account(), 100).await.unwrap();
-    assert_eq!(expiring(5, 1).await, refused);
-    assert_eq!(kept.rows("refusals"), REFUSALS_SHARED_MAX + REFUSALS_PER_PAYER_MAX);
-
-    kept.enter(Credit, PAYEE, 1).await.unwrap();
-    assert_eq!(
-        ["refusals", "refusals_by_payer"].map(|it| kept.rows(it)),
-        [REFUSALS_SHARED_MAX + 1; 2]
-    );
-    assert_eq!(expiring(5, 1).await, Err(Refusal::Expired.into()));
-    assert_eq!(expiring(1, 0).await, Ok(made));
+    assert_eq!(kept.rows("refusals"), REFUSALS_SHARED_MAX + REFUSALS_PER_PAYER_MAX + 1);
     assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, refused);
+}
+
+#[tokio::test]
+async fn a_corrected_entry_is_refused_beside_the_first() {
+    let kept @ Kept { cast, reserve, url, .. } = &Kept::start(0).await;
+    let (keeper, used) = (cast.keeper(url), Err(Refusal::ReferenceUsed.into()));
+    let credit = entry(Credit, cast.account(), 50);
+    let debit = Adjustment { direction: Debit, amount: Amount(20), ..credit };
+    // One that was refused leaves its reference free.
+    assert_eq!(
+        keeper.adjust(Adjustment { amount: Amount(21), ..debit }).await,
+        Err(Refusal::InsufficientFunds.into())
+    );
+    for first in [credit, debit] {
+        keeper.adjust(first).await.unwrap();
+        for corrected in
+            [Adjustment { amount: Amount(5), ..first }, Adjustment { account: PAYEE, ..first }]
+        {
+            assert_eq!(keeper.adjust(corrected).await, used);
+            assert_eq!(keeper.replay(corrected).await, used);
+        }
+        keeper.adjust(first).await.unwrap();
+    }
+    kept.repeat_debit(PAYEE, 40).await.unwrap();
+    assert_eq!(
+        keeper.replay(Adjustment { amount: Amount(4), ..entry(Debit, PAYEE, 40) }).await,
+        used
+    );
+    assert_eq!((reserve.balance(cast.account()).await, kept.rows("balances")), (Ok(Amount(30)), 1));
 }
 
 #[tokio::test]
@@ -182,24 +196,20 @@ async fn a_fee_does_not_push_its_transfer_past_the_expiry() {
     };
     assert_eq!(expiring(2).await, Err(Refusal::Expired.into()));
     assert_eq!(kept.rows("refusals"), 1);
-    expiring(3).await.unwrap();
-    assert_eq!(["journal", "refusals"].map(|it| kept.rows(it)), [3, 0]);
+    expiring(4).await.unwrap();
+    assert_eq!(["journal", "refusals"].map(|it| kept.rows(it)), [4, 1]);
 }
 
 #[tokio::test]
-async fn rot_in_a_waiting_debit_an_expiry_or_the_flag_of_a_copy_stops_a_running_reserve() {
+async fn rot_in_a_waiting_debit_or_the_flag_of_a_copy_stops_a_running_reserve() {
     let mut unnoticed = Vec::new();
     for rot in [
         "DELETE FROM arrears",
         "UPDATE arrears SET account = zeroblob(32)",
         "UPDATE arrears SET debit = unhex(replace(hex(debit), '2800000000000000', '2000000000000000'))",
-        "UPDATE refusals_by_payer SET expiry = 1",
         "UPDATE folder SET is_copy = 1",
     ] {
         let kept @ Kept { cast, reserve, folder, .. } = &Kept::start(0).await;
-        let nonce = Transfer::expiring_nonce(65, [0; 16]);
-        let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
-        assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::InsufficientFunds.into()));
         let _ = kept.repeat_debit(PAYEE, 40).await;
         let database = rusqlite::Connection::open(folder.path().join("reserve.sqlite")).unwrap();
         assert_eq!(database.execute(rot, ()), Ok(1), "{rot}");
@@ -219,22 +229,22 @@ fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
 
 #[tokio::test]
 async fn a_transfer_that_was_rejected_is_never_made() {
-    overdraw_and_send_again(&Kept::start(0).await).await;
-}
-
-async fn overdraw_and_send_again(kept @ Kept { cast, reserve, .. }: &Kept) {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
     reserve.transfer(cast.deposit(5, 0)).await.expect_err("she has nothing");
     kept.enter(Credit, cast.account(), 5).await.expect("there is room");
     assert!(reserve.transfer(cast.deposit(5, 0)).await.is_err(), "it was made");
 }
 
-#[test]
-fn a_transfer_that_was_rejected_after_a_flood_is_never_made() {
-    fails(230, "it was made", async {
-        let kept = Kept::start(0).await;
-        kept.use_up_shared_refusals().await;
-        overdraw_and_send_again(&kept).await;
-    });
+/// Bug 230. Strangers can sign more transfers than a disk can tell apart, so some get no verdict.
+#[tokio::test]
+async fn after_a_flood_an_overdraft_is_undecided_until_it_expires() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    kept.use_up_shared_refusals().await;
+    let nonce = Transfer::expiring_nonce(REFUSALS_SHARED_MAX as u64 + 1, [0; 16]);
+    let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
+    assert_eq!(reserve.transfer(overdraft).await, Err(Rejection::Undecided.into()));
+    kept.enter(Credit, cast.account(), 5).await.unwrap();
+    assert_eq!(reserve.transfer(overdraft).await, Err(Refusal::Expired.into()));
 }
 
 #[test]
@@ -255,34 +265,19 @@ fn with_image(cast: &Cast) -> LocalReserve {
     LocalReserve::new(cast.dealt.reserve.clone(), &cast.dealt.federation)
 }
 
-#[test]
-fn an_image_that_lacks_what_no_guardian_has_seen_is_noticed() {
-    fails(221, "nobody can tell", async {
-        let cast = Cast::new(1);
-        let reserve = with_image(&cast);
-        let image = reserve.backup();
-        reserve.transfer(cast.faucet(777, 0)).await.unwrap();
-        reserve.restore(&image);
-        let excerpt = reserve.excerpt(Pin::default(), Subject::Extension { hashes: 0 }).await;
-        assert_eq!(excerpt.unwrap().finding, Finding::Diverged, "nobody can tell");
-    });
-}
-
-#[test]
-fn an_image_brings_back_no_withdrawn_approval() {
-    fails(222, "it is back", async {
-        let cast = Cast::new(1);
-        let (reserve, mut images) = (with_image(&cast), Vec::new());
-        for motion in [Some(Motion::Seal(Era::FIRST)), None] {
-            let (minutes, keys) = (reserve.minutes().await.unwrap(), &cast.dealt.guardians[0]);
-            let approval = minutes.next_approval(&cast.dealt.federation, keys, motion);
-            reserve.approve(approval.unwrap()).await.unwrap();
-            images.push(reserve.backup());
-        }
-        reserve.restore(&images[0]);
-        let approvals = reserve.minutes().await.unwrap().approvals;
-        assert!(approvals.iter().all(|it| it.motion.is_none()), "it is back");
-    });
+#[tokio::test]
+async fn an_image_brings_back_no_withdrawn_approval() {
+    let cast = Cast::new(1);
+    let (reserve, mut images) = (with_image(&cast), Vec::new());
+    for motion in [Some(Motion::Seal(Era::FIRST)), None] {
+        let (minutes, keys) = (reserve.minutes().await.unwrap(), &cast.dealt.guardians[0]);
+        let approval = minutes.next_approval(&cast.dealt.federation, keys, motion);
+        reserve.approve(approval.unwrap()).await.unwrap();
+        images.push(reserve.backup());
+    }
+    reserve.restore(&images[0]);
+    let approvals = reserve.minutes().await.unwrap().approvals;
+    assert!(approvals.iter().all(|it| it.motion.is_none()), "it is back");
 }
 
 /// Has the operators restart the mint after position 2, and accept the loss of the rest.
@@ -339,15 +334,6 @@ async fn a_redemption_that_was_written_off_is_not_paid() {
 }
 
 #[tokio::test]
-async fn a_reserve_of_an_earlier_release_is_no_copy() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, axum::Router::new()).into_future());
-    let reserve = HttpReserve::new(&Cast::new(1).dealt.federation, Some(&url));
-    assert_eq!(reserve.is_copy().await, Ok(false));
-}
-
-#[tokio::test]
 async fn a_folder_is_of_a_version_that_no_release_without_anchors_opens() {
     let kept = Kept::start(0).await;
     kept.enter(Credit, kept.cast.account(), 1).await.unwrap();
@@ -384,7 +370,7 @@ async fn an_account_pays_nothing_while_a_repeated_debit_waits_for_the_rest() {
     kept.enter(Credit, account, 30).await.unwrap();
     assert_eq!(reserve.transfer(cast.deposit(30, 0)).await, Err(held.clone()));
     assert_eq!(kept.enter(Debit, account, 30).await, Err(held));
-    assert_eq!(kept.enter(Debit, account, 40).await, Err(Rejection::NoFunds.into()));
+    assert_eq!(kept.enter(Debit, account, 40).await, Err(Rejection::Undecided.into()));
 
     kept.enter(Credit, account, 65).await.unwrap();
     kept.enter(Debit, account, 40).await.unwrap();

@@ -5,9 +5,7 @@ mod common;
 use common::{Cast, redemption};
 use harbormint_protocol::Pin;
 use harbormint_reserve::{Accounts, Error, HttpReserve, Reserve, Subject, Terms};
-use harbormint_reserve_server::{save_identity, serve_on};
 use rusqlite::Connection;
-use tokio::net::TcpListener;
 
 /// What the reserve says to each of some calls that are safe to repeat.
 async fn answers(cast: &Cast, reserve: &HttpReserve) -> Vec<Result<String, Error>> {
@@ -48,12 +46,7 @@ async fn rot_stops_a_running_reserve_before_it_changes_an_answer() {
         "DELETE FROM chain WHERE number = 4",
     ] {
         let folder = tempfile::tempdir().unwrap();
-        save_identity(folder.path(), &cast.dealt.reserve).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let mints = vec![cast.dealt.federation.clone()];
-        let server = tokio::spawn(serve_on(listener, folder.path().into(), mints, Terms::PLAY));
-        let reserve = HttpReserve::new(&cast.dealt.federation, Some(&url));
+        let (reserve, _, server) = common::start_alone(Terms::PLAY, &cast, folder.path()).await;
 
         let sound = answers(&cast, &reserve).await;
         Connection::open(folder.path().join("reserve.sqlite")).unwrap().execute(rot, ()).unwrap();

@@ -2,66 +2,25 @@
 
 mod common;
 
-use std::{
-    future::pending,
-    ops::Range,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
-    time::Instant,
-};
+use std::{ops::Range, path::Path};
 
-use axum::{
-    Router, extract,
-    http::{StatusCode, Uri},
-    routing::get,
-};
-use common::{Cast, PAYEE, redemption};
-use futures::future::join_all;
-use harbormint_ordering::{Cut, FinalBlock, Tip};
+use axum::{Router, http::Uri, routing::get};
+use common::{Cast, listen, run};
+use harbormint_ordering::{Cut, FinalBlock};
 use harbormint_protocol::{
-    Amendment, Approval, Change, Dealt, Digest, Endorsement, Era, Eras, GuardianId, JournalHead,
-    LedgerHead, Link, Motion, Nonce, Pin, PinReport, Position, Restart, decode, encode,
+    Approval, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position, Restart, decode,
+    encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows,
-    Subject, Terms, Transfer,
-    limits::{FIRST_ROWS_PATIENCE, GUARDIAN_PATIENCE},
+    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
     wire::Hex,
 };
-use harbormint_reserve_server::{save_identity, serve_on};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+use harbormint_reserve_server::serve_on;
 use rusqlite::Connection;
-use tokio::{net::TcpListener, runtime::Runtime};
-
-async fn listen() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
-    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
-    (listener, url)
-}
-
-/// One run of the server, which has ended and freed its folder when this returns.
-fn run(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReserve, String)) {
-    save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
-    Runtime::new().expect("threads can be started").block_on(async {
-        let (listener, url) = listen().await;
-        tokio::spawn(serve_on(
-            listener,
-            folder.into(),
-            vec![cast.dealt.federation.clone()],
-            Terms::PLAY,
-        ));
-        calls(HttpReserve::new(&cast.dealt.federation, Some(&url)), url).await;
-    });
-}
+use tokio::runtime::Runtime;
 
 fn block(cast: &Cast, era: Era, height: u64, branch: u8) -> FinalBlock {
-    let cut = Cut { height, parent: [branch; 32], tips: vec![Tip::default(); 7] };
-    let quorum = cast.dealt.guardians.iter().take(5).map(|keys| &keys.identity);
-    FinalBlock::sign(&cast.dealt.federation, era, cut, quorum).expect("five are a quorum")
+    cast.block(era, height, branch)
 }
 
 fn sign(cast: &Cast, guardian: u8, block: FinalBlock) -> Row {
@@ -70,7 +29,7 @@ fn sign(cast: &Cast, guardian: u8, block: FinalBlock) -> Row {
 }
 
 fn row(cast: &Cast, guardian: u8, height: u64, branch: u8) -> Row {
-    sign(cast, guardian, block(cast, Era::FIRST, height, branch))
+    cast.row(guardian, height, branch)
 }
 
 fn change(folder: &Path, statements: &str) {
@@ -326,15 +285,22 @@ fn only_t_operators_who_approve_at_the_same_time_seal_an_era() {
     });
 }
 
+/// Bug 222. No image can bring back what no start keeps.
 #[test]
-fn an_approval_of_another_series_is_rejected() {
+fn approvals_last_for_one_run_and_cannot_be_posted_again() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let mut earlier = Vec::new();
     run(&cast, folder.path(), async |reserve, _| {
-        let (minutes, keys) = (reserve.minutes().await.unwrap(), &cast.dealt.guardians[0]);
-        let approval = minutes.next_approval(&cast.dealt.federation, keys, SEAL).unwrap();
-        change(folder.path(), "REPLACE INTO board VALUES (1, 7)");
-        assert_eq!(reserve.approve(approval).await, Err(Rejection::OtherSeries.into()));
+        approve(&cast, &reserve, 0..4, SEAL).await;
+        earlier = reserve.minutes().await.unwrap().approvals;
+    });
+    assert_eq!(earlier.len(), 4);
+    run(&cast, folder.path(), async |reserve, _| {
+        for approval in earlier {
+            assert_eq!(reserve.approve(approval).await, Err(Rejection::OtherRun.into()));
+        }
         assert_eq!(reserve.minutes().await.unwrap().approvals, []);
+        assert!(!approve(&cast, &reserve, 4..5, SEAL).await.is_sealed());
     });
 }
 
@@ -391,307 +357,22 @@ fn a_reserve_that_went_back_is_reminded_of_true_eras_only_and_refuses_rotten_one
     assert!(refusal.to_string().contains("eras are not the ones"), "{refusal}");
 }
 
-/// It may have wound down for good, and its guardians would then never credit a deposit.
-#[test]
-fn a_mint_that_has_been_silent_since_the_reserves_start_gets_no_new_deposit() {
-    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-    run(&cast, folder.path(), async |reserve, _| {
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        reserve.transfer(cast.deposit(1, 0)).await.unwrap();
-        reserve.put_row(row(&cast, 0, 5, 0)).await.unwrap();
-    });
-    run(&cast, folder.path(), async |reserve, _| {
-        reserve.transfer(cast.faucet(9, 1)).await.unwrap();
-        reserve.transfer(cast.deposit(1, 0)).await.unwrap();
-        let guardians = (0..5).zip(&cast.dealt.guardians).map(|(number, keys)| {
-            (
-                reserve.clone().of_guardian(GuardianId(number), &keys.identity),
-                row(&cast, number, 5, 0),
-            )
-        });
-        // A guardian reads before it has its ledger, and a stranger can repeat its row.
-        for (guardian, row) in guardians.clone() {
-            reserve.put_row(row).await.unwrap();
-            guardian.rows().await.unwrap();
-        }
-        for (guardian, row) in guardians {
-            assert_eq!(
-                reserve.transfer(cast.deposit(1, 1)).await,
-                Err(Rejection::MintUnheard.into())
-            );
-            guardian.put_row(row).await.unwrap();
-            ask_about(&guardian, JournalHead::EMPTY).await;
-        }
-        reserve.transfer(cast.deposit(1, 1)).await.unwrap();
-    });
-}
-
-/// Returns the end of the journal.
-async fn ask_about(reserve: &HttpReserve, head: JournalHead) -> JournalHead {
-    let excerpt = reserve.excerpt(Pin { generation: None, head }, Subject::Extension { hashes: 0 });
-    excerpt.await.expect("it answers").head
-}
-
 fn as_guardian(cast: &Cast, reserve: &HttpReserve, number: u8) -> HttpReserve {
     let identity = &cast.dealt.guardians[usize::from(number)].identity;
     reserve.clone().of_guardian(GuardianId(number), identity)
 }
 
 #[test]
-fn a_reserve_that_cannot_call_out_gives_verdicts_only_if_it_has_the_pins_that_it_is_asked_about() {
-    for is_old in [false, true] {
-        let folder = tempfile::tempdir().unwrap();
-        let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-        let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
-        run(&cast, folder.path(), async |reserve, _| {
-            reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-            let end = ask_about(&reserve, JournalHead::EMPTY).await;
-            for number in 0..5 {
-                let guardian = as_guardian(&cast, &reserve, number);
-                // It replays its ledger, serves, and is restarted.
-                ask_about(&guardian, JournalHead::EMPTY).await;
-                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
-                ask_about(&reserve, JournalHead::EMPTY).await;
-                ask_about(&guardian, if is_old { end.then(&0) } else { end }).await;
-                ask_about(&guardian, JournalHead::EMPTY).await;
-            }
-            let rejection = reserve.transfer(payment).await.err();
-            assert_eq!(rejection, is_old.then_some(Rejection::MintUnheard.into()));
-        });
-    }
-}
-
-#[test]
-fn an_image_that_cannot_call_out_gives_no_verdict_before_the_guardians_first_rows() {
-    let folder = tempfile::tempdir().unwrap();
-    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-    let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
-    let began = Instant::now();
-    run(&cast, folder.path(), async |reserve, _| {
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        let lacking = ask_about(&reserve, JournalHead::EMPTY).await.then(&0);
-        let (verdict, were_late) = tokio::join!(reserve.transfer(payment), async {
-            tokio::time::sleep(FIRST_ROWS_PATIENCE / 3).await;
-            for number in 0..3 {
-                let guardian = as_guardian(&cast, &reserve, number);
-                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
-                ask_about(&guardian, lacking).await;
-            }
-            began.elapsed() > GUARDIAN_PATIENCE
-        });
-        // On a busy machine the rows can come too late. The reserve must still have waited for them.
-        let has_waited = were_late && began.elapsed() >= FIRST_ROWS_PATIENCE;
-        assert!(verdict == Err(Rejection::MintUnheard.into()) || has_waited, "{verdict:?}");
-    });
-}
-
-#[test]
-fn an_image_that_lacks_a_link_still_notices_the_pins_that_it_lacks() {
-    let folder = tempfile::tempdir().unwrap();
-    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-    let payment = cast.sign(Transfer { to: PAYEE, claim: None, ..cast.deposit(1, 0).transfer });
-    run(&cast, folder.path(), async |reserve, _| {
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        let lacking = ask_about(&reserve, JournalHead::EMPTY).await.then(&0);
-        for number in 0..7 {
-            let guardian = as_guardian(&cast, &reserve, number);
-            guardian.put_row(Row { links: 1, ..row(&cast, number, 5, 0) }).await.unwrap();
-            ask_about(&guardian, lacking).await;
-        }
-        assert_eq!(reserve.transfer(payment).await, Err(Rejection::MintUnheard.into()));
-    });
-}
-
-#[test]
-fn a_reserve_calls_the_guardians_where_the_newest_file_has_them() {
-    let (folder, calls) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
-    let (founded, _guardians) = opened_mint(folder.path(), |_, _| {
-        let calls = calls.clone();
-        let count = async move || _ = calls.fetch_add(1, SeqCst);
-        Router::new().route("/moved/report/{nonce}", get(count))
-    });
-    let (first, id) = (&founded.dealt.federation, GuardianId(0));
-    let mut guardian = first.guardian(id).unwrap().clone();
-    guardian.url += "/moved";
-    let federation = first.clone().after_move(guardian).unwrap();
-    assert_eq!(federation.id(), first.id());
-    let moved = Cast { dealt: Dealt { federation, ..founded.dealt }, ..founded };
-    run(&moved, folder.path(), async |reserve, _| {
-        reserve.transfer(moved.faucet(1, 0)).await.unwrap();
-    });
-    assert!(calls.load(SeqCst) > 0);
-}
-
-/// They show no pin and store no row.
-#[test]
-fn a_reserve_that_is_upgraded_before_guardians_of_the_first_release_serves_them() {
-    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-    run(&cast, folder.path(), async |reserve, _| {
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        reserve.transfer(cast.deposit(5, 0)).await.unwrap();
-    });
-    change(folder.path(), "DROP TABLE opened; DROP TABLE chain; PRAGMA user_version = 5");
-    run(&cast, folder.path(), async |reserve, _| {
-        assert!(reserve.rows().await.unwrap().has_opened);
-        reserve.transfer(cast.deposit(1, 1)).await.unwrap();
-        assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 6))).await, Ok(true));
-    });
-}
-
-/// The reserve cannot call out, one guardian is silent, and one asks about a false pin.
-#[test]
-fn neither_a_closed_mint_nor_f_cheats_stop_another_mint() {
-    let folder = tempfile::tempdir().unwrap();
-    let (closed, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(2), |charter| {
-        charter.reserve.identity = closed.dealt.reserve.public();
-    });
-    let dealt = Dealt { reserve: closed.dealt.reserve.clone(), ..dealt.unwrap() };
-    let cast = Cast { dealt, ..closed };
-    // It is new at the first start, and has rows at the second.
-    for start in 0..2 {
-        run(&cast, folder.path(), async |reserve, _| {
-            reserve.transfer(cast.faucet(9, start)).await.unwrap();
-            let end = ask_about(&reserve, JournalHead::EMPTY).await;
-            for number in 1..7 {
-                let guardian = as_guardian(&cast, &reserve, number);
-                guardian.put_row(row(&cast, number, 5, 0)).await.unwrap();
-                ask_about(&guardian, if number == 1 { end.then(&0) } else { end }).await;
-            }
-            reserve.transfer(cast.deposit(5, start)).await.unwrap();
-            assert_eq!(reserve.present(cast.receipt(0..5, redemption(start, 5))).await, Ok(true));
-        });
-    }
-}
-
-/// Those send no nonce, and may bring a wind-down only later.
-#[test]
-fn the_first_rows_of_an_earlier_release_let_no_deposit_in() {
-    let folder = tempfile::tempdir().unwrap();
-    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-    run(&cast, folder.path(), async |reserve, url| {
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        let rows = format!("{url}/mints/{}/rows", cast.dealt.federation.id());
-        for number in 0..7 {
-            let guardian = as_guardian(&cast, &reserve, number);
-            guardian.rows().await.unwrap();
-            let call = reqwest::Client::new().post(&rows).json(&Hex(row(&cast, number, 5, 0)));
-            call.send().await.unwrap().error_for_status().unwrap();
-            ask_about(&guardian, JournalHead::EMPTY).await;
-        }
-        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::MintUnheard.into()));
-    });
-}
-
-/// As after a return to a backup: the guardians have brought the link once, and do not bring it first.
-#[test]
-fn rows_let_no_deposit_in_while_the_reserve_lacks_a_link_of_theirs() {
-    let folder = tempfile::tempdir().unwrap();
-    let (cast, _guardians) = opened_mint(folder.path(), |_, _| Router::new());
-    let mint = cast.dealt.federation.id();
-    let amendment = Amendment {
-        previous: cast.dealt.federation.amendments().head(mint),
-        changes: vec![Change::AddGateway("http://127.0.0.1:1".parse().unwrap())],
-    };
-    let endorsements = (0..5).zip(&cast.dealt.guardians).map(|(number, keys)| {
-        Endorsement::sign(&keys.identity, mint, GuardianId(number), amendment.id())
-    });
-    let link = Link { endorsements: endorsements.collect(), amendment };
-    run(&cast, folder.path(), async |reserve, _| {
-        let deposit_after_rows = async || {
-            for number in 0..7 {
-                let guardian = as_guardian(&cast, &reserve, number);
-                guardian.put_row(Row { links: 1, ..row(&cast, number, 5, 0) }).await.unwrap();
-                ask_about(&guardian, JournalHead::EMPTY).await;
-            }
-            reserve.transfer(cast.deposit(1, 0)).await
-        };
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        assert_eq!(deposit_after_rows().await, Err(Rejection::MintUnheard.into()));
-        assert_eq!(reserve.amend(link).await, Ok(1));
-        deposit_after_rows().await.unwrap();
-    });
-}
-
-/// A mint that has opened at the reserve in `folder`. Its guardians show `pages` while the runtime lasts.
-fn opened_mint(folder: &Path, pages: impl Fn(&Cast, usize) -> Router) -> (Cast, Runtime) {
-    let runtime = Runtime::new().expect("threads can be started");
-    let (listener, url) = runtime.block_on(listen());
-    let dealt = Dealt::new(7, &mut ChaCha20Rng::seed_from_u64(1), |charter| {
-        for (number, guardian) in charter.guardians.iter_mut().enumerate() {
-            guardian.url = format!("{url}/{number}");
-        }
-    });
-    let cast = Cast { dealt: dealt.expect("7 fit"), ..Cast::new(1) };
-    run(&cast, folder, async |reserve, _| {
-        reserve.put_row(row(&cast, 0, 5, 0)).await.expect("the row is sound");
-    });
-    let all = (0..7).fold(Router::new(), |all, it| all.nest(&format!("/{it}"), pages(&cast, it)));
-    runtime.spawn(axum::serve(listener, all).into_future());
-    (cast, runtime)
-}
-
-#[test]
-fn guardians_that_show_a_pin_before_they_have_caught_up_let_no_deposit_in() {
-    let folder = tempfile::tempdir().unwrap();
-    let (cast, _guardians) = opened_mint(folder.path(), |cast, number| {
-        let (key, mint) =
-            (cast.dealt.guardians[number].identity.clone(), cast.dealt.federation.id());
-        let pin = async move |extract::Path(nonce): extract::Path<Nonce>| {
-            encode(&PinReport::sign(
-                &key,
-                mint,
-                nonce,
-                Pin { generation: None, head: JournalHead::EMPTY },
-            ))
-        };
-        let behind = get(async || StatusCode::SERVICE_UNAVAILABLE);
-        Router::new().route("/pin/{nonce}", get(pin)).route("/report/{nonce}", behind)
-    });
-    run(&cast, folder.path(), async |reserve, _| {
-        reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::MintUnheard.into()));
-    });
-}
-
-#[test]
-fn deposits_share_one_round_of_calls_to_guardians_that_hang() {
-    let (folder, rounds) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
-    let (cast, _guardians) = opened_mint(folder.path(), |_, number| {
-        let rounds = rounds.clone();
-        let hang = async move || {
-            rounds.fetch_add(u64::from(number == 0), SeqCst);
-            pending::<()>().await;
-        };
-        Router::new().route("/report/{nonce}", get(hang))
-    });
-    let began = Instant::now();
-    run(&cast, folder.path(), async |reserve, _| {
-        // Callers that hang up, and then some that wait.
-        for number in 0..20 {
-            let call = reserve.transfer(cast.deposit(1, number));
-            _ = tokio::time::timeout(GUARDIAN_PATIENCE / 50, call).await;
-        }
-        let answers = join_all((0..20).map(|it| reserve.transfer(cast.deposit(1, it)))).await;
-        assert_eq!(answers, vec![Err(Rejection::MintUnheard.into()); 20]);
-    });
-    let by_the_clock = 1 + began.elapsed().as_secs() / GUARDIAN_PATIENCE.as_secs();
-    assert!((1..=by_the_clock + 1).contains(&rounds.load(SeqCst)), "{rounds:?}");
-}
-
-#[test]
-fn rot_in_an_expiry_or_the_flag_of_a_copy_stops_the_next_start() {
+fn rot_in_the_flag_of_a_copy_or_a_missing_refusal_stops_the_next_start() {
     let cast = Cast::new(1);
-    let nonce = Transfer::expiring_nonce(65, [0; 16]);
-    let overdraft = cast.sign(Transfer { nonce, ..cast.deposit(5, 0).transfer });
     let refuse = async |reserve: HttpReserve, _| {
-        for transfer in [overdraft, cast.deposit(5, 1)] {
-            assert_eq!(reserve.transfer(transfer).await, Err(Refusal::InsufficientFunds.into()));
-        }
+        assert_eq!(
+            reserve.transfer(cast.deposit(5, 1)).await,
+            Err(Refusal::InsufficientFunds.into())
+        );
     };
-    let downgrade = "ALTER TABLE refusals_by_payer DROP checksum; ALTER TABLE folder DROP checksum;
-                     PRAGMA user_version = 7";
-    for rot in ["UPDATE refusals_by_payer SET expiry = 1", "UPDATE folder SET is_copy = 0"] {
+    let downgrade = "ALTER TABLE folder DROP checksum; PRAGMA user_version = 7";
+    for rot in ["DELETE FROM refusals", "UPDATE folder SET is_copy = 0"] {
         for age in ["", downgrade] {
             let folder = tempfile::tempdir().unwrap();
             run(&cast, folder.path(), refuse);

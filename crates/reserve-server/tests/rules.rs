@@ -89,7 +89,8 @@ async fn bad_transfers_move_nothing_and_do_not_block_the_original() {
     for (transfer, error) in cases {
         assert_eq!(reserve.transfer(transfer).await, Err(error));
     }
-    assert_eq!(reserve.journal(0).await.unwrap().length, 1);
+    let lines = reserve.journal(1).await.unwrap().movements;
+    assert!(matches!(lines[..], [Movement::Refusal { refusal: Refusal::InsufficientFunds, .. }]));
     reserve.transfer(good).await.unwrap();
 }
 
@@ -236,7 +237,7 @@ async fn the_journal_alone_proves_every_balance() {
         assert!(match &movement {
             Movement::Transfer(signed) => signed.verify(&cast.dealt.reserve.public()).is_some(),
             Movement::Payout { receipt, .. } => receipt.verify(&cast.dealt.federation),
-            Movement::Adjustment(_) => false,
+            Movement::Adjustment(_) | Movement::Refusal { .. } => false,
         });
         let (from, to, amount) = movement.flow().unwrap();
         from.into_iter().for_each(|from| *balances.get_mut(&from).unwrap() -= amount.0);

@@ -10,13 +10,13 @@ use harbormint_protocol::{
     Account, Amount, Bulletin, Deposit, Excerpt, Federation, GuardianId, Nonce, Paid, Pin, Receipt,
     RequestId, TransferId,
 };
-use harbormint_transport::{proxy::Proxy, read_body, tls};
-use reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
+use harbormint_transport::{proxy::Proxy, read_body};
+use reqwest::{Client, Method, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Accounts, Adjustment, Error, Holdings, Page, Question, Reserve, SignedTransfer, Subject, Terms,
-    Transfer,
+    Accounts, Awaited, Error, Holdings, Page, Question, Reserve, SignedTransfer, Status, Subject,
+    Terms, Transfer,
     holdings::Inquiry,
     journal::redemption,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
@@ -67,9 +67,19 @@ impl HttpReserve {
         Ok(self.signed_balance(Account(rand::random())).await?.length)
     }
 
+    /// How the reserve stands now. Unlike a member's call, this does not wait for guardians.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let nonce = Nonce(rand::random());
+        let signed = self.get(format!("/status?nonce={nonce}")).await?;
+        self.open(signed, |said: &Status| said.nonce == nonce)
+    }
+
     /// A balance that is no older than this call, and how many movements the journal then had.
     pub async fn current_balance(&self, account: Account) -> Result<(Amount, u64), Error> {
-        let length = self.journal_length().await?;
+        // An audit must be able to read a reserve that its guardians do not confirm.
+        let is_mint = account == self.federation.account();
+        let length =
+            if is_mint { self.status().await?.length } else { self.journal_length().await? };
         let balance = self.signed_balance(account).await?;
         (balance.length >= length).then_some((balance.amount, balance.length)).ok_or_else(forged)
     }
@@ -87,12 +97,7 @@ impl HttpReserve {
     /// Whether it now runs from a copy of its folder that nobody has vouched for.
     pub async fn is_copy(&self) -> Result<bool, Error> {
         let nonce = Nonce(rand::random());
-        let response = respond(self.call(Method::GET, &format!("/folder?nonce={nonce}"))).await?;
-        // A reserve of an earlier release notices no copy, and has no such page.
-        if response.status() == StatusCode::NOT_FOUND {
-            return Ok(false);
-        }
-        let signed = read(response).await?;
+        let signed = self.get(format!("/folder?nonce={nonce}")).await?;
         Ok(self.open(signed, |said: &Folder| said.nonce == nonce)?.is_copy)
     }
 
@@ -182,6 +187,12 @@ impl Reserve for HttpReserve {
         let latest: Vec<_> = self.get(format!("/mints/{}/payouts", self.federation.id())).await?;
         Ok(latest.into_iter().map(|Hex(receipt)| receipt).collect())
     }
+
+    async fn awaited(&self, known: Option<Awaited>) -> Result<Awaited, Error> {
+        let query = known.map(|Awaited { run, length }| format!("?run={run}&length={length}"));
+        let mint = self.federation.id();
+        self.get(format!("/mints/{mint}/awaited{}", query.unwrap_or_default())).await
+    }
 }
 
 impl Accounts for HttpReserve {
@@ -216,43 +227,9 @@ impl Accounts for HttpReserve {
     }
 }
 
-/// Has the reserve at `url` make an adjustment. Only its keeper has `identity`.
-///
-/// `Ok` and [`Error::Refused`] are final. After any other error, send the same adjustment again.
-pub async fn adjust(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
-    enter(url, "/adjustments", identity, adjustment).await
-}
-
-/// [`adjust`] for an entry that the reserve has made before, and lost with its folder.
-///
-/// After `Ok`, a debit that its account cannot cover is made as soon as it can. Until then
-/// [`adjust`] answers it with [`Rejection::NoFunds`](crate::Rejection::NoFunds).
-pub async fn replay(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
-    enter(url, "/adjustments/replayed", identity, adjustment).await
-}
-
-async fn enter(
-    url: &str,
-    path: &str,
-    identity: &SigningKey,
-    adjustment: Adjustment,
-) -> Result<(), Error> {
-    let (http, key) = (tls::client_for([url]).build().map_err(unreachable)?, identity.public());
-    let call = http.post(format!("{}{path}", url.trim_end_matches('/')));
-    let signed: Signed<Verdict> = send(call.json(&Signed::new(identity, adjustment))).await?;
-    let verdict = signed.open(&key).filter(|it| it.transfer == adjustment.id(&key));
-    verdict.ok_or_else(forged)?.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
-}
-
-async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
-    read(respond(call).await?).await
-}
-
-async fn respond(call: RequestBuilder) -> Result<Response, Error> {
-    call.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).send().await.map_err(unreachable)
-}
-
-async fn read<T: DeserializeOwned>(mut response: Response) -> Result<T, Error> {
+pub(crate) async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
+    let sent = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).send().await;
+    let mut response = sent.map_err(unreachable)?;
     let body = read_body(&mut response, BODY_BYTES_MAX).await.map_err(unreachable)?;
     let body = body.ok_or_else(forged)?;
     if response.status().is_success() {
@@ -264,7 +241,7 @@ async fn read<T: DeserializeOwned>(mut response: Response) -> Result<T, Error> {
     }
 }
 
-fn unreachable(error: reqwest::Error) -> Error {
+pub(crate) fn unreachable(error: reqwest::Error) -> Error {
     let mut cause: &dyn std::error::Error = &error;
     while let Some(deeper) = cause.source() {
         cause = deeper;

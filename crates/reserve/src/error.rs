@@ -49,9 +49,11 @@ pub enum Refusal {
     SupplyLimit,
     #[error("the mint is winding down, and takes no more deposits")]
     WindingDown,
+    #[error("an entry with this reference is on record already, for another account or amount")]
+    ReferenceUsed,
 }
 
-/// Why a call was not taken up. It changes nothing and is not recorded.
+/// Why a call was not taken up. It settles nothing, and is not recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -64,11 +66,9 @@ pub enum Rejection {
     UnknownMint,
     #[error("the reserve is busy: try again shortly")]
     Busy,
-    #[error(
-        "the account at the reserve does not hold that much yet, and this may be made once it does"
-    )]
-    NoFunds,
-    #[error("the reserve runs from a backup, and takes no transfer until its keeper confirms that")]
+    #[error("this is undecided: the money is not there, and it may be made once that has come")]
+    Undecided,
+    #[error("the reserve runs from a backup, so this waits for its keeper")]
     Copy,
     #[error("the row is not of the era that the reserve knows to be open")]
     ClosedEra,
@@ -76,13 +76,12 @@ pub enum Rejection {
         "the reserve has lost movements, and takes no transfer until its keeper's debits are covered"
     )]
     Arrears,
-    #[error(
-        "the reserve was moved or restored, and takes no approval that was numbered for its old \
-         board: run the command again, with a harbormint as new as the reserve's"
-    )]
-    OtherSeries,
+    #[error("the reserve has started again since this was signed: run the command again")]
+    OtherRun,
     #[error("the reserve has not heard from enough of the mint's guardians, so this waits")]
     MintUnheard,
+    #[error("this may have been made, but the mint's guardians have not confirmed it yet")]
+    Unpinned,
 }
 
 impl Error {

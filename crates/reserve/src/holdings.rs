@@ -53,7 +53,7 @@ impl Turnover {
         match movement {
             Movement::Transfer(_) => self.deposited += amount,
             Movement::Payout { .. } => self.paid += amount,
-            Movement::Adjustment(_) => {}
+            Movement::Adjustment(_) | Movement::Refusal { .. } => {}
         }
     }
 }

@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, FederationId, Receipt, RequestId, Statement, hash,
+    Acceptance, Account, Amount, FederationId, Receipt, RequestId, Statement, TransferId, hash,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Adjustment, Direction, SignedTransfer, wire::hex_borsh};
+use crate::{Adjustment, Direction, Refusal, SignedTransfer, wire::hex_borsh};
 
 /// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
 pub type MovementId = [u8; 32];
@@ -23,7 +23,7 @@ pub struct Page {
     pub length: u64,
 }
 
-/// One change of balances. Replaying them all gives every account's balance.
+/// One line of the journal. Replaying them all gives every account's balance.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Movement {
@@ -39,6 +39,13 @@ pub enum Movement {
     },
     /// The keeper's credit, debit or fee.
     Adjustment(Adjustment),
+    /// A transfer or adjustment that is refused for a reason that may pass. It moves nothing.
+    Refusal {
+        /// What is refused.
+        transfer: TransferId,
+        /// Why.
+        refusal: Refusal,
+    },
 }
 
 impl Movement {
@@ -48,6 +55,7 @@ impl Movement {
             Self::Transfer(signed) => signed.transfer.id(reserve).0,
             Self::Payout { mint, receipt } => payout_id(*mint, receipt.fact.id),
             Self::Adjustment(adjustment) => adjustment.id(reserve).0,
+            Self::Refusal { transfer, .. } => refusal_id(*transfer),
         }
     }
 
@@ -56,7 +64,7 @@ impl Movement {
         match self {
             Self::Transfer(SignedTransfer { transfer, .. }) => transfer.claim.map(|_| transfer.to),
             Self::Payout { mint, .. } => Some(Account(mint.0)),
-            Self::Adjustment(_) => None,
+            Self::Adjustment(_) | Self::Refusal { .. } => None,
         }
     }
 
@@ -78,6 +86,7 @@ impl Movement {
                     Direction::Debit => (Some(account), None, amount),
                 })
             }
+            Self::Refusal { .. } => Some((None, None, Amount::ZERO)),
         }
     }
 }
@@ -85,6 +94,11 @@ impl Movement {
 /// The name of the movement that pays a redemption.
 pub fn payout_id(mint: FederationId, request: RequestId) -> MovementId {
     hash("harbormint/1/reserve/payout", &(mint, request)).0
+}
+
+/// The name of the line that records a refusal.
+pub fn refusal_id(transfer: TransferId) -> MovementId {
+    hash("harbormint/1/reserve/refusal", &transfer).0
 }
 
 /// The acceptance that a guardian states, if it is of a redemption.

@@ -28,7 +28,7 @@ pub struct Adjustment {
     pub direction: Direction,
     /// By how much.
     pub amount: Amount,
-    /// Tells apart adjustments that are otherwise the same. A fee has the id of its transfer.
+    /// Names at most one credit and one debit, so that a corrected entry is not made too. A fee has the id of its transfer.
     pub reference: Nonce,
 }
 

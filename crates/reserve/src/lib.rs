@@ -8,11 +8,13 @@
 
 mod board;
 mod client;
+mod cursor;
 mod error;
 mod excerpts;
 mod holdings;
 mod journal;
 mod keeper;
+mod keeper_client;
 pub mod limits;
 mod pass;
 #[cfg(feature = "rows")]
@@ -25,12 +27,14 @@ use harbormint_protocol::{
 };
 
 pub use board::{Board, FreshMinutes, Minutes};
-pub use client::{HttpReserve, adjust, replay};
+pub use client::HttpReserve;
+pub use cursor::{Awaited, Cursor, CursorReport, KeepersWord, Standing, Status};
 pub use error::{Error, Refusal, Rejection};
 pub use excerpts::{Question, Subject};
 pub use holdings::{Holdings, Inquiry, Turnover};
-pub use journal::{Movement, MovementId, Page, payout_id, redemption};
+pub use journal::{Movement, MovementId, Page, payout_id, redemption, refusal_id};
 pub use keeper::{Adjustment, Direction, Terms};
+pub use keeper_client::Keeper;
 pub use pass::{Holder, PASS_HEADER, Pass};
 #[cfg(feature = "rows")]
 pub use rows::{FreshRows, Row, RowKeeper, Rows, StoredRow};
@@ -70,6 +74,17 @@ pub trait Reserve: Clone + Send + Sync + 'static {
     ///
     /// They are not verified. Each speaks for itself, and that one is missing proves nothing.
     fn latest_payouts(&self) -> impl Future<Output = Result<Vec<Receipt>, Error>> + Send;
+
+    /// What the reserve needs from this mint, once that differs from `known` or after a short wait.
+    ///
+    /// A reserve that never waits for its guardians never returns.
+    fn awaited(
+        &self,
+        known: Option<Awaited>,
+    ) -> impl Future<Output = Result<Awaited, Error>> + Send {
+        _ = known;
+        std::future::pending()
+    }
 }
 
 /// What members and auditors need from the reserve. Every call is safe to repeat or to drop.

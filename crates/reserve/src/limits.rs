@@ -15,7 +15,7 @@ pub const FAUCET_LOW_SUPPLY: Amount = Amount(1 << 62);
 /// and gives only this much at a time. To empty it then takes 2^42 calls, and a journal of a petabyte.
 pub const FAUCET_LOW_AMOUNT_MAX: Amount = Amount(1 << 20);
 
-/// Refusals that are on record for one payer that has had money,
+/// Refusals that are on record for one payer that has had money, besides one for each of its transfers,
 pub const REFUSALS_PER_PAYER_MAX: usize = 64;
 /// and all further ones together. Beyond those, a transfer that cannot be made gets no verdict.
 pub const REFUSALS_SHARED_MAX: usize = 512;
@@ -62,26 +62,15 @@ pub const CALLS_WAITING_MAX: usize = 4096;
 /// Calls that share one write to disk.
 pub const CALLS_PER_COMMIT_MAX: usize = 512;
 
-/// A guardian's signed pin.
-pub const PIN_REPORT_BYTES_MAX: usize = 256;
+/// How long a call waits for guardians before it is rejected. It is below every client's timeout.
+pub const ANSWER_HOLD: Duration = Duration::from_secs(10);
 
-/// How long the reserve waits for a guardian's amendments or pin, and before it asks for pins again.
-pub const GUARDIAN_PATIENCE: Duration = Duration::from_secs(3);
-
-/// How long after its start the reserve waits for guardians that it cannot call. Each stores its row
-/// every 2 s, and asks about its pin every second.
-pub const FIRST_ROWS_PATIENCE: Duration = Duration::from_secs(5);
-
-/// The least time between two rounds of calls to a mint's guardians. Strangers can ask for rounds.
-pub const ROUND_GAP: Duration = Duration::from_millis(100);
+/// How long a guardian's long poll waits for news.
+pub const AWAITED_HOLD: Duration = Duration::from_secs(2);
 
 /// The reserve takes deposits for this long after it has heard t of the mint's guardians. Each stores
 /// its row every 2 s.
 pub const DEPOSIT_LEASE: Duration = Duration::from_secs(10);
-
-/// How long a guardian of `c2d3a44` may take to bring a link. One that it has brought before, it
-/// repeats only every minute.
-pub const EARLIER_RELEASE_LINK_DELAY: Duration = Duration::from_secs(62);
 
 /// How long the client waits for an answer.
 pub const CALL_TIMEOUT_MS: u64 = 20_000;

@@ -171,6 +171,7 @@ mod fuzz {
         let movements = vec![
             Movement::Transfer(self::transfer()),
             Movement::Payout { mint: MINT, receipt: receipt() },
+            Movement::Refusal { transfer, refusal: Refusal::InsufficientFunds },
         ];
         signed("reserve, verdict", Verdict { transfer, refusal: Some(Refusal::NoAmount) });
         signed("reserve, deposited", Deposited { mint: MINT, deposit });

@@ -172,6 +172,12 @@ impl Miss {
         }
     }
 
+    /// A reserve that runs from a backup has paused its mint.
+    pub(crate) fn of_reserve(error: harbormint_reserve::Error) -> Self {
+        let holdup = (error == harbormint_reserve::Rejection::Copy.into()).then_some(Error::Paused);
+        Self { holdup, ..error.into() }
+    }
+
     /// For a call about a deposit or a redemption.
     pub(crate) fn of_pausable(error: harbormint_client::Error) -> Self {
         let holdup = (error == harbormint_client::Error::Paused).then_some(Error::Paused);

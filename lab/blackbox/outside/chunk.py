@@ -298,7 +298,7 @@ class Chunk:
                 if transfer["to"] == federation.id.hex():
                     id, claim = reserve.transfer_id(federation, transfer), transfer["claim"]
                     self._paid_in(PROBER, id, transfer["amount"], bytes.fromhex(claim))
-            else:
+            elif "refusal" not in movement:
                 receipt = decode(bytes.fromhex(movement["payout"]["receipt"]), Reader.receipt)
                 self._verify(JOURNAL, federation.certifies(receipt))
                 self._paid_out(PROBER, receipt.fact.id, receipt.fact.payout)

@@ -3,6 +3,19 @@
 from .federation import Federation, is_signed
 from .wire import U64, H, listed, optional
 
+# In the order of their codes.
+REFUSALS = [
+    "no_amount",
+    "insufficient_funds",
+    "no_claim_key",
+    "mint_account",
+    "faucet_limit",
+    "expired",
+    "supply_limit",
+    "winding_down",
+    "reference_used",
+]
+
 
 def transfer_id(federation: Federation, transfer: dict) -> bytes:
     return H("reserve/transfer", federation.reserve + _transfer(transfer))
@@ -30,6 +43,8 @@ def is_signed_paid(federation: Federation, paid: dict) -> bool:
 def _movement(movement: dict) -> bytes:
     if signed := movement.get("transfer"):
         return b"\0" + _transfer(signed["transfer"]) + bytes.fromhex(signed["signature"])
+    if line := movement.get("refusal"):
+        return b"\3" + bytes.fromhex(line["transfer"]) + bytes([REFUSALS.index(line["refusal"])])
     return b"\1" + bytes.fromhex(movement["payout"]["mint"] + movement["payout"]["receipt"])
 
 

@@ -16,6 +16,7 @@ from wire import (
     ACCEPTED,
     CHECKED,
     DEPOSIT,
+    REFUSALS,
     REFUSED,
     SHARES,
     F,
@@ -126,6 +127,8 @@ class Facts:
                             None,
                         )
                     )
+                elif line := m.get("refusal"):
+                    moves.append(b"\3" + unhex(line["transfer"]) + REFUSALS[line["refusal"]])
                 else:
                     moves.append(b"\1" + unhex(m["payout"]["mint"] + m["payout"]["receipt"]))
                     s, attestations = Reader(unhex(m["payout"]["receipt"])).certificate(ACCEPTED)

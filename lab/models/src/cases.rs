@@ -3,7 +3,7 @@
 use crate::search::{Model, Outcome, explore};
 
 pub fn all() -> Vec<Case> {
-    [crate::start::cases(), crate::eras::cases(), crate::pin::cases()]
+    [crate::start::cases(), crate::eras::cases(), crate::pin::cases(), crate::reserve::cases()]
         .into_iter()
         .flatten()
         .collect()

@@ -1,4 +1,4 @@
-//! Exhaustive models of the rules against rollbacks. They share no code with the product.
+//! Exhaustive models of the rules against rollbacks.
 //!
 //! Change a model before you change its rule. Each has the rules, which must hold, and plausible
 //! variants, which must fail. A failure is printed as a shortest story that leads to it.
@@ -8,6 +8,7 @@
 //! | `start` | the gate at every start, and what a restart keeps |
 //! | `eras` | sealing an era, rival restarts, and the era that follows |
 //! | `pin` | the pin on the reserve's journal, and adoption |
+//! | `reserve` | the reserve's starts and its board, with the product's own rules |
 //!
 //! The tests search the small cases. This searches all, or those whose names begin with a PREFIX:
 //!
@@ -18,6 +19,7 @@
 mod cases;
 mod eras;
 mod pin;
+mod reserve;
 mod search;
 mod start;
 

@@ -125,13 +125,14 @@ pub(crate) async fn remind_reserve<E: Runtime>(
         let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { RESERVE_RETRY_INTERVAL };
         select! {
             _ = ledger.until(|it| it.chain.0.len() > length) => {},
+            () = guardian.pin.has_new_run.notified() => {},
             () = guardian.context.sleep(gap) => {},
         }
     }
 }
 
 /// Returns whether the reserve says that it has the whole chain, or nothing if a call fails.
-pub(crate) async fn show_links<E: Runtime>(
+async fn show_links<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Board,
     chain: &Chain,

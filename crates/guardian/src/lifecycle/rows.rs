@@ -5,13 +5,12 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use commonware_macros::select;
 use futures::future::try_join;
 use harbormint_ordering::{FinalBlock, Handle, Status};
-use harbormint_reserve::{Board, Row, RowKeeper, Rows};
+use harbormint_reserve::{Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
 use super::securing::{OwnRow, Securing};
 use crate::{
     Error, Runtime,
-    amend::show_links,
     checked::Checked,
     guardian::Guardian,
     limits::{RESERVE_RETRY_INTERVAL, ROW_PATIENCE, ROW_REPEAT_INTERVAL, ROW_RETRY_INTERVAL},
@@ -20,7 +19,7 @@ use crate::{
 
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
-    reserve: impl RowKeeper + Board,
+    reserve: impl RowKeeper,
     ordering: Handle<Checked>,
     securing: Arc<Securing<E>>,
     heard: watch::Sender<Option<Arc<Rows>>>,
@@ -70,7 +69,7 @@ async fn read<E: Runtime>(
 /// the ledger, then leave no row that the true folders would conflict with.
 async fn write<E: Runtime>(
     guardian: &Guardian<E>,
-    reserve: &(impl RowKeeper + Board),
+    reserve: &impl RowKeeper,
     handle: Handle<Checked>,
     securing: &Securing<E>,
 ) -> Result<Infallible, Error> {
@@ -80,7 +79,7 @@ async fn write<E: Runtime>(
         Some(proof) => proof,
         None => proof_from(&mut ordering, 0).await?,
     };
-    let (mut repeat_at, mut links_shown) = (context.current(), 0);
+    let mut repeat_at = context.current();
     loop {
         let due = async {
             let wanted = securing.until(|it| it.wanted > it.stored).await.wanted;
@@ -91,6 +90,9 @@ async fn write<E: Runtime>(
         };
         select! {
             due = due => cover = due?,
+            () = guardian.cursor_changed() => if !monitor.lifecycle().may_answer() {
+                continue;
+            },
             () = context.sleep_until(repeat_at) => if !monitor.lifecycle().may_answer() {
                 repeat_at = context.current() + ROW_REPEAT_INTERVAL;
                 continue;
@@ -98,19 +100,8 @@ async fn write<E: Runtime>(
         }
         let began = context.current();
         let row = Row::sign(&keys.identity, federation.id(), *me, FinalBlock::clone(&cover));
-        let row = row.with_anchor(&keys.identity);
-        let mut call = pin!(async {
-            // The reserve takes a row to mean that it has missed no wind-down.
-            let amendments = monitor.ballots.ledger.get();
-            if amendments.chain.0.len() > links_shown {
-                show_links(guardian, reserve, &amendments.chain).await?;
-                links_shown = amendments.chain.0.len();
-            }
-            guardian
-                .ask_reserve(reserve.put_row(Row { links: amendments.chain.0.len(), ..row }))
-                .await
-                .ok()
-        });
+        let row = Row { cursor: guardian.cursor_report(), ..row.with_anchor(&keys.identity) };
+        let mut call = pin!(async { guardian.ask_reserve(reserve.put_row(row)).await.ok() });
         let (answer, is_prompt) = select! {
             answer = &mut call => (answer, true),
             () = context.sleep(ROW_PATIENCE) => {

@@ -1,11 +1,12 @@
 //! Holds the reserve's journal against the ledger's pin, and moves the pin as the journal grows.
 //!
 //! The pause is each guardian's own finding, from the reserve's signed answer to a fresh question. No
-//! entry can cause it. The pin moves at once to cover a deposit or a payout of this mint, and for all
-//! else with the next check. The ledger's side is `pinned.rs` in its crate.
+//! entry can cause it. The pin moves at once to cover what a verdict, a deposit or a payout waits
+//! for, and for all else with the next check. The ledger's side is `pinned.rs` in its crate.
 
 pub(crate) mod claims;
 pub(crate) mod repay;
+pub(crate) mod report;
 
 use std::{
     convert::Infallible,
@@ -16,7 +17,7 @@ use std::{
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
-use harbormint_protocol::{AdoptionStep, Digest, Excerpt, Finding, Pin};
+use harbormint_protocol::{AdoptionStep, Digest, Excerpt, Finding, Nonce, Pin};
 use harbormint_reserve::{Board, Reserve, Subject, limits::EXCERPT_HASHES_MAX};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -43,7 +44,26 @@ pub(crate) struct Signals {
     wanted: Mutex<u64>,
     is_wanted: Notify,
     /// For each change of the pin.
-    pub moved: Notify,
+    moved: Notify,
+    /// The reserve's run, as it last told it.
+    reserve_run: Mutex<Option<Nonce>>,
+    is_report_due: Notify,
+    /// For the one task that shows the reserve the amendments, which it may have lost at its start.
+    pub has_new_run: Notify,
+}
+
+impl Signals {
+    pub fn note_move(&self) {
+        self.moved.notify_waiters();
+        self.is_report_due.notify_one();
+    }
+
+    /// Asks for a pin of at least `length`.
+    fn want(&self, length: u64) {
+        let mut wanted = self.wanted.lock();
+        *wanted = length.max(*wanted);
+        self.is_wanted.notify_one();
+    }
 }
 
 /// The last move or adoption that this guardian has put in its lane.
@@ -150,9 +170,7 @@ impl<E: Runtime> Guardian<E> {
         let pin = self.monitor.read(|status| status.pin);
         let excerpt = self.ask_reserve(reserve.excerpt(pin, subject)).await.ok()?;
         if let Finding::Unpinned(length) = excerpt.finding {
-            let mut wanted = self.pin.wanted.lock();
-            *wanted = length.max(*wanted);
-            self.pin.is_wanted.notify_one();
+            self.pin.want(length);
         }
         self.note_pause(&excerpt);
         Some(excerpt)

@@ -3,8 +3,9 @@
 use std::{cmp::Reverse, time::Duration};
 
 use anyhow::{Result, bail};
-use harbormint_audit::{Objection, audit};
+use harbormint_audit::{Objection, audit, has_left_generation};
 use harbormint_protocol::{Address, Motion};
+use harbormint_reserve::Minutes;
 
 use super::board::Signatory;
 use crate::{audit::in_unit, operator::say};
@@ -39,7 +40,7 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
         // Every operator is given the same reference, so the keeper cannot pay it in twice.
         Err(Objection::Shortfall(amount)) => bail!(
             "the mint's account at the reserve lacks {}, so nothing is signed. Once that is paid \
-             in, the keeper runs `harbormint reserve credit {} {amount} --reference top-up-{} \
+             in, the keeper runs `harbormint reserve credit {} {amount} --smallest-unit --reference top-up-{} \
              --data FOLDER`",
             in_unit(federation, amount),
             Address(federation.account()),
@@ -50,8 +51,14 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
     let (length, hash) = (adoption.head.length, adoption.head.hash);
     say(&format!("You approve the reserve's journal up to movement {length}, with hash {hash}."))?;
     let motion = Motion::Adopt(adoption);
-    let carried = operator.approve(Some(motion.clone())).await?.carried(federation);
-    if carried.is_some_and(|it| it.motion == motion) {
+    let is_carried = |it: &Minutes| it.carried(federation).is_some_and(|it| it.motion == motion);
+    // Guardians read the adoption from the board, so it must stay there until they have ordered it.
+    let is_done = async |it: &Minutes| match operator.waits {
+        true => has_left_generation(federation, adoption.generation).await,
+        false => is_carried(it),
+    };
+    let minutes = operator.uphold(motion.clone(), is_done).await?;
+    if operator.waits || is_carried(&minutes) {
         say("The guardians now adopt it, and have the payouts that it lacks made again.")?;
     }
     Ok(())

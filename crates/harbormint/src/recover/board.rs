@@ -1,8 +1,12 @@
-//! An operator's place on the reserve's board.
+//! An operator's place on the reserve's board. An approval lasts only until the reserve stops.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use harbormint_protocol::{Federation, GuardianId, GuardianKeys, Motion};
+use harbormint_protocol::{Approval, Federation, GuardianId, GuardianKeys, Motion};
 use harbormint_reserve::{Board, HttpReserve, Minutes};
+
+use tokio::time::sleep;
 
 use crate::operator::{Operator, say};
 
@@ -11,7 +15,11 @@ pub struct Signatory {
     pub guardian: GuardianId,
     pub reserve: HttpReserve,
     pub keys: GuardianKeys,
+    /// Whether a step runs until it has taken effect.
+    pub waits: bool,
 }
+
+const POLL_GAP: Duration = Duration::from_millis(500);
 
 pub const NO_RESERVE: &str = "nothing can be recovered without the reserve";
 
@@ -20,8 +28,15 @@ impl Signatory {
     pub fn of(
         Operator { federation, guardian, keys }: Operator,
         reserve_url: Option<&str>,
+        waits: bool,
     ) -> Self {
-        Self { reserve: HttpReserve::new(&federation, reserve_url), federation, guardian, keys }
+        Self {
+            reserve: HttpReserve::new(&federation, reserve_url),
+            federation,
+            guardian,
+            keys,
+            waits,
+        }
     }
 
     /// The board as it is now, with only what is validly signed.
@@ -47,6 +62,48 @@ impl Signatory {
             None => "You now approve nothing. What has taken effect stays so.".into(),
         })?;
         Ok(minutes)
+    }
+
+    /// Approves `motion`, and again after each start of the reserve, until the board shows that it `is_done`.
+    ///
+    /// Returns the board as it was last. A step that does not wait signs once.
+    pub async fn uphold(
+        &self,
+        motion: Motion,
+        is_done: impl AsyncFn(&Minutes) -> bool,
+    ) -> Result<Minutes> {
+        let mut signed = self.approve(Some(motion.clone())).await?;
+        if is_done(&signed).await {
+            return Ok(signed);
+        }
+        if !self.waits {
+            say(
+                "If the reserve starts again before this takes effect, repeat it. `--wait` does that for you.",
+            )?;
+            return Ok(signed);
+        }
+        say(
+            "Waiting until it takes effect. To take it back, press Ctrl-C and run `harbormint recover withdraw`.",
+        )?;
+        loop {
+            sleep(POLL_GAP).await;
+            let Ok(minutes) = self.minutes().await else { continue };
+            if is_done(&minutes).await {
+                return Ok(minutes);
+            }
+            if minutes.run != signed.run && self.motion_in(&minutes).is_none() {
+                say("The reserve has started again, and has dropped all approvals.")?;
+                signed = self.approve(Some(motion.clone())).await.unwrap_or(signed);
+            } else {
+                let is_ours = self.motion_in(&minutes) == Some(Some(&motion));
+                ensure!(is_ours, "another command with your key has replaced this approval");
+            }
+        }
+    }
+
+    /// What this operator has on the board, which may be a withdrawal.
+    fn motion_in<'a>(&self, minutes: &'a Minutes) -> Option<Option<&'a Motion>> {
+        minutes.approval_of(self.guardian).map(|it: &Approval| it.motion.as_ref())
     }
 
     /// A sentence on who approves `motion`.

@@ -5,6 +5,8 @@ mod board;
 mod convert;
 mod restart;
 
+use std::io::{self, IsTerminal};
+
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use harbormint_guardian::era::Choices;
@@ -28,6 +30,10 @@ pub struct Command {
     #[arg(long, global = true, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
     #[arg(value_parser = harbormint_transport::address::server_url)]
     reserve_url: Option<String>,
+
+    /// Keep running until the step has taken effect, and sign again if the reserve restarts [default: at a terminal].
+    #[arg(long, global = true, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    wait: Option<bool>,
 }
 
 #[derive(Subcommand)]
@@ -63,7 +69,10 @@ impl Command {
     pub fn run(self) -> Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let url = self.reserve_url.as_deref();
-            let operator = Signatory::of(Operator::new(&self.files, url).await?, url);
+            let waits = self.wait.unwrap_or_else(|| io::stdout().is_terminal());
+            let operator = Signatory::of(Operator::new(&self.files, url).await?, url, waits);
+            // A command that still waits would sign again what this one replaces or withdraws.
+            let _alone = self.step.is_some().then(|| self.files.lock_keys()).transpose()?;
             match self.step {
                 None => restart::show(&operator).await,
                 Some(Step::Seal { era }) => restart::seal(&operator, era).await,

@@ -41,7 +41,7 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     if !is_done(&minutes.eras) {
         // No further answer could speak against a seal.
         let motion = survey(operator, &minutes, |it| it.seal().is_ok()).await?.seal()?;
-        minutes = operator.approve(Some(motion)).await?;
+        minutes = operator.uphold(motion, async |it| is_done(&it.eras)).await?;
     }
     if !is_done(&minutes.eras) {
         return Ok(());
@@ -99,7 +99,7 @@ pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Res
              the newest folder, or confirm that this is it. If that is lost, add `--accept-loss`"
         );
         say(&format!("You approve {}.", describe(&motion)))?;
-        minutes = operator.approve(Some(motion)).await?;
+        minutes = operator.uphold(motion, async |it| number(&it.eras) > era).await?;
     }
     let Some(restart) = minutes.eras.restarts().nth(era) else { return Ok(()) };
     say(&format!("Era {} has begun, by {}.", era + 1, describe(&Motion::Restart(*restart))))

@@ -30,6 +30,7 @@ use crate::{
         Folder, Member, PATIENCE, PROGRAM, guardian, random_key, with_federation, with_rules,
     },
     pin::funded,
+    reserve_copies::go_alone,
     shell::{Shell, wait_until},
 };
 
@@ -76,11 +77,14 @@ fn move_guardian(local: &mut Local, number: u8, site: u8) -> [SocketAddr; 3] {
 }
 
 pub fn cut_off_from_the_reserve(local: &mut Local, numbers: Range<u8>) {
-    let nowhere = local.url(Node::Gateway(5));
+    reach_the_reserve_at(local, numbers, &local.url(Node::Gateway(5)));
+}
+
+fn reach_the_reserve_at(local: &mut Local, numbers: Range<u8>, url: &str) {
     local.settled_status().unwrap();
     for node in numbers.map(guardian) {
         local.kill(node).unwrap();
-        set(local, node, "--reserve-url", &nowhere);
+        set(local, node, "--reserve-url", url);
         local.start_all().unwrap();
     }
 }
@@ -145,8 +149,16 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
         let (mint, reserve) =
             (member.federation.account(), member.federation.charter().reserve.identity);
         let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
-        let verdict = member.reserve.transfer(deposit.sign(&reserve, &owner)).await;
-        assert_eq!(verdict, Err(Refusal::WindingDown.into()));
+        let verdict = async || member.reserve.transfer(deposit.sign(&reserve, &owner)).await;
+        // Not even the keeper's word lets a deposit in.
+        Shell::new().succeed(&go_alone(local));
+        assert_eq!(verdict().await.map_err(|it| it.code()), Err(630));
+        set(local, guardian(0), "--reserve-url", &local.url(Node::Reserve));
+        local.restart(guardian(0)).unwrap();
+        wait_until(|| {
+            get(&format!("{}/mints/{mint}/amendments/1", local.url(Node::Reserve))).is_some()
+        });
+        assert_eq!(verdict().await, Err(Refusal::WindingDown.into()));
     });
 }
 
@@ -154,10 +166,11 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
 fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
     with_federation(4, async |local, member| {
         let owner = funded(&member, 2).await;
-        // Only the member reaches it there.
+        // `amend` does not reach it there.
         let address = local.ports().guardian(GuardianId(5))[0];
         set(local, Node::Reserve, "--listen", &address.to_string());
         local.restart(Node::Reserve).unwrap();
+        reach_the_reserve_at(local, 0..4, &format!("http://{address}"));
         let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
         let [early, late] = [random_key(), random_key()].map(|claim| {
             Transfer::deposit(
@@ -175,14 +188,9 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         };
         timeout(PATIENCE, made).await.unwrap();
 
-        local.pause(Node::Reserve).unwrap();
+        cut_off_from_the_reserve(local, 0..4);
         let said = carry(local, "--wind-down Farewell");
         assert!(said.contains("now in force"), "{said}");
-        stop(local, 0..4);
-        local.resume(Node::Reserve).unwrap();
-        // The pause may have outlasted its connection.
-        wait_until(|| get(&format!("http://{address}/ready")).is_some());
-        let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
         assert_eq!(reserve.transfer(late).await.map_err(|it| it.code()), Err(630));
     });
 }
@@ -199,39 +207,6 @@ fn an_operator_who_approves_a_wind_down_late_waits_for_a_silent_reserve_too() {
         let keys = local.layout().keys(guardian(3));
         let said = Shell::new().succeed(&format!("amend approve {id} --keys {}", keys.display()));
         assert!(said.contains("in force") && said.contains("reserve has not answered"), "{said}");
-    });
-}
-
-/// A reserve that cannot call out takes a row to mean that it has missed no link.
-#[test]
-fn a_guardian_stores_no_row_before_it_has_brought_the_wind_down() {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-    let runtime = runtime.unwrap();
-    with_federation(4, async |local, _| {
-        carry(local, "--wind-down Farewell");
-        local.settled_status().unwrap();
-        let [is_open, has_link] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
-        let (opener, (rows, first_row)) = (is_open.clone(), std::sync::mpsc::channel());
-        let reserve = Router::new().fallback(async move |method: Method, uri: Uri| {
-            if uri.path().ends_with("/amendments") && is_open.load(SeqCst) {
-                has_link.store(true, SeqCst);
-                return Ok("1");
-            } else if method == Method::POST && uri.path().ends_with("/rows") {
-                let names_link = uri.query().is_some_and(|it| it.ends_with("&links=1"));
-                _ = rows.send(has_link.load(SeqCst) && names_link);
-            }
-            Err(StatusCode::BAD_GATEWAY)
-        });
-        let listener = runtime.spawn(TcpListener::bind("127.0.0.1:0")).await.unwrap().unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        runtime.spawn(axum::serve(listener, reserve).into_future());
-        set(local, guardian(0), "--reserve-url", &url);
-        local.restart(guardian(0)).and_then(|()| local.wait_until_ready(guardian(0))).unwrap();
-        // A row is due every 2 s.
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-        opener.store(true, SeqCst);
-        assert_eq!(first_row.recv_timeout(PATIENCE), Ok(true));
     });
 }
 

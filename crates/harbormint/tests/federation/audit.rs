@@ -431,6 +431,7 @@ fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
         local.guardians().for_each(|node| local.kill(node).unwrap());
         local.start(Node::Reserve).unwrap();
         local.wait_until_ready(Node::Reserve).unwrap();
+        crate::shell::Shell::new().succeed(&crate::reserve_copies::go_alone(local));
         rob(local, &member, Position(1), 512).await;
         local.guardians().for_each(|node| local.start(node).unwrap());
         for node in local.guardians() {

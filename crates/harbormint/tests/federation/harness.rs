@@ -39,6 +39,15 @@ pub fn with_rules(n: usize, rules: EpochRules, test: impl AsyncFnOnce(&mut Local
     with_program(Path::new(PROGRAM), n, rules, test);
 }
 
+pub fn with_charter(
+    n: usize,
+    change: impl FnOnce(&mut Charter),
+    test: impl AsyncFnOnce(&mut Local, Member),
+) {
+    let (_folder, mut local) = found_with(Path::new(PROGRAM), n, change);
+    with_new_member(&mut local, test);
+}
+
 /// Afterwards, no process may have crashed, and no guardian may stand convicted: all are honest.
 pub fn with_program(
     program: &Path,
@@ -51,9 +60,13 @@ pub fn with_program(
 }
 
 fn found(program: &Path, n: usize, rules: EpochRules) -> (Folder, Local) {
+    found_with(program, n, |charter| charter.epochs = rules)
+}
+
+fn found_with(program: &Path, n: usize, change: impl FnOnce(&mut Charter)) -> (Folder, Local) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let local = Local::found(program, layout, ports, n, |charter| charter.epochs = rules).unwrap();
+    let local = Local::found(program, layout, ports, n, change).unwrap();
     (folder, local)
 }
 

@@ -2,12 +2,13 @@
 
 use std::process::Command;
 
-use harbormint_protocol::{Account, Address};
+use harbormint_protocol::{Account, Address, Amount, Charter, Unit};
+use harbormint_reserve::Accounts;
 use harbormint_testkit::local::Node;
 
 use crate::{
     audit::invite,
-    harness::{PROGRAM, with_federation},
+    harness::{PROGRAM, with_charter, with_federation},
     shell::Shell,
 };
 
@@ -74,5 +75,32 @@ fn the_advised_repeat_is_the_same_entry_when_a_shell_has_read_it() {
         }
         assert_eq!(member.balance(account).await, 3);
         assert_eq!(credit(first, " ").status.code(), Some(2));
+    });
+}
+
+#[test]
+fn the_keeper_writes_amounts_as_a_wallet_does_and_no_old_script_credits_more() {
+    let euros = |it: &mut Charter| it.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
+    with_charter(4, euros, async |local, member| {
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let (shell, account) = (Shell::new(), Account([7; 32]));
+        let credit = |rest| {
+            format!(
+                "reserve credit {} {rest} --url {url} --data {}",
+                Address(account),
+                data.display()
+            )
+        };
+        assert!(shell.fail(&credit("50")).contains("could mean 50.00 EUR or 0.50 EUR"));
+        assert!(shell.succeed(&credit("0,50 --reference r")).contains("with 0.50 EUR"));
+        shell.succeed(&credit("50 --smallest-unit --reference r"));
+        assert!(shell.fail(&credit("50.00 --reference r")).contains("is on record already"));
+        assert!(shell.succeed(&credit("€50")).contains("with 50.00 EUR"));
+        assert_eq!(member.balance(account).await, 5050);
+
+        local.kill(Node::Reserve).unwrap();
+        local.command_line(Node::Reserve).push("--transfer-fee=0.01".into());
+        local.start_all().unwrap();
+        assert_eq!(member.reserve.terms().await.unwrap().transfer_fee, Amount(1));
     });
 }

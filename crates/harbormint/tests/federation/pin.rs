@@ -7,7 +7,7 @@ use harbormint_client::{Error, Mint};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::Status;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
+use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Standing, Transfer};
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
@@ -16,10 +16,11 @@ use crate::{
         Member, PROGRAM, guardian, payout, persist, random_key, with_federation, with_rules,
     },
     line::Heard,
+    reserve_copies::until_standing,
     shell::{Shell, wait_until},
 };
 
-/// J1 to J5: the coin is attested, the reserve goes back and grows again, and the coin is paid in anew.
+/// J1 to J5: the coin is attested, the reserve goes back and grows again, and the coin is offered anew.
 #[test]
 fn one_coin_is_not_attested_twice_and_the_true_journal_ends_the_pause() {
     with_federation(4, async |local, member| {
@@ -31,9 +32,13 @@ fn one_coin_is_not_attested_twice_and_the_true_journal_ends_the_pause() {
         back_up(local, "true");
 
         restore(local, "old");
-        let second = Paying::new(&member, &ada, 64).await;
-        funded(&member, 1).await;
-        assert!(member.reserve.journal_length().await.unwrap() > pinned.head.length);
+        let second = Paying::sign(&member, &ada, 64);
+        assert_eq!(
+            member.reserve.transfer(second.transfer).await.map_err(|it| it.code()),
+            Err(626)
+        );
+        (0..2).for_each(|_| credit_from_records(local, 1));
+        assert!(member.reserve.status().await.unwrap().length > pinned.head.length);
         assert_eq!(member.gateway.attest_deposit(second.id).await, Err(Error::Paused));
         assert_eq!(until_all(local, |it| it.pause.is_some()).pin, pinned);
 
@@ -83,7 +88,7 @@ fn lost_payouts_pause_the_mint_and_each_adoption_has_them_made_again() {
         for _ in 0..2 {
             restore(local, "old");
             until_all(local, |it| it.pause.is_some());
-            assert_eq!(member.balance(payout.account).await, 0);
+            assert_eq!(member.reserve.status().await.unwrap().length, 2);
             (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
             pin = until_all(local, |it| it.pin.generation != pin.generation).pin;
             local.guardians().for_each(|node| local.kill(node).unwrap());
@@ -101,6 +106,7 @@ fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_de
     with_federation(4, async |local, member| {
         let (shell, ada) = (Shell::new(), funded(&member, 6).await);
         let kept = Paying::new(&member, &ada, 2).await;
+        member.transfer(Amount(100)).await;
         back_up(local, "old");
         let lost = Paying::new(&member, &ada, 4).await;
         let (kept_claim, lost_claim) =
@@ -110,8 +116,7 @@ fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_de
         until_all(local, |it| it.pause.is_some() && it.credits == 1);
         local.kill(guardian(3)).unwrap();
 
-        // Neither this unclaimed deposit nor the one that is kept makes up for the loss.
-        member.transfer(Amount(100)).await;
+        // Neither the unclaimed deposit nor the one that is kept makes up for the loss.
         let mint = Address(member.federation.account());
         for (lacking, paid_in) in [(64, 63), (1, 1)] {
             let said = shell.fail(&adopt(local, 0));
@@ -129,10 +134,10 @@ fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_de
             assert_eq!(member.gateway.submit(kept_claim.clone()).await, Err(Error::Paused));
             let said = shell.succeed(&adopt(local, operator));
             assert!(said.contains(&format!("{} of the 3 approvals", operator + 1)), "{said}");
-            funded(&member, 1).await;
+            credit_from_records(local, 1);
         }
         local.start_all().unwrap();
-        until_all(local, |it| it.pin.generation.is_some() && it.pause.is_none());
+        until_adopted(local, &member).await;
         assert!(shell.succeed(&adopt(local, 3)).contains("nothing to adopt"));
 
         member.accepted(&kept_claim).await;
@@ -173,6 +178,9 @@ fn a_wallet_is_told_why_it_waits_and_finishes_once_the_true_journal_is_back() {
             run(command, 3, "redemptions wait for the operators. Payments still work").await;
         }
         restore(local, "true");
+        // The deposit had not begun, since the reserve showed no balance.
+        wait_until(|| local.status(guardian(0)).is_ok_and(|it| it.pause.is_none()));
+        _ = wallet("deposit 7");
         let is_finished = || {
             wallet("balance").is_ok()
                 && local
@@ -210,9 +218,9 @@ fn a_reserve_that_loses_only_a_members_money_pauses_the_mint() {
         audit(&invite(local), 1, "The reserve has gone back").await;
 
         // The keeper repeats it, and the journal is another all the same.
-        funded(&member, 777).await;
+        credit_from_records(local, 777);
         (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
-        until_all(local, |it| it.pin.generation.is_some() && it.pause.is_none());
+        until_adopted(local, &member).await;
         member.deposit(&[0]).await;
     });
 }
@@ -226,10 +234,16 @@ struct Paying {
 
 impl Paying {
     async fn new(member: &Member, owner: &SigningKey, amount: u64) -> Self {
+        let paying = Self::sign(member, owner, amount);
+        member.reserve.transfer(paying.transfer).await.unwrap();
+        paying
+    }
+
+    fn sign(member: &Member, owner: &SigningKey, amount: u64) -> Self {
         let (claim, mint) = (random_key(), member.federation.account());
         let transfer = Transfer::deposit(owner.public(), mint, Amount(amount), claim.public());
-        let transfer = transfer.sign(&member.federation.charter().reserve.identity, owner);
-        Self { transfer, id: member.reserve.transfer(transfer).await.unwrap(), claim }
+        let reserve = member.federation.charter().reserve.identity;
+        Self { id: transfer.id(&reserve), transfer: transfer.sign(&reserve, owner), claim }
     }
 
     /// Has it attested, and drafts its claim for one note.
@@ -243,6 +257,20 @@ pub async fn funded(member: &Member, amount: u64) -> SigningKey {
     let gift = Transfer::faucet(owner.public(), Amount(amount), Nonce([0; 32]));
     member.reserve.transfer(gift.sign(&reserve, &owner)).await.unwrap();
     owner
+}
+
+/// A reserve that has gone back takes nothing else.
+fn credit_from_records(local: &Local, amount: u64) {
+    let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+    let account = Address(Account(random_key().public().0));
+    let options =
+        format!("--from-records --reference {account} --url {url} --data {}", data.display());
+    Shell::new().succeed(&format!("reserve credit {account} {amount} {options}"));
+}
+
+pub async fn until_adopted(local: &Local, member: &Member) {
+    until_all(local, |it| it.pin.generation.is_some() && it.pause.is_none());
+    until_standing(member, Standing::Confirmed).await;
 }
 
 pub fn back_up(local: &mut Local, name: &str) {

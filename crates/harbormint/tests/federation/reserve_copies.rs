@@ -1,10 +1,10 @@
 //! The reserve runs from a copy of its folder, which lacks what no pin covers.
 
-use std::{process::Command, time::Instant};
+use std::process::Command;
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, Board, Reserve, Transfer, limits::GUARDIAN_PATIENCE};
+use harbormint_reserve::{Accounts, Board, Reserve, Standing, Transfer};
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
@@ -13,8 +13,8 @@ use crate::{
     backups::{image, lose_gateway},
     gate::{load, reboot, save, secure, start, stop},
     harness::{Member, PATIENCE, PROGRAM, guardian, payout, random_key, with_federation},
-    pin::{adopt, back_up, funded, until_all},
-    restart::{insist, restart},
+    pin::{adopt, back_up, funded, until_adopted, until_all},
+    restart::{insist, restart, sign_and_wait},
     shell::{Shell, wait_until},
 };
 
@@ -41,6 +41,20 @@ fn confirm() -> String {
     format!(r#"'{PROGRAM}' reserve confirm --data "$1" >/dev/null"#)
 }
 
+pub fn go_alone(local: &Local) -> String {
+    let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+    format!("reserve go-alone --data {} --url {url}", data.display())
+}
+
+pub async fn until_standing(member: &Member, standing: Standing) {
+    let noticed = async {
+        while member.reserve.status().await.map(|it| it.standing) != Ok(standing) {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, noticed).await.unwrap();
+}
+
 const REPLACE: &str = r#"rm -r "$1"; cp -a "$2" "$1""#;
 const OVERWRITE: &str = r#"cp -a "$2"/. "$1""#;
 
@@ -52,7 +66,7 @@ fn a_copy_gives_no_verdict_and_pauses_the_mint_until_its_keeper_confirms_it() {
         for way in [REPLACE, OVERWRITE] {
             // The backup is of a running reserve, and no guardian sees the credit.
             local.guardians().for_each(|node| local.kill(node).unwrap());
-            member.reserve.journal_length().await.unwrap();
+            shell.succeed(&go_alone(local));
             local.pause(Node::Reserve).unwrap();
             sh(local, r#"rm -rf "$2"; cp -a "$1" "$2""#);
             local.resume(Node::Reserve).unwrap();
@@ -107,6 +121,7 @@ fn an_adoption_does_for_the_keepers_word() {
         let said = audit(&invite(local), 1, "movements that the reserve has lost").await;
         assert!(said.contains("NOT backed") && said.contains("runs from a copy"), "{said}");
         (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
+        until_adopted(local, &member).await;
         member.deposit(&[0]).await;
     });
 }
@@ -120,9 +135,9 @@ fn withdrawn_approvals_neither_come_back_with_a_backup_nor_can_be_posted_again()
         };
         member.deposit(&[0]).await;
         (0..2).for_each(|operator| drop(recover(operator, "seal 0")));
-        back_up(local, "old");
         let withdrawn = member.reserve.minutes().await.unwrap().approvals;
-        assert_eq!(withdrawn.len(), 2, "a restart keeps them");
+        assert_eq!(withdrawn.len(), 2);
+        back_up(local, "old");
         (0..2).for_each(|operator| drop(recover(operator, "withdraw")));
         put_back(local, REPLACE);
         for approval in withdrawn {
@@ -152,43 +167,58 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_and_has_no_approvals()
         until_all(local, |it| it.pin.head.length == 4);
 
         put_back(local, r#"rm -r "$1"; mv "$2" "$1""#);
-        let noticed = async {
-            while member.reserve.is_copy().await != Ok(true) {
-                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-            }
-        };
-        tokio::time::timeout(PATIENCE, noticed).await.unwrap();
+        until_standing(&member, Standing::Outdated).await;
         assert_eq!(pay(2).await.map_err(|it| it.code()), Err(626));
         assert_eq!(member.reserve.minutes().await.unwrap().approvals, []);
+        assert!(Shell::new().fail(&go_alone(local)).contains("this folder lacks"));
 
-        local.kill(Node::Reserve).unwrap();
-        harbormint_reserve_server::confirm(&local.layout().data(Node::Reserve)).unwrap();
-        local.start_all().unwrap();
+        (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
+        until_adopted(local, &member).await;
         pay(2).await.unwrap();
         put_back(local, "true");
         funded(&member, 1).await;
     });
 }
 
-/// Until then it cannot know that it is an image.
 #[test]
-fn a_reserve_gives_no_verdict_before_it_has_waited_for_the_pins() {
+fn a_waiting_command_signs_again_after_a_restart_of_the_reserve() {
     with_federation(4, async |local, member| {
-        for node in local.guardians() {
-            local.pause(node).unwrap();
-        }
+        member.deposit(&[0]).await;
+        let keys = local.layout().keys(guardian(0));
+        let (mut waiting, mut lines) = sign_and_wait(local, 0, "seal 0");
+        let mut says = |text| assert!(lines.any(|it| it.unwrap().contains(text)), "{text}");
+        says("Waiting until");
+        let withdraw = format!("recover withdraw --keys {}", keys.display());
+        assert!(Shell::new().fail(&withdraw).contains("stop it first"));
+        put_back(local, "true");
+        says("Signed. It has 1 of the 3");
+        (1..3).for_each(|operator| drop(insist(local, operator, "seal 0", "Signed").unwrap()));
+        says("Era 0 is sealed");
+        assert!(waiting.0.wait().unwrap().success());
+    });
+}
+
+#[test]
+fn a_reserve_whose_disk_is_lost_comes_back_from_its_backup() {
+    with_federation(4, async |local, member| {
+        let (data, shell) = (local.layout().data(Node::Reserve), Shell::new());
+        let order = |verb| format!("reserve {verb} backup --data {}", data.display());
+        let (ada, mut notes) = (funded(&member, 40).await, member.deposit(&[0]).await);
+        shell.succeed(&order("backup"));
         local.kill(Node::Reserve).unwrap();
-        let began = Instant::now();
-        local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
-        funded(&member, 1).await;
-        assert!(began.elapsed() >= GUARDIAN_PATIENCE, "it did not wait");
-        local.guardians().for_each(|node| local.kill(node).unwrap());
+        std::fs::remove_dir_all(&data).unwrap();
+        notes = member.reissue(&notes).await;
+        shell.succeed(&order("restore"));
+        shell.succeed(&format!("reserve confirm --data {}", data.display()));
+        local.start_all().unwrap();
+        pay_40(&member, &ada, 1).await.unwrap();
+        member.reissue(&notes).await;
+        audit(&invite(local), 0, "fully backed").await;
     });
 }
 
 #[test]
 fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_are_down() {
-    let mut is_paid_twice = false;
     with_federation(4, async |local, member| {
         let ada = funded(&member, 40).await;
         member.deposit(&[0]).await;
@@ -200,9 +230,8 @@ fn an_image_that_lacks_a_pinned_movement_gives_no_verdict_while_the_guardians_ar
 
         stop(local, 0..4);
         start_alone(local, r#"rm -r "$1"; mv "$2" "$1""#);
-        is_paid_twice = pay_40(&member, &ada, 2).await.is_ok();
+        assert_eq!(pay_40(&member, &ada, 2).await.map_err(|it| it.code()), Err(630));
     });
-    harbormint_known_bug::fails(521, "paid twice", || assert!(!is_paid_twice, "it is paid twice"));
 }
 
 #[test]
@@ -223,7 +252,7 @@ fn after_a_cold_start_an_image_gives_no_verdict_once_the_guardians_are_up() {
 }
 
 #[test]
-fn a_true_folder_that_starts_while_the_mint_is_closed_pays_receipts_transfers_and_debits() {
+fn a_true_folder_that_starts_while_the_mint_is_closed_pays_only_on_its_keepers_word() {
     with_federation(4, async |local, member| {
         let (ada, bo) = (funded(&member, 40).await, funded(&member, 40).await);
         let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
@@ -235,6 +264,8 @@ fn a_true_folder_that_starts_while_the_mint_is_closed_pays_receipts_transfers_an
         let receipt = member.accepted(&request).await.receipt;
         stop(local, 0..4);
         local.start(Node::Reserve).and_then(|()| local.wait_until_ready(Node::Reserve)).unwrap();
+        assert!(Shell::new().fail(&debit).contains("reserve go-alone"));
+        Shell::new().succeed(&go_alone(local));
         assert_eq!(member.reserve.present(receipt).await, Ok(true));
         Shell::new().succeed(&debit);
         pay_40(&member, &ada, 1).await.unwrap();
@@ -243,7 +274,6 @@ fn a_true_folder_that_starts_while_the_mint_is_closed_pays_receipts_transfers_an
 
 #[test]
 fn no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off() {
-    let mut is_paid = false;
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[4]).await;
         secure(local, &member).await;
@@ -265,21 +295,21 @@ fn no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off() 
         cut_off_from_the_reserve(local, 0..4);
         let confirmed = format!("{REPLACE}; {}", confirm());
         start_alone(local, &confirmed);
-        assert_eq!(member.reserve.present(lost.clone()).await, Ok(false));
+        let present = async || member.reserve.present(lost.clone()).await.map_err(|it| it.code());
+        assert_eq!(present().await, Err(630));
         stop(local, 0..4);
         start_alone(local, REPLACE);
-        assert_eq!(member.reserve.present(lost.clone()).await, Ok(false));
+        assert_eq!(present().await, Err(630));
         start_alone(local, r#"rm -r "$1"; mv "$2" "$1""#);
-        is_paid = member.reserve.present(lost).await.unwrap();
+        assert_eq!(present().await, Err(630));
     });
-    harbormint_known_bug::fails(680, "the image", || assert!(!is_paid, "the image has paid"));
 }
 
 #[test]
 fn an_image_from_just_after_the_keepers_word_gives_no_verdict_behind_the_pin() {
-    let mut is_paid_twice = false;
     with_federation(4, async |local, member| {
         let (ada, data) = (funded(&member, 40).await, local.layout().data(Node::Reserve));
+        Shell::new().succeed(&go_alone(local));
         local.kill(Node::Reserve).unwrap();
         harbormint_reserve_server::confirm(&data).unwrap();
         image(data, local.layout().root().join("old"));
@@ -287,9 +317,8 @@ fn an_image_from_just_after_the_keepers_word_gives_no_verdict_behind_the_pin() {
         pay_40(&member, &ada, 1).await.unwrap();
         until_all(local, |it| it.pin.head.length == 2);
         put_back(local, r#"rm -r "$1"; mv "$2" "$1""#);
-        is_paid_twice = pay_40(&member, &ada, 2).await.is_ok();
+        assert_eq!(pay_40(&member, &ada, 2).await.map_err(|it| it.code()), Err(626));
     });
-    harbormint_known_bug::fails(521, "paid twice", || assert!(!is_paid_twice, "it is paid twice"));
 }
 
 async fn pay_40(
@@ -342,24 +371,39 @@ fn a_copy_takes_a_debit_only_from_the_keepers_records() {
         let debit = format!("reserve debit --data {} --url {url} {account} 40", data.display());
         let shell = Shell::new();
         back_up(local, "old");
-        assert!(shell.reject(&format!("{debit}.00")).contains("4000 for 40.00"));
+        assert!(shell.fail(&format!("{debit}.50")).contains("no common unit"));
         assert!(shell.succeed(&debit).contains("by 40 of the smallest unit"));
         put_back(local, REPLACE);
+        let held = async || {
+            member
+                .reserve
+                .journal(0)
+                .await
+                .unwrap()
+                .movements
+                .iter()
+                .map(|it| match it.flow() {
+                    Some((_, to, amount)) if to == Some(account.0) => amount.0 as i64,
+                    Some((_, _, amount)) => -(amount.0 as i64),
+                    None => 0,
+                })
+                .sum::<i64>()
+        };
         assert!(shell.fail(&debit).contains("Hand nothing out"));
         assert!(shell.reject(&format!("{debit} --from-records")).contains("--reference"));
         for _ in 0..2 {
             let said = shell.succeed(&format!("{debit} --from-records --reference first"));
             assert!(said.contains("is debited"), "{said}");
         }
-        assert_eq!(member.reserve.balance(account.0).await, Ok(Amount::ZERO));
+        assert_eq!(held().await, 0);
 
         // One that the account cannot cover waits, also through a restart.
-        let waits = format!("{debit} --reference second");
-        assert!(shell.succeed(&format!("{waits} --from-records")).contains("is on record"));
+        let waits = format!("{debit} --reference second --from-records");
+        assert!(shell.succeed(&waits).contains("is on record"));
         put_back(local, "true");
-        assert!(shell.fail(&waits).contains("is on record"));
-        shell.succeed(&debit.replacen("debit", "credit", 1));
-        assert_eq!(member.reserve.balance(account.0).await, Ok(Amount::ZERO));
+        assert!(shell.succeed(&waits).contains("is on record"));
+        shell.succeed(&waits.replacen("debit", "credit", 1));
+        assert_eq!(held().await, 0);
         assert!(shell.succeed(&waits).contains("is debited"));
     });
 }

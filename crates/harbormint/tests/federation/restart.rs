@@ -3,8 +3,9 @@
 //! A W- or V-number names the wrong variant of the rules, in `lab/models`, that a story refutes.
 
 use std::{
+    io::{BufRead, BufReader, Lines},
     ops::Range,
-    process::Command,
+    process::{ChildStdout, Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -29,7 +30,7 @@ use crate::{
     harness::{
         Member, PATIENCE, PROGRAM, guardian, issued, payout, persist, with_federation, with_rules,
     },
-    shell::{Shell, wait_until},
+    shell::{Running, Shell, wait_until},
 };
 
 /// An empty guardian needs a checkpoint, its segments and some blocks.
@@ -166,17 +167,34 @@ fn every_server_is_killed_after_each_step_of_each_operator() {
         lose(local, 0..2);
         start(local, 0..2);
         for (step, outcome) in [("seal 0", "Era 0 is sealed"), ("restart 0", "Era 1 has begun")] {
+            let before = member.reserve.minutes().await.unwrap().eras;
+            let mut commands = [None, None, None];
             for operator in (0..3).cycle() {
-                let said = insist(local, operator, step, "Signed").unwrap();
+                drop(commands[usize::from(operator)].take());
+                commands[usize::from(operator)] = Some(sign_and_wait(local, operator, step));
                 for _ in 0..3 {
                     sleep(Duration::from_millis(rand::random_range(0..300))).await;
                     let servers = local.guardians().chain([Node::Reserve]);
                     servers.for_each(|node| local.restart(node).unwrap());
                 }
-                if said.contains(outcome) {
+                let signed_again = async {
+                    loop {
+                        let Ok(minutes) = member.reserve.minutes().await else { continue };
+                        let has_all = minutes.approvals.len() == commands.iter().flatten().count();
+                        if has_all || minutes.eras != before {
+                            return minutes.eras;
+                        }
+                    }
+                };
+                if tokio::time::timeout(PATIENCE, signed_again).await.unwrap() != before {
                     break;
                 }
             }
+            for (Running(command), said) in commands.iter_mut().flatten() {
+                assert!(said.any(|line| line.unwrap().contains(outcome)));
+                assert!(command.wait().unwrap().success());
+            }
+            local.wait_until_ready(Node::Reserve).unwrap();
         }
         local.start_all().unwrap();
         traffic.check(local, &member).await;
@@ -528,6 +546,25 @@ pub fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String
         command.arg("--keys").arg(local.layout().keys(guardian(operator))).output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+/// Repeats a step until it has signed, and leaves it waiting. Returns what it prints from then on.
+pub fn sign_and_wait(
+    local: &Local,
+    operator: u8,
+    step: &str,
+) -> (Running, Lines<BufReader<ChildStdout>>) {
+    let (began, keys) = (Instant::now(), local.layout().keys(guardian(operator)));
+    loop {
+        let mut command = Command::new(PROGRAM);
+        command.arg("recover").args(step.split_whitespace()).args(["--wait", "--keys"]).arg(&keys);
+        let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut said = BufReader::new(running.0.stdout.take().unwrap()).lines();
+        if said.any(|line| line.unwrap().contains("Signed")) {
+            return (running, said);
+        }
+        assert!(began.elapsed() < PATIENCE);
+    }
 }
 
 /// Repeats a step until it prints `words`.

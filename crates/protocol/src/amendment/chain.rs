@@ -35,6 +35,11 @@ impl Chain {
         self.0.last().map_or(Digest(mint.0), |link| link.amendment.id())
     }
 
+    /// Whether it has all the links of a chain whose [head](Self::head) is `head`.
+    pub fn passes(&self, mint: FederationId, head: Digest) -> bool {
+        head == self.head(mint) || self.0.iter().any(|link| link.amendment.previous == head)
+    }
+
     /// The amendment with this number. The first has number 1.
     pub fn link(&self, number: u64) -> Option<&Link> {
         self.0.get(usize::try_from(number.checked_sub(1)?).ok()?)

@@ -1,8 +1,9 @@
-//! The rules of the board, and its tables.
+//! The rules of the board, and the tables of what it has decided. Approvals are only in memory.
 
 use harbormint_protocol::{
     Approval, Chain, Eras, Federation, FederationId, Link, Motion, decode, encode,
 };
+use harbormint_recovery::approvals::{Approvals, OtherRun};
 use harbormint_reserve::{Minutes, Rejection};
 use rusqlite::{Connection, Result};
 
@@ -13,18 +14,8 @@ use crate::{
 };
 
 pub(crate) const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS approvals (
-        mint BLOB,
-        guardian INTEGER,
-        approval BLOB NOT NULL,
-        PRIMARY KEY (mint, guardian)
-    ) STRICT;
     CREATE TABLE IF NOT EXISTS eras (mint BLOB PRIMARY KEY, eras BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS amendments (mint BLOB PRIMARY KEY, chain BLOB NOT NULL) STRICT;
-    CREATE TABLE IF NOT EXISTS board (
-        one INTEGER PRIMARY KEY CHECK (one = 1),
-        series INTEGER NOT NULL
-    ) STRICT;
 ";
 
 /// Whether any mint's eras are not the ones that were signed. To forget them would reopen an old one.
@@ -50,40 +41,31 @@ impl Book {
         Ok(self.tables.look_up_encoded(Kind::Eras, query, mint.0)?.unwrap_or_default())
     }
 
-    /// An approval that has rotted beyond reading is left out. Its operator can give it again.
     pub(super) fn minutes(&self, mint: FederationId) -> Result<Minutes> {
-        let query = "SELECT approval FROM approvals WHERE mint = ? ORDER BY guardian";
-        let mut approvals = Vec::new();
-        for bytes in self.tables.0.prepare_cached(query)?.query_map([mint.0], |it| it.get(0))? {
-            let bytes: Vec<u8> = bytes?;
-            approvals.extend(decode::<Approval>(&bytes).ok());
-        }
-        let series = self.tables.read("SELECT series FROM board", (), |row| row.get(0))?;
-        Ok(Minutes { eras: self.eras(mint)?, approvals, series: series.unwrap_or_default() })
-    }
-
-    /// A copy has forgotten withdrawals. In a new `series`, nobody can post an old approval again.
-    pub fn clear_board(&self, series: u32) -> Result<()> {
-        self.tables.write("DELETE FROM approvals", ())?;
-        self.tables.write("REPLACE INTO board VALUES (1, ?)", [series])
+        let approvals = self.approvals.get(&mint).into_iter().flat_map(Approvals::iter);
+        Ok(Minutes {
+            eras: self.eras(mint)?,
+            approvals: approvals.cloned().collect(),
+            run: self.run,
+        })
     }
 
     /// Takes an approval, and countersigns the seal or restart that it carries.
-    pub(super) fn approve(&self, mint: FederationId, approval: &Approval) -> Answer<()> {
-        let Some(federation) = self.signer_of(mint, |it| approval.verify(it)) else {
+    pub(super) fn approve(&mut self, mint: FederationId, approval: Approval) -> Answer<()> {
+        if self.signer_of(mint, |it| approval.verify(it)).is_none() {
             return Ok(Err(Rejection::BadSignature));
-        };
-        let stays = |kept: &Approval| kept.number >= approval.number && kept.verify(federation);
-        let before = self.minutes(mint)?;
-        if !before.is_in_series(approval) {
-            return Ok(Err(Rejection::OtherSeries));
         }
-        if before.approval_of(approval.guardian).is_some_and(stays) {
-            return Ok(Ok(()));
+        let board = self.approvals.entry(mint).or_insert_with(|| Approvals::new(self.run));
+        match board.post(approval.guardian.index(), approval.number, approval) {
+            Ok(true) => self.resolve(mint).map(Ok),
+            Ok(false) => Ok(Ok(())),
+            Err(OtherRun) => Ok(Err(Rejection::OtherRun)),
         }
-        let insert = "INSERT OR REPLACE INTO approvals VALUES (?, ?, ?)";
-        self.tables.write(insert, (mint.0, approval.guardian.0, encode(approval)))?;
+    }
 
+    /// Acts on the motion that t operators approve, if there is one.
+    fn resolve(&self, mint: FederationId) -> Result<()> {
+        let Some(federation) = self.signer_of(mint, |_| true) else { return Ok(()) };
         let minutes = self.minutes(mint)?;
         let carried = minutes.carried(federation);
         // The operators of one mint cannot speak for another's members.
@@ -102,7 +84,7 @@ impl Book {
                 self.tables.note_restart(mint, eras.current())?;
             }
         }
-        Ok(Ok(()))
+        Ok(())
     }
 
     pub(super) fn remind(&self, mint: FederationId, eras: &Eras) -> Result<()> {

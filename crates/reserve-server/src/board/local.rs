@@ -7,7 +7,7 @@ use crate::LocalReserve;
 
 impl Board for LocalReserve {
     async fn approve(&self, approval: Approval) -> Result<(), Error> {
-        Ok(self.call(|book| book.approve(self.mint.id(), &approval))?)
+        Ok(self.call(|book| book.approve(self.mint.id(), approval))?)
     }
 
     async fn remind(&self, eras: Eras) -> Result<(), Error> {

@@ -38,9 +38,8 @@ async fn approve(
     body: Result<Json<Hex<Approval>>, JsonRejection>,
 ) -> Reply<()> {
     let (Path(mint), Json(Hex(approval))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    desk.pins_compared().await;
     let payment = caller.book.pay(price::receipt(desk.federation(mint)?.n())).await;
-    Ok(Json(desk.call(payment, move |book| book.approve(mint, &approval)).await??))
+    Ok(Json(desk.call(payment, move |book| book.approve(mint, approval)).await??))
 }
 
 async fn remind(
@@ -88,5 +87,5 @@ async fn minutes(
         (path.map_err(malformed)?, query.map_err(malformed)?);
     let payment = caller.book.pay(price::page(desk.federation(mint)?.n(), 1)).await;
     let minutes = desk.call(payment, move |book| book.minutes(mint)).await?;
-    Ok(Json(desk.sign(FreshMinutes { mint, nonce, series: minutes.series, minutes })))
+    Ok(Json(desk.sign(FreshMinutes { mint, nonce, run: minutes.run, minutes })))
 }

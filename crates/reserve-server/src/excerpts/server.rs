@@ -8,10 +8,9 @@ use axum::{
         Path, State,
         rejection::{JsonRejection, PathRejection},
     },
-    http::HeaderMap,
 };
 use harbormint_protocol::{Excerpt, FederationId};
-use harbormint_reserve::{Pass, Question, wire::Hex};
+use harbormint_reserve::{Question, wire::Hex};
 
 use crate::{
     price,
@@ -21,14 +20,10 @@ use crate::{
 pub(crate) async fn excerpt(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
     path: Result<Path<FederationId>, PathRejection>,
     body: Result<Json<Hex<Question>>, JsonRejection>,
 ) -> Reply<Hex<Excerpt>> {
     let (Path(mint), Json(Hex(question))) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let payment = caller.book.pay(price::excerpt(&question.subject)).await;
-    if let Some(pass) = Pass::shown(&headers) {
-        desk.note_question(&pass, question.pin);
-    }
     Ok(Json(Hex(desk.call(payment, move |book| book.excerpt(mint, &question)).await??)))
 }

@@ -13,14 +13,13 @@ use axum::{
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::FederationId;
 use harbormint_reserve::{
-    FreshRows, Row, StoredRow,
+    CursorReport, FreshRows, Row, StoredRow,
     wire::{Challenge, Hex, Signed},
 };
 use serde::Deserialize;
 
 use super::book::ValidRow;
 use crate::{
-    book::Book,
     price,
     server::{Caller, Desk, Reply, malformed},
 };
@@ -33,8 +32,7 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
 #[derive(Deserialize)]
 struct Beside {
     anchored: Option<Signature>,
-    #[serde(default)]
-    links: usize,
+    cursor: Option<Hex<CursorReport>>,
 }
 
 async fn put_row(
@@ -46,23 +44,16 @@ async fn put_row(
     body: Result<Json<Hex<Row>>, JsonRejection>,
 ) -> Reply<Option<Signed<StoredRow>>> {
     let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    let Query(Beside { anchored, links }) = beside.map_err(malformed)?;
+    let Query(Beside { anchored, cursor }) = beside.map_err(malformed)?;
     let row = Row { anchored, ..row };
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
-    let (guardian, signature) = (row.guardian, row.signature);
-    let row = ValidRow::verify(federation, row)?;
-    let store = move |book: &mut Book| {
-        // A guardian does not know that the reserve has gone back to before a link that it brought.
-        let has_links =
-            book.federations().any(|it| it.id() == mint && it.amendments().0.len() >= links);
-        Ok(book.put_row(mint, row)?.map(|()| has_links))
-    };
-    let has_links = desk.call(payment, store).await??;
-    // Anybody can send an old row again.
-    if desk.known.is_at((mint, guardian), caller.source) {
-        desk.note_row(federation, guardian, query.is_ok().then_some(has_links));
+    if let Some(Hex(report)) = cursor {
+        desk.hear_cursor(mint, report, caller.source);
     }
+    let signature = row.signature;
+    let row = ValidRow::verify(federation, row)?;
+    desk.call(payment, move |book| book.put_row(mint, row)).await??;
     // A guardian of an earlier release sends no nonce, and takes only `null`.
     Ok(Json(query.ok().map(|it| desk.sign(StoredRow { mint, nonce: it.nonce, signature }))))
 }

@@ -2,17 +2,22 @@
 
 #![allow(dead_code, reason = "each test binary uses a part")]
 
+use std::path::Path;
+
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_ordering::{Cut, FinalBlock, Tip};
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, LedgerHead,
-    Nonce, OpenBulletin, Payout, Position, Receipt, RequestId, hash,
+    Acceptance, Account, Amount, Bulletin, Dealt, Digest, Era, Fact, GuardianId, Header,
+    LedgerHead, Nonce, OpenBulletin, Payout, Position, Receipt, RequestId, hash,
 };
 use harbormint_reserve::{
-    SignedTransfer, Transfer,
+    Adjustment, Direction, HttpReserve, Keeper, Row, SignedTransfer, Terms, Transfer,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
 };
+use harbormint_reserve_server::{save_identity, serve_on};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use tokio::{net::TcpListener, runtime::Runtime, task::JoinHandle};
 
 pub struct Cast {
     pub dealt: Dealt,
@@ -44,6 +49,22 @@ impl Cast {
         let claim = SigningKey::from_seed(hash("claim", &number).0).public();
         let mint = self.dealt.federation.account();
         self.sign(Transfer::deposit(self.member.public(), mint, Amount(amount), claim))
+    }
+
+    pub fn keeper<'a>(&'a self, url: &'a str) -> Keeper<'a> {
+        Keeper { url, identity: &self.dealt.reserve }
+    }
+
+    pub fn block(&self, era: Era, height: u64, branch: u8) -> FinalBlock {
+        let cut = Cut { height, parent: [branch; 32], tips: vec![Tip::default(); 7] };
+        let quorum = self.dealt.guardians.iter().take(5).map(|keys| &keys.identity);
+        FinalBlock::sign(&self.dealt.federation, era, cut, quorum).expect("five are a quorum")
+    }
+
+    pub fn row(&self, guardian: u8, height: u64, branch: u8) -> Row {
+        let identity = &self.dealt.guardians[usize::from(guardian)].identity;
+        let block = self.block(Era::FIRST, height, branch);
+        Row::sign(identity, self.dealt.federation.id(), GuardianId(guardian), block)
     }
 
     /// One guardian's delivery of `facts`.
@@ -83,4 +104,49 @@ pub fn redemption(position: u64, amount: u64) -> Acceptance {
         position: Position(position),
         payout: Some(Payout { account: PAYEE, amount: Amount(amount) }),
     }
+}
+
+/// An entry whose reference stands for its account and amount.
+pub fn entry(direction: Direction, account: Account, amount: u64) -> Adjustment {
+    let reference = Nonce(hash("reference", &(account, amount)).0);
+    Adjustment { account, direction, amount: Amount(amount), reference }
+}
+
+pub async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
+    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
+    (listener, url)
+}
+
+/// A client for the new server, its URL, and its task.
+pub type Started = (HttpReserve, String, JoinHandle<std::io::Result<()>>);
+
+async fn start_waiting(terms: Terms, cast: &Cast, folder: &Path) -> Started {
+    save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
+    let ((listener, url), mint) = (listen().await, &cast.dealt.federation);
+    let server = tokio::spawn(serve_on(listener, folder.into(), vec![mint.clone()], terms));
+    (HttpReserve::new(mint, Some(&url)), url, server)
+}
+
+/// Starts a server that answers on its keeper's word, since the mint has no guardians that run.
+pub async fn start_alone(terms: Terms, cast: &Cast, folder: &Path) -> Started {
+    let started = start_waiting(terms, cast, folder).await;
+    cast.keeper(&started.1).go_alone().await.expect("it has started");
+    started
+}
+
+/// One run of the server, which has ended and freed its folder when this returns.
+pub fn run_waiting(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReserve, String)) {
+    Runtime::new().expect("threads can be started").block_on(async {
+        let (reserve, url, _) = start_waiting(Terms::PLAY, cast, folder).await;
+        calls(reserve, url).await;
+    });
+}
+
+/// The same, on its keeper's word.
+pub fn run(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReserve, String)) {
+    run_waiting(cast, folder, async |reserve, url| {
+        cast.keeper(&url).go_alone().await.expect("it has started");
+        calls(reserve, url).await;
+    });
 }

@@ -22,7 +22,7 @@ impl Board for HttpReserve {
         let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
         let signed = self.get(format!("/mints/{mint}/minutes?nonce={nonce}")).await?;
         let fits = |said: &FreshMinutes| said.mint == mint && said.nonce == nonce;
-        let FreshMinutes { minutes, series, .. } = self.open(signed, fits)?;
-        Ok(Minutes { series, ..minutes })
+        let FreshMinutes { minutes, run, .. } = self.open(signed, fits)?;
+        Ok(Minutes { run, ..minutes })
     }
 }

@@ -10,6 +10,7 @@ use harbormint_protocol::{
     Approval, Carried, Eras, Federation, FederationId, GuardianId, GuardianKeys, Link, Motion,
     Nonce,
 };
+use harbormint_recovery::approvals::first_number;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,7 +20,8 @@ use crate::{
 
 /// Keeps one federation's board. Every call is safe to repeat or to drop.
 pub trait Board: Clone + Send + Sync + 'static {
-    /// Replaces an operator's approval, unless that has at least as high a number.
+    /// Replaces an operator's approval, unless that has at least as high a number. It lasts until the
+    /// reserve stops.
     ///
     /// `Ok` is not signed: only the minutes show what is on the board.
     fn approve(&self, approval: Approval) -> impl Future<Output = Result<(), Error>> + Send;
@@ -41,9 +43,9 @@ pub struct Minutes {
     pub eras: Eras,
     /// Each operator's newest, in ascending order of the guardians.
     pub approvals: Vec<Approval>,
-    /// The upper half of the number of each approval that the board takes. A copy draws a new one.
+    /// Drawn at each start of the reserve. It is the upper half of the number of each approval.
     #[borsh(skip)]
-    pub series: u32,
+    pub run: u32,
 }
 
 /// What the reserve signs in answer to a call for the minutes.
@@ -56,10 +58,9 @@ pub struct FreshMinutes {
     /// As they were after the call came.
     #[serde(with = "hex_borsh")]
     pub minutes: Minutes,
-    /// See [`Minutes::series`]. It needs no signature: a false one only has an approval rejected.
+    /// See [`Minutes::run`]. It needs no signature: a false one only has an approval rejected.
     #[borsh(skip)]
-    #[serde(default)]
-    pub series: u32,
+    pub run: u32,
 }
 
 impl Statement for FreshMinutes {
@@ -77,11 +78,6 @@ impl Minutes {
         self.approvals.iter().find(|approval| approval.guardian == guardian)
     }
 
-    /// Whether `approval` was made for this board.
-    pub fn is_in_series(&self, approval: &Approval) -> bool {
-        approval.number >> 32 == u64::from(self.series)
-    }
-
     /// Signs the approval that replaces this operator's. `None` if the keys are no guardian's.
     pub fn next_approval(
         &self,
@@ -91,7 +87,7 @@ impl Minutes {
     ) -> Option<Approval> {
         let guardian = federation.charter().find(&keys.identity.public())?;
         let earlier = self.approval_of(guardian).filter(|it| it.verify(federation));
-        let number = earlier.map_or(u64::from(self.series) << 32, |it| it.number.saturating_add(1));
+        let number = earlier.map_or(first_number(self.run), |it| it.number.saturating_add(1));
         Some(Approval::sign(&keys.identity, federation.id(), guardian, number, motion))
     }
 }

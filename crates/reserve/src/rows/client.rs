@@ -1,6 +1,6 @@
 //! The rows as guardians reach them over HTTP.
 
-use harbormint_protocol::Nonce;
+use harbormint_protocol::{Nonce, encode};
 
 use super::{ASKS_FOR_ANCHORS, FreshRows, Row, RowKeeper, Rows, StoredRow};
 use crate::{Error, HttpReserve, client::forged, wire::Hex};
@@ -9,7 +9,9 @@ impl RowKeeper for HttpReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
         let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
         let anchored = row.anchored.map(|it| format!("&anchored={it}")).unwrap_or_default();
-        let path = format!("/mints/{mint}/rows?nonce={nonce}{anchored}&links={}", row.links);
+        let cursor = row.cursor.map(|it| format!("&cursor={}", hex::encode(encode(&it))));
+        let path =
+            format!("/mints/{mint}/rows?nonce={nonce}{anchored}{}", cursor.unwrap_or_default());
         if let Some(signed) = self.post(&path, &Hex(row.clone())).await? {
             let stored = StoredRow { mint, nonce, signature: row.signature };
             return self.open(signed, |said: &StoredRow| *said == stored).map(drop);

@@ -14,7 +14,7 @@ use harbormint_protocol::{Era, Federation, FederationId, GuardianId, Nonce, hash
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error,
+    CursorReport, Error,
     wire::{Statement, hex_borsh},
 };
 
@@ -42,9 +42,9 @@ pub struct Row {
     /// this travels beside the row.
     #[borsh(skip)]
     pub anchored: Option<Signature>,
-    /// How many amendments the guardian has. It too travels beside the row, and is not stored.
+    /// What the guardian's ledger knows of the reserve. It too travels beside the row, and is not stored.
     #[borsh(skip)]
-    pub links: usize,
+    pub cursor: Option<CursorReport>,
 }
 
 /// All that the reserve knows of a mint's history.
@@ -137,7 +137,7 @@ impl Row {
         block: FinalBlock,
     ) -> Self {
         let signature = identity.sign(&message(mint, &block));
-        Self { guardian, signature, block, anchored: None, links: 0 }
+        Self { guardian, signature, block, anchored: None, cursor: None }
     }
 
     /// Adds its guardian's word that it comes from a data folder with an anchor.

@@ -96,7 +96,12 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// What an account holds, or held a while ago.
     pub(crate) async fn balance(&self, account: Account) -> Result<Amount, Error> {
-        self.reserve.ask(self.timeout, |at| async move { Ok(at.balance(account).await?) }).await
+        self.reserve
+            .ask(
+                self.timeout,
+                |at| async move { at.balance(account).await.map_err(Miss::of_reserve) },
+            )
+            .await
     }
 
     pub(crate) fn federation(&self) -> &Federation {
@@ -113,7 +118,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             match at.transfer(signed).await {
                 Ok(_) => Ok(None),
                 Err(reserve::Error::Refused(refusal)) => Ok(Some(refusal)),
-                Err(unsettled) => Err(unsettled.into()),
+                Err(unsettled) => Err(Miss::of_reserve(unsettled)),
             }
         });
         verdict.await

@@ -134,7 +134,7 @@ impl Event {
                 let payout = receipt.fact.payout.filter(|_| *mint == federation.id())?;
                 Some(Self::ReserveOut(receipt.fact.id, payout))
             }
-            Movement::Adjustment(_) => None,
+            Movement::Adjustment(_) | Movement::Refusal { .. } => None,
         }
     }
 }

@@ -26,7 +26,7 @@ fn rows(blocks: &[(u64, u8)]) -> Rows {
         block: block(*at),
         signature,
         anchored: None,
-        links: 0,
+        cursor: None,
     };
     let rows = (0..).zip(blocks).map(row).collect();
     Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows, is_copy: false }

@@ -1,0 +1,161 @@
+//! The keeper's commands to a running reserve.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{Address, Nonce, Unit, hash};
+use harbormint_reserve::{Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing};
+use harbormint_reserve_server::read_key;
+
+use super::amount;
+use crate::operator::say;
+
+/// How the keeper reaches the running reserve.
+#[derive(Args)]
+pub struct Access {
+    /// The reserve's folder. Only its key is read.
+    #[arg(long, env = "HARBORMINT_DATA")]
+    data: PathBuf,
+
+    /// Where the reserve serves HTTP.
+    #[arg(long, default_value = "http://127.0.0.1:7410")]
+    #[arg(value_parser = harbormint_transport::address::server_url)]
+    url: String,
+}
+
+#[derive(Args)]
+pub struct Entry {
+    /// What the member's `wallet account` prints.
+    account: Address,
+
+    /// How much, such as 40.00 or "40 EUR". In a unit with decimals, a bare 40 is refused.
+    amount: String,
+
+    /// The amount is a whole number of the smallest unit: 4000 for 40.00 EUR.
+    #[arg(long)]
+    smallest_unit: bool,
+
+    #[command(flatten)]
+    access: Access,
+
+    /// Your name for this entry, such as a receipt's number. It makes the command safe to repeat.
+    ///
+    /// A reference names one credit and one debit. Another account or amount under it is refused.
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
+    reference: Option<String>,
+
+    /// This repeats an entry that the reserve has lost. One that runs from a backup takes no other.
+    ///
+    /// If the account cannot cover such a debit, it is made as soon as the money comes. Until then no account pays.
+    #[arg(long, requires = "reference")]
+    from_records: bool,
+}
+
+/// An empty one, as from a script's unset variable, would make different entries count as one.
+fn parse_reference(text: &str) -> Result<String> {
+    ensure!(!text.trim().is_empty(), "a reference cannot be empty");
+    Ok(text.trim().into())
+}
+
+impl Access {
+    pub async fn go_alone(self) -> Result<()> {
+        let identity = self.key()?;
+        let keeper = Keeper { url: &self.url, identity: &identity };
+        keeper.status().await?.with_context(|| self.other_key())?;
+        match keeper.go_alone().await?.standing {
+            Standing::Alone => say(
+                "The reserve answers without its guardians, until it stops or they confirm a later \
+                 movement. Nobody would notice if it lost what it does meanwhile, so keep records.",
+            ),
+            Standing::Confirmed => say("Its guardians confirm the reserve. It needs no word."),
+            Standing::Outdated => bail!(
+                "guardians have seen movements or a restart that this folder lacks. Start the \
+                 newest folder. If that is lost, see \"Restoring a backup\" in docs/reserve.md"
+            ),
+            Standing::Waiting => bail!("the reserve has started again: repeat the command"),
+        }
+    }
+
+    fn key(&self) -> Result<SigningKey> {
+        read_key(&self.data)
+            .with_context(|| format!("{} has no reserve's key", self.data.display()))
+    }
+
+    fn other_key(&self) -> String {
+        format!("the reserve at {} does not have the key in {}", self.url, self.data.display())
+    }
+}
+
+impl Entry {
+    pub async fn post(self, direction: Direction) -> Result<()> {
+        let Self { account, amount, smallest_unit, access, reference, from_records } = self;
+        let name = reference.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let (url, identity) = (&access.url, &access.key()?);
+        let keeper = Keeper { url, identity };
+        let repeat = format!(
+            "Once the reserve answers at {url}, repeat the command with --reference={}",
+            shlex::try_quote(&name)?
+        );
+        let status = match keeper.status().await {
+            Ok(status) => status.with_context(|| access.other_key())?,
+            Err(error) => bail!("{error}. {repeat}"),
+        };
+        Unit::show_on_this_thread(status.unit.clone());
+        let amount = match &status.unit {
+            _ if smallest_unit => amount::read_smallest(&amount),
+            None => amount::read(&amount, None).context("the reserve's mints name no common unit"),
+            Some(unit) => amount::read(&amount, Some(unit)),
+        };
+        let amount = amount.context("nothing was changed")?;
+        let reference = Nonce(hash("harbormint/1/reserve/reference", &name).0);
+        let adjustment = Adjustment { account: account.0, direction, amount, reference };
+        let outcome = if from_records {
+            keeper.replay(adjustment).await
+        } else {
+            keeper.adjust(adjustment).await
+        };
+        let amount = match status.unit {
+            Some(_) => amount.to_string(),
+            None => format!("{amount} of the smallest unit"),
+        };
+        match (outcome, direction) {
+            (Ok(()), Direction::Credit) => say(&format!("{account} is credited with {amount}.")),
+            (Ok(()), Direction::Debit) => say(&format!("{account} is debited by {amount}.")),
+            (Err(Error::Rejected(Rejection::Undecided)), _) => {
+                let news = format!(
+                    "{account} does not hold {amount} yet. The debit is on record, and is made as \
+                     soon as it does. Until then no account can pay, since any may hold that money. \
+                     If no payout brings it, see \"Restoring a backup\" in docs/reserve.md"
+                );
+                ensure!(from_records, news);
+                say(&format!("{news}."))
+            }
+            (Err(Error::Rejected(Rejection::Copy)), _) => bail!(
+                "nothing was changed: the reserve runs from a backup, so the account may hold less \
+                 than it shows. Hand nothing out. If you made this entry before, add --from-records"
+            ),
+            (Err(Error::Rejected(Rejection::Arrears)), _) => bail!(
+                "nothing was changed: a debit --from-records still waits for its money, so this \
+                 account may hold less than it shows. Hand nothing out"
+            ),
+            (Err(Error::Rejected(Rejection::MintUnheard)), _) => bail!(
+                "nothing was changed: too few guardians have confirmed the reserve since its \
+                 start. Hand nothing out. {WAY_ON}. {repeat}"
+            ),
+            (Err(error @ Error::Rejected(Rejection::Unpinned)), _) => {
+                bail!("{error}. Hand nothing out yet. {WAY_ON}. {repeat}")
+            }
+            (Err(Error::Refused(refusal @ Refusal::ReferenceUsed)), _) => bail!(
+                "nothing was changed: {refusal}. To correct that entry, undo it with the opposite \
+                 one, and then enter the right one under a new reference"
+            ),
+            (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
+            (Err(error), _) => bail!("{error}. The entry may have been made. {repeat}"),
+        }
+    }
+}
+
+const WAY_ON: &str =
+    "If the mint stays closed, and this is the newest folder, run `harbormint reserve go-alone`";

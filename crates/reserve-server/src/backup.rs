@@ -1,0 +1,123 @@
+//! A backup is one file: a snapshot of the database, with the reserve's key in one more table.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::Path,
+    time::Duration,
+};
+
+use harbormint_anchor::Watermark;
+use harbormint_crypto::ed25519::SigningKey;
+use rusqlite::{Connection, backup::Backup};
+use tempfile::{NamedTempFile, TempPath};
+use zeroize::Zeroizing;
+
+use crate::folder::{self, DATABASE, commits_in, read_key, read_only, save_identity};
+
+/// An empty file in the folder, which each backup writes anew.
+const STAMP: &str = "last-backup";
+
+/// Writes a backup of the reserve in `folder`, which may be running, and returns its journal's length.
+///
+/// `file` appears whole and checked, with owner-only rights. It replaces only a backup of this reserve.
+pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
+    let key = read_key(folder)?;
+    if fs::exists(file)? && !key_in(file).is_ok_and(|it| it.public() == key.public()) {
+        return Err(io::Error::other("that file exists, and is no backup of this reserve"));
+    }
+    let file = std::path::absolute(file)?;
+    let parent = file.parent().ok_or(ErrorKind::InvalidInput)?;
+    let (answered, database) = (Watermark::open(folder)?.commits(), folder.join(DATABASE));
+    // A reserve that has only printed its identity has no database yet.
+    let source =
+        if fs::exists(&database)? { read_only(&database) } else { Connection::open_in_memory() };
+    let (draft, copy) = snapshot(&source.map_err(io::Error::other)?, parent)?;
+    copy.execute_batch("CREATE TABLE backup_key (seed BLOB NOT NULL) STRICT")
+        .and_then(|()| copy.execute("INSERT INTO backup_key VALUES (?)", [key.seed()]))
+        .map_err(io::Error::other)?;
+    // A damaged database must not replace the last sound backup.
+    if commits_in(&draft)? < answered {
+        return Err(io::Error::other(
+            "the reserve's database lacks commits that it has answered from",
+        ));
+    }
+    let length = journal_length(&copy)?;
+    drop(copy);
+    draft.persist(&file)?;
+    File::open(parent)?.sync_all()?;
+    NamedTempFile::new_in(folder)?.persist(folder.join(STAMP))?;
+    Ok(length)
+}
+
+/// Makes a reserve's folder from a backup, and returns its journal's length. It replaces no database.
+///
+/// The folder has no anchor, so the reserve takes it for a copy until its keeper confirms it.
+pub fn restore(file: &Path, folder: &Path) -> io::Result<u64> {
+    let (key, commits) = (key_in(file)?, commits_in(file)?);
+    if fs::exists(folder.join(DATABASE))? || fs::exists(folder.join(format!("{DATABASE}-wal")))? {
+        return Err(io::Error::other(
+            "that folder has a database, which may be newer: name an empty one",
+        ));
+    }
+    save_identity(folder, &key)?;
+    // If this is interrupted, the watermark keeps the reserve from starting with an empty journal.
+    Watermark::open(folder)?.raise(commits)?;
+    let (draft, copy) = snapshot(&read_only(file).map_err(io::Error::other)?, folder)?;
+    copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
+        .and_then(|()| crate::copies::forget_anchor(&copy))
+        .map_err(io::Error::other)?;
+    let length = journal_length(&copy)?;
+    drop(copy);
+    draft.persist_noclobber(folder.join(DATABASE))?;
+    folder::sync_names(folder).map(|()| length)
+}
+
+/// How long ago the last backup of `folder` was made, if any was.
+#[allow(
+    clippy::disallowed_methods,
+    reason = "another process has dated the file by the wall clock"
+)]
+pub(crate) fn age(folder: &Path) -> Option<Duration> {
+    let made_at = fs::metadata(folder.join(STAMP)).and_then(|it| it.modified()).ok()?;
+    Some(made_at.elapsed().unwrap_or_default())
+}
+
+/// Copies a database in one read transaction, which does not hold up its writer.
+fn snapshot(source: &Connection, folder: &Path) -> io::Result<(TempPath, Connection)> {
+    let draft = NamedTempFile::new_in(folder)?.into_temp_path();
+    let copy = || {
+        let mut copy = Connection::open(&draft)?;
+        Backup::new(source, &mut copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+        // Without a log beside it, it can be read from a medium that cannot be written.
+        copy.pragma_update(None, "journal_mode", "DELETE").map(|()| copy)
+    };
+    let copy = copy().map_err(io::Error::other)?;
+    Ok((draft, copy))
+}
+
+fn key_in(file: &Path) -> io::Result<SigningKey> {
+    File::open(file)?;
+    let read = |it: Connection| it.query_row("SELECT seed FROM backup_key", (), |row| row.get(0));
+    let seed: Zeroizing<[u8; 32]> =
+        read_only(file).and_then(read).map(Zeroizing::new).map_err(|error| {
+            io::Error::other(format!(
+                "that is no whole backup by `harbormint reserve backup`: {error}"
+            ))
+        })?;
+    let key = SigningKey::from_seed(*seed);
+    let named =
+        read_only(file).and_then(|it| crate::tables::identity(&it)).map_err(io::Error::other)?;
+    if named.is_some_and(|it| it != key.public()) {
+        return Err(io::Error::other("the key in the backup is damaged"));
+    }
+    Ok(key)
+}
+
+fn journal_length(connection: &Connection) -> io::Result<u64> {
+    let count = || match connection.table_exists(None, "journal")? {
+        true => connection.query_row("SELECT count(*) FROM journal", (), |row| row.get(0)),
+        false => Ok(0),
+    };
+    count().map_err(io::Error::other)
+}

@@ -1,0 +1,114 @@
+//! How guardians confirm the reserve's folder, and how its keeper lets it go on without them.
+//!
+//! The rules are `reserve_cursor` in the crate `recovery`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::{Signature, SigningKey};
+use harbormint_protocol::{
+    Digest, Era, Federation, FederationId, GuardianId, Nonce, Pin, Unit, hash,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::Statement;
+
+/// What a guardian's ledger knows of the reserve, read after it had learnt of the reserve's `run`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// Drawn at each start of the reserve, so that no earlier report confirms a later start.
+    pub run: Nonce,
+    /// The era in which the guardian answers.
+    pub era: Era,
+    /// Its ledger's pin.
+    pub pin: Pin,
+    /// The head of its ledger's amendments.
+    pub amendments: Digest,
+}
+
+/// A [`Cursor`] that a guardian has signed. It travels with that guardian's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CursorReport {
+    /// Who reports.
+    pub guardian: GuardianId,
+    /// What it reports.
+    pub cursor: Cursor,
+    signature: Signature,
+}
+
+/// What the reserve needs from a mint's guardians. It is not signed: a false one only costs time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// The run that reports must name.
+    pub run: Nonce,
+    /// The longest pin that a verdict has waited for in this run.
+    pub length: u64,
+}
+
+/// How the reserve stands at one moment. It never waits to tell this.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+pub struct Status {
+    /// The caller's.
+    pub nonce: Nonce,
+    /// Drawn at each start.
+    pub run: Nonce,
+    /// How many movements the journal has.
+    pub length: u64,
+    /// Whether it answers members.
+    pub standing: Standing,
+    /// What its amounts are counted in, if all its mints have one unit.
+    pub unit: Option<Unit>,
+}
+
+/// Why the reserve answers members, or does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// Too few guardians have reported since its start.
+    Waiting,
+    /// Guardians have shown that its folder is not the newest.
+    Outdated,
+    /// It answers on its keeper's word, or has no mint yet.
+    Alone,
+    /// Enough guardians have confirmed its folder.
+    Confirmed,
+}
+
+/// The keeper's word that the reserve may answer without its guardians.
+#[derive(Clone, Copy, BorshSerialize, Serialize, Deserialize)]
+pub struct KeepersWord {
+    /// The one run that it is for.
+    pub run: Nonce,
+    /// The journal's length. The word lapses once guardians have pinned more.
+    pub length: u64,
+}
+
+impl CursorReport {
+    /// The report of `guardian`, whose key is `identity`.
+    pub fn sign(
+        identity: &SigningKey,
+        mint: FederationId,
+        guardian: GuardianId,
+        cursor: Cursor,
+    ) -> Self {
+        Self { guardian, cursor, signature: identity.sign(&message(mint, &cursor)) }
+    }
+
+    /// Whether its guardian has signed it.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let message = message(federation.id(), &self.cursor);
+        let guardian = federation.guardian(self.guardian);
+        guardian.is_some_and(|it| it.identity.verify(&message, &self.signature))
+    }
+}
+
+fn message(mint: FederationId, cursor: &Cursor) -> [u8; 32] {
+    hash("harbormint/1/cursor-report", &(mint, cursor)).0
+}
+
+impl Statement for Status {
+    const DOMAIN: &str = "harbormint/1/reserve/status";
+}
+
+/// The keeper gives it with the reserve's own key.
+impl Statement for KeepersWord {
+    const DOMAIN: &str = "harbormint/1/reserve/alone";
+}
