@@ -48,6 +48,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Members**
 
 - [reserve-waits](reserve-waits.md): why the reserve answers only once its guardians have confirmed it.
+- [replacing-the-reserve](replacing-the-reserve.md): a new reserve when its key is lost, while the mint is closed.
 - [wallet-and-reserve](wallet-and-reserve.md): one outcome for every transfer.
 - [locked-notes](locked-notes.md): a payment that is final without a network.
 - [restore](restore.md): from the 12 words back to the money.
@@ -511,7 +512,7 @@ All are mended unless they say otherwise.
 - [831](bug-831-one-token-two-orders.md): one token paid one order at the till, and another in the history.
 - [832](bug-832-token-pasted-twice.md): the command line called a token damaged that was pasted twice.
 - [833](bug-833-check-hid-the-shops-answer.md): `check` did not say what a shop had answered.
-- [840](bug-840-reserve-keeps-a-lost-link.md): a reserve that has a lost amendment misses a later wind-down. **Open.**
+- [840](bug-840-reserve-keeps-a-lost-link.md): a reserve that had a lost amendment missed a later wind-down.
 - [841](bug-841-unready-with-a-cut-link.md): with two guardians down and one link cut, `/ready` fails while the mint serves. **Open.**
 - [842](bug-842-ordering-fills-a-thin-line.md): one guardian of seven does not catch up on 0.5 Mbit/s. **Open.**
 - [843](bug-843-needed-thin-line-stalls.md): a mint that comes to need a guardian on 0.5 Mbit/s stalls. **Open.**

@@ -1,16 +1,21 @@
-# Bug 840: a reserve that has a lost amendment misses a later wind-down (open)
+# Bug 840: a reserve that had a lost amendment missed a later wind-down
 
-**Found by** a separate review of the fix of [780](bug-780-rows-vouch-for-a-lost-link.md), as a lead. A test has since shown it on real processes.
+**Found by** a separate review of the fix of [780](bug-780-rows-vouch-for-a-lost-link.md), as a lead. A test then showed it on real processes.
 
-**How it shows.** A restart with `--accept-loss` lost an amendment that the reserve has. The operators did not propose it again, but wound the mint down. `amend` called that in force, and the reserve took a deposit.
+**How it showed.** A restart with `--accept-loss` lost an amendment that the reserve had. The operators did not propose it again, but wound the mint down. `amend` called that in force, and the reserve took a deposit.
 
-**The cause.** A link names no era, so the reserve keeps the lost one, and no other fits its chain. Guardians, `amend` and the reserve compare only the numbers of their links.
+**The cause.** A link names no era, so the reserve kept the lost one, and no other fitted its chain. Guardians, `amend` and the reserve compared only the numbers of their links.
 
-**What is left to try.** Neither has been built.
+| option | verdict |
+|---|---|
+| compare heads, and not counts | Needed, but alone it ends all deposits for good. |
+| t guardians of a later era replace the reserve's chain | Wallets that followed the lost link would stay behind. |
+| the restart names the head of the reserve's amendments, and the new era takes those links in first | Chosen, with the first. |
 
-- Compare the chains' heads. That alone would end all deposits for good, whatever the lost amendment was.
-- Let t guardians of a later era replace the reserve's chain. That takes a new signed statement.
+**The fix.** `Restart` has that head behind a flag, so the bytes and ids of earlier restarts do not change. Until their ledger has it, guardians fetch the links from the reserve, order them, and take no other step but to endorse.
+The ledger appends such a link without doing again what its carrying did, since the reserve may have paid those fees already.
 
-**The way round.** Propose the lost amendment again before any other, as [the guide](../docs/amendments.md#how-one-is-made) says.
+A lost rotation cannot come back, since the shares of its keyset were lost with it. The restart then names the head before it, and the reserve drops the rest. [Clients keep it](bug-876-clients-keep-a-lost-rotation.md).
+Anybody who has such a link can post it again before the next amendment. The reserve then takes no deposit after that one, since the heads differ, until another restart.
 
-**The test** is expected to fail. federation: `a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down`. It hands the lost link to the reserve itself.
+**The tests.** federation: `a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down`. reserve-server: `a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments`.

@@ -82,6 +82,23 @@ test("each call to a reserve that has moved finds it", async (t) => {
   assert.equal((await (await world.device(words)).purse()).links?.length, 1);
 });
 
+test("it believes only the reserve that has taken over", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const value = { identity: repeated("09"), url: "reserve" };
+  const changes = [{ kind: "replaceReserve", value } as const];
+  await world.run(phone.wallet.reserveBalance());
+  world.mint.links.push(world.mint.link({ previous: world.mint.federation.id, changes }));
+  await world.run(phone.wallet.checkOvertaken());
+  await assert.rejects(world.run(phone.wallet.reserveBalance()), { code: 721 });
+
+  const { identity } = world.mint.federation.charter.reserve;
+  const previous = amendmentId({ previous: world.mint.federation.id, changes });
+  const next = [{ kind: "replaceReserve", value: { ...value, identity } } as const];
+  world.mint.links.push(world.mint.link({ previous, changes: next }));
+  await world.run(phone.wallet.reserveBalance());
+});
+
 test("it reaches a fifth gateway when four are dead", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(100n);

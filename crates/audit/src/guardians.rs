@@ -9,7 +9,8 @@ use harbormint_checkpoint::{
 };
 use harbormint_ledger::Credit;
 use harbormint_protocol::{
-    Digest, Federation, GuardianId, Nonce, Pin, PinReport, Position, RequestId, decode, encode,
+    Digest, Eras, Federation, GuardianId, Nonce, Pin, PinReport, Position, RequestId, decode,
+    encode,
 };
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
@@ -125,6 +126,19 @@ pub async fn inventory(
     let signed = get(http, format!("{url}/inventory/{nonce}"), INVENTORY_BYTES_MAX).await;
     let signed: SignedInventory = signed.map_err(|failure| root_cause(&*failure))?;
     signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
+}
+
+/// The longest valid eras that the guardians show, once t have answered.
+pub async fn eras(federation: &Federation, timeout: Duration) -> Result<Eras, Error> {
+    let http = &client(federation, timeout)?;
+    let call = |url| async move {
+        get::<Eras>(http, format!("{url}/eras"), CHECKPOINT_BYTES_MAX).await.ok()
+    };
+    let is_quorum =
+        |all: &[Option<Option<_>>]| all.iter().flatten().flatten().count() >= federation.t();
+    let shown = hear_enough(urls(federation).map(call), UNNEEDED_TIMEOUT, is_quorum).await;
+    let longer = |known, it: Eras| if it.extends(&known, federation) { it } else { known };
+    Ok(shown.into_iter().flatten().flatten().fold(Eras::default(), longer))
 }
 
 /// Whether an honest guardian's pin is of another generation than this one, as after its adoption.

@@ -175,7 +175,7 @@ impl Journal {
         if to == Some(mint) {
             match movement {
                 Movement::Transfer(signed) if signed.transfer.claim.is_some() => {
-                    let id = signed.verify(&federation.charter().reserve.identity);
+                    let id = signed.verify(&federation.reserve_identity());
                     let id = id.ok_or("a deposit is not signed by its payer")?;
                     if self.deposited.insert(id, moved).is_some() {
                         return Err("a deposit comes twice");

@@ -34,7 +34,7 @@ use crate::{
     precision::Moment,
 };
 pub use divergence::{Divergence, Objection};
-pub use guardians::{has_left_generation, inventories, inventory};
+pub use guardians::{eras, has_left_generation, inventories, inventory};
 pub use hearing::hear_enough;
 pub use journal::deposits;
 pub use precision::Precision;

@@ -133,10 +133,10 @@ pub async fn run_on<E: Runtime>(
     setup: Setup<impl Reserve + RowKeeper + Board>,
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
-    let Setup { federation, keys, reserve, monitor, .. } = setup;
+    let Setup { federation: shared, keys, reserve, monitor, .. } = setup;
     // The process takes amendments from anyone, to find guardians that have moved. A signed restart may
     // have lost those, and which batches are valid depends on the keysets. So this copy follows only the ledger.
-    let federation = Arc::new(Federation::clone(&federation));
+    let federation = Arc::new(Federation::clone(&shared));
     federation.rely_on(&Chain::default());
     let me = federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
     let roster = roster(&federation)?;
@@ -151,6 +151,7 @@ pub async fn run_on<E: Runtime>(
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 
     let era_file = EraFile::open(&context, &quarantine, &federation, &setup.run_file).await?;
+    [&shared, &federation].iter().for_each(|it| it.follow_successors(era_file.eras.successors()));
 
     // The state starts out empty. `follow` fills it from the newest checkpoint.
     let files = Files::open_with(context.child("store"), quarantine.clone()).await?;
@@ -341,7 +342,7 @@ pub async fn run_on<E: Runtime>(
         ),
         spawn(&context, "pin", pin::run(guardian.clone(), reserve.clone())),
         spawn(&context, "report", pin::report::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "amend", amend::run(guardian.clone())),
+        spawn(&context, "amend", amend::run(guardian.clone(), reserve.clone())),
         spawn(&context, "remind", amend::remind_reserve(guardian.clone(), reserve.clone())),
         spawn(&context, "claims", pin::claims::run(guardian.clone(), reserve.clone(), claimed)),
         spawn(&context, "repay", pin::repay::run(guardian.clone(), reserve.clone())),

@@ -5,13 +5,17 @@
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
 //! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
+//! | a succession | it replaces the chain's reserve, and nothing is carried | it carries the amendment for that |
+//! | a lost link | it extends the chain, and nothing is carried | it is the next link. What its carrying did is not done again |
 //!
 //! Carrying takes a position, so the gate's witnesses keep it from being lost and carried anew.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Amendment, AmendmentStep, Ballot, Chain, Federation, GuardianId, Link};
+use harbormint_protocol::{
+    Amendment, AmendmentStep, Ballot, Chain, Change, Federation, GuardianId, Link, Succession,
+};
 
 use crate::{Rotations, Section, Trailer};
 
@@ -45,6 +49,11 @@ impl Amendments {
             }
         }
         pending.into_values().collect()
+    }
+
+    /// Whether `succession` would be carried now.
+    pub fn is_next_succession(&self, federation: &Federation, succession: &Succession) -> bool {
+        self.carried.is_none() && succession.previous == self.chain.reserve_identity(federation)
     }
 
     /// Whether the checkpoints have room for another keyset.
@@ -88,6 +97,20 @@ impl Amendments {
             }
             AmendmentStep::Rotation(step) => {
                 Arc::make_mut(this).rotations.apply(lane, step, federation.t())
+            }
+            AmendmentStep::Lost(link) => {
+                let is_next = link.amendment.previous == this.chain.head(federation.id());
+                (is_next && this.carried.is_none()).then_some(())?;
+                Arc::make_mut(this).chain.0.push(link.clone());
+                return Some(link.amendment.clone());
+            }
+            AmendmentStep::Succession(step) => {
+                let it = step.succession().filter(|it| this.is_next_succession(federation, it))?;
+                let changes = vec![Change::ReplaceReserve(it.identity, it.url.clone())];
+                let amendment = Amendment { previous: this.chain.head(federation.id()), changes };
+                let link = Link { amendment: amendment.clone(), endorsements: Vec::new() };
+                Arc::make_mut(this).carried = Some(link);
+                return Some(amendment);
             }
         }
         Arc::make_mut(this).carry(federation)

@@ -1,12 +1,17 @@
 //! Eras: the runs of the consensus engine between signed restarts.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
     byte_array,
-    ed25519::{Signature, SigningKey},
+    ed25519::{PublicKey, Signature, SigningKey},
 };
 
-use crate::{Carried, Digest, Federation, FederationId, LedgerHead, Motion, Position, hash};
+use crate::{
+    Carried, Digest, Federation, FederationId, LedgerHead, Line, Motion, Position, ReserveInfo,
+    hash,
+};
 
 /// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
 const WRITTEN_OFF_POSITIONS: u64 = 1_000_000_000_000;
@@ -30,7 +35,7 @@ byte_array! {
 }
 
 /// Where a new era takes over from a sealed one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Restart {
     /// The sealed era.
     pub previous: Era,
@@ -43,6 +48,22 @@ pub struct Restart {
     /// Whether receipts are known that this ledger lacks. Their positions are then never used
     /// again, so that a lost receipt can be told from one of the new era.
     pub writes_off: bool,
+    /// The head of the reserve's amendments that are kept. The new era first takes in those that its
+    /// ledger lacks, and the reserve drops any later ones. Or else the next amendment would be a rival.
+    pub amendments: Option<Digest>,
+}
+
+/// The reserve that takes over from one whose key is lost.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Succession {
+    /// The era that ends with the lost reserve.
+    pub era: Era,
+    /// The lost key.
+    pub previous: PublicKey,
+    /// The new key, which countersigns this step and the later ones.
+    pub identity: PublicKey,
+    /// The new reserve's HTTP API.
+    pub url: Line,
 }
 
 /// A motion that was carried on the reserve's board.
@@ -50,7 +71,7 @@ pub struct Restart {
 /// Operators may change their minds, so two rival motions can each have t signatures. The reserve
 /// countersigns only one that t approve at the same moment, and only one successor for each era.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Resolution {
+pub struct Resolution {
     carried: Carried,
     countersignature: Signature,
 }
@@ -103,11 +124,51 @@ impl Restart {
     }
 }
 
+/// `writes_off` is the lowest bit of a byte, whose next bit says whether `amendments` follows.
+impl BorshSerialize for Restart {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.writes_off) | u8::from(self.amendments.is_some()) << 1;
+        (self.previous, self.height, self.block, self.ledger, flags).serialize(writer)?;
+        self.amendments.map_or(Ok(()), |head| head.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Restart {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (previous, height, block, ledger, flags) =
+            <(_, _, _, _, u8)>::deserialize_reader(reader)?;
+        let amendments = match flags >> 1 {
+            0 => None,
+            1 => Some(Digest::deserialize_reader(reader)?),
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        };
+        Ok(Self { previous, height, block, ledger, writes_off: flags & 1 == 1, amendments })
+    }
+}
+
 impl Resolution {
-    fn is_signed(&self, federation: &Federation) -> bool {
+    /// The reserve that it names, if it names one.
+    pub fn succession(&self) -> Option<&Succession> {
+        if let Motion::ReplaceReserve(it) = &self.carried.motion { Some(it) } else { None }
+    }
+
+    /// Whether t operators have signed it, and the reserve whose key was `before` it, or its successor.
+    pub(crate) fn is_signed(&self, federation: &Federation, before: PublicKey) -> bool {
         let message = message(federation.id(), &self.carried.motion);
-        federation.charter().reserve.identity.verify(&message, &self.countersignature)
+        let reserve = self.succession().map_or(before, |it| it.identity);
+        self.succession().is_none_or(|it| it.previous == before)
+            && reserve.verify(&message, &self.countersignature)
             && self.carried.verify(federation)
+    }
+}
+
+impl Motion {
+    /// The era that it ends, if it ends one.
+    fn sealed_era(&self) -> Option<Era> {
+        match self {
+            Self::Seal(era) | Self::ReplaceReserve(Succession { era, .. }) => Some(*era),
+            Self::Restart(_) | Self::Adopt(_) => None,
+        }
     }
 }
 
@@ -119,17 +180,33 @@ impl Eras {
 
     /// Whether the newest era has ended.
     pub fn is_sealed(&self) -> bool {
-        matches!(self.motions().last(), Some(Motion::Seal(_)))
+        self.motions().last().and_then(Motion::sealed_era).is_some()
     }
 
     /// Whether `era` has been sealed.
     pub fn has_ended(&self, era: Era) -> bool {
-        self.motions().any(|motion| *motion == Motion::Seal(era))
+        self.motions().any(|motion| motion.sealed_era() == Some(era))
     }
 
     /// The restart that began each era but the first, oldest first.
     pub fn restarts(&self) -> impl Iterator<Item = &Restart> {
         self.motions().filter_map(|it| if let Motion::Restart(it) = it { Some(it) } else { None })
+    }
+
+    /// The steps that have replaced the reserve, oldest first.
+    pub fn successions(&self) -> impl Iterator<Item = &Resolution> {
+        self.0.iter().filter(|step| step.succession().is_some())
+    }
+
+    /// The reserves that those have named.
+    pub fn successors(&self) -> Vec<ReserveInfo> {
+        let named = self.0.iter().filter_map(Resolution::succession);
+        named.map(|it| ReserveInfo { identity: it.identity, url: it.url.to_string() }).collect()
+    }
+
+    /// The key of the reserve that countersigns the next seal or restart.
+    pub fn reserve(&self, federation: &Federation) -> PublicKey {
+        reserve_after(&self.0, federation)
     }
 
     /// How many restarts come before the block at `height`.
@@ -165,6 +242,13 @@ impl Eras {
                     && restart.previous == self.current()
                     && self.restarts().all(|earlier| earlier.height <= restart.height)
             }
+            // No key comes back, so a key names its succession.
+            Motion::ReplaceReserve(Succession { era, previous, identity, .. }) => {
+                let mut earlier = self.0.iter().filter_map(Resolution::succession);
+                *era == self.current()
+                    && identity != previous
+                    && earlier.all(|it| it.previous != *identity && it.identity != *identity)
+            }
             _ => !self.is_sealed() && *motion == Motion::Seal(self.current()),
         }
     }
@@ -197,9 +281,10 @@ impl Eras {
     pub fn verify(&self, federation: &Federation) -> bool {
         let mut earlier = Self::default();
         self.0.iter().all(|step| {
-            let is_next = earlier.allows(&step.carried.motion);
+            let is_next = earlier.allows(&step.carried.motion)
+                && step.is_signed(federation, earlier.reserve(federation));
             earlier.0.push(step.clone());
-            is_next && step.is_signed(federation)
+            is_next
         })
     }
 
@@ -212,20 +297,28 @@ impl Eras {
     pub fn gather(&mut self, part: &Self, federation: &Federation) -> bool {
         for step in &part.0 {
             if self.allows(&step.carried.motion) {
-                if !step.is_signed(federation) {
+                if !step.is_signed(federation, self.reserve(federation)) {
                     return false;
                 }
                 self.0.push(step.clone());
             }
         }
         part.0.last().is_some_and(|last| {
-            self.motions().any(|ours| *ours == last.carried.motion) && last.is_signed(federation)
+            let place = self.motions().position(|ours| *ours == last.carried.motion);
+            place.is_some_and(|it| {
+                last.is_signed(federation, reserve_after(&self.0[..it], federation))
+            })
         })
     }
 
     fn motions(&self) -> impl Iterator<Item = &Motion> {
         self.0.iter().map(|step| &step.carried.motion)
     }
+}
+
+fn reserve_after(steps: &[Resolution], federation: &Federation) -> PublicKey {
+    let last = steps.iter().rev().find_map(Resolution::succession);
+    last.map_or(federation.charter().reserve.identity, |it| it.identity)
 }
 
 fn message(mint: FederationId, motion: &Motion) -> [u8; 32] {

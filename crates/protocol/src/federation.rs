@@ -31,6 +31,8 @@ pub struct Federation {
     file: File,
     keysets: Keysets,
     amendments: RwLock<Arc<Chain>>,
+    /// The reserves that operators have named. They take over before the amendment that says so.
+    successors: RwLock<Vec<ReserveInfo>>,
 }
 
 /// A federation file from a stranger, of which only the form has been read.
@@ -283,7 +285,41 @@ impl Federation {
 
     /// Where the reserve is now.
     pub fn reserve_url(&self) -> String {
-        self.amendments().reserve_url().unwrap_or(&self.charter().reserve.url).into()
+        let amended =
+            || self.amendments().reserve_url().unwrap_or(&self.charter().reserve.url).into();
+        self.unamended_successor().map_or_else(amended, |it| it.url)
+    }
+
+    /// The key that the reserve signs with now.
+    pub fn reserve_identity(&self) -> ed25519::PublicKey {
+        let amended = || self.amendments().reserve_identity(self);
+        self.unamended_successor().map_or_else(amended, |it| it.identity)
+    }
+
+    /// The keys of all the reserves that the mint has had. Its lanes may hold the word of any.
+    pub fn reserve_identities(&self) -> Vec<ed25519::PublicKey> {
+        let mut all = vec![self.charter().reserve.identity];
+        all.extend(self.successors().iter().map(|it| it.identity));
+        all.extend(self.amendments().reserve_identities());
+        all
+    }
+
+    /// What [`Self::follow_successors`] has taken.
+    pub fn successors(&self) -> Vec<ReserveInfo> {
+        self.successors.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Takes the [successors](crate::Eras::successors) of verified eras. It never takes one back.
+    pub fn follow_successors(&self, named: Vec<ReserveInfo>) {
+        let mut known = self.successors.write().unwrap_or_else(PoisonError::into_inner);
+        if named.len() > known.len() {
+            *known = named;
+        }
+    }
+
+    fn unamended_successor(&self) -> Option<ReserveInfo> {
+        let last = self.successors().pop()?;
+        self.amendments().reserve_identities().all(|it| it != last.identity).then_some(last)
     }
 
     /// Everything in the file but the keysets. Its addresses may have been amended.
@@ -498,7 +534,13 @@ impl TryFrom<File> for Federation {
             None => hash("harbormint/1/federation", &constitution),
             Some(unit) => hash("harbormint/1/federation", &(constitution, unit)),
         };
-        Ok(Self { id: FederationId(id.0), file, keysets, amendments: RwLock::default() })
+        Ok(Self {
+            id: FederationId(id.0),
+            file,
+            keysets,
+            amendments: RwLock::default(),
+            successors: RwLock::default(),
+        })
     }
 }
 
@@ -507,7 +549,13 @@ impl Clone for Federation {
         // The lock keeps the keysets and the chain in step.
         let chain = self.amendments.read().unwrap_or_else(PoisonError::into_inner);
         let (file, keysets) = (self.file.clone(), self.keysets.clone());
-        Self { id: self.id, file, keysets, amendments: RwLock::new(chain.clone()) }
+        Self {
+            id: self.id,
+            file,
+            keysets,
+            amendments: RwLock::new(chain.clone()),
+            successors: RwLock::new(self.successors()),
+        }
     }
 }
 

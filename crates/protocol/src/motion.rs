@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use crate::{Adoption, Era, Federation, FederationId, GuardianId, Restart, hash};
+use crate::{Adoption, Era, Federation, FederationId, GuardianId, Restart, Succession, hash};
 
 /// Something that operators can decide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,8 @@ pub enum Motion {
     Restart(Restart),
     /// The ledger is to go on with a reserve that has gone back.
     Adopt(Adoption),
+    /// A reserve with another key is to take over. It seals the era too.
+    ReplaceReserve(Succession),
 }
 
 /// The one motion that an operator is in favour of, if there is one.

@@ -4,7 +4,7 @@
 //! back to a backup either has lost nothing that the mint relies on, or no longer extends the pin.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::ed25519::{Signature, SigningKey};
+use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -134,13 +134,14 @@ impl Excerpt {
         Self { signature: reserve.sign(&unsigned.message(mint)), ..unsigned }
     }
 
-    /// Whether the federation's reserve signed this.
+    /// Whether any reserve that the federation has had signed this.
     pub fn verify(&self, federation: &Federation) -> bool {
-        federation
-            .charter()
-            .reserve
-            .identity
-            .verify(&self.message(federation.id()), &self.signature)
+        federation.reserve_identities().iter().any(|it| self.is_signed(federation.id(), it))
+    }
+
+    /// Whether this `reserve` signed it.
+    pub fn is_signed(&self, mint: FederationId, reserve: &PublicKey) -> bool {
+        reserve.verify(&self.message(mint), &self.signature)
     }
 
     fn message(&self, mint: FederationId) -> [u8; 32] {

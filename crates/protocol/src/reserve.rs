@@ -65,10 +65,14 @@ impl Paid {
         Self { signature: reserve.sign(&Self::message(federation, &requests)), requests }
     }
 
-    /// Whether the federation's reserve signed this.
+    /// Whether any reserve that the federation has had signed this.
     pub fn verify(&self, federation: &Federation) -> bool {
-        let message = Self::message(federation.id(), &self.requests);
-        federation.charter().reserve.identity.verify(&message, &self.signature)
+        federation.reserve_identities().iter().any(|it| self.is_signed(federation.id(), it))
+    }
+
+    /// Whether this `reserve` signed it.
+    pub fn is_signed(&self, mint: FederationId, reserve: &PublicKey) -> bool {
+        reserve.verify(&Self::message(mint, &self.requests), &self.signature)
     }
 
     fn message(federation: FederationId, requests: &[RequestId]) -> [u8; 32] {

@@ -81,9 +81,15 @@ impl Book {
     /// Opens a mint's account, for good. Only the operator may: each mint takes memory.
     ///
     /// The file replaces the one that the mint had, since its guardians may have moved.
-    pub fn register(&mut self, federation: Federation) -> io::Result<()> {
-        if federation.charter().reserve.identity != self.identity.public() {
-            return Err(io::Error::other("the federation file names another reserve"));
+    ///
+    /// With `takes_over` the file may name another reserve, which the mint's operators are to replace.
+    pub fn register(&mut self, federation: Federation, takes_over: bool) -> io::Result<()> {
+        let is_ours = federation.charter().reserve.identity == self.identity.public();
+        if !is_ours && !takes_over && !self.is_mint(federation.account()) {
+            return Err(io::Error::other(
+                "the federation file names another reserve. Start that one, or restore its backup. \
+                 If its key is lost for good, see \"A lost key\" in docs/reserve.md",
+            ));
         }
         self.tables.put_mint(&federation).map_err(io::Error::other)?;
         let known = self.mints.get(&federation.account());

@@ -30,7 +30,7 @@ impl LocalReserve {
     pub fn new(identity: SigningKey, federation: &Federation) -> Self {
         let connection = Connection::open_in_memory().expect(IN_MEMORY);
         let mut book = Book::open(connection, identity, Terms::PLAY, 0).expect(IN_MEMORY);
-        book.register(federation.clone()).expect("it names this reserve");
+        book.register(federation.clone(), false).expect("it names this reserve");
         Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
     }
 

@@ -67,6 +67,8 @@ pub struct Config {
     pub http: http::Options,
     /// The mints to open accounts for. Those of earlier runs keep theirs.
     pub mints: Vec<Federation>,
+    /// Whether those may name another reserve, whose key is lost.
+    pub takes_over: bool,
     /// The mint whose guardians confirm the journal. By default it is the first that had an account.
     pub witness: Option<FederationId>,
     /// What transfers cost, and whether there is a faucet.
@@ -78,8 +80,8 @@ pub fn serve(config: Config) -> io::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
     runtime?.block_on(async {
-        let Config { folder, listen, http, mints, witness, terms } = config;
-        run(http.open(listen)?, folder, mints, witness, terms).await
+        let Config { folder, listen, http, mints, takes_over, witness, terms } = config;
+        run(http.open(listen)?, folder, (mints, takes_over), witness, terms).await
     })
 }
 
@@ -90,19 +92,19 @@ pub async fn serve_on(
     mints: Vec<Federation>,
     terms: Terms,
 ) -> io::Result<()> {
-    run(entrance.into(), folder, mints, None, terms).await
+    run(entrance.into(), folder, (mints, false), None, terms).await
 }
 
 async fn run(
     entrance: Entrance,
     folder: PathBuf,
-    mints: Vec<Federation>,
+    (mints, takes_over): (Vec<Federation>, bool),
     witness: Option<FederationId>,
     terms: Terms,
 ) -> io::Result<()> {
     let identity = folder::identity(&folder)?;
     let (mut book, anchorage, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
-    mints.into_iter().try_for_each(|mint| book.register(mint))?;
+    mints.into_iter().try_for_each(|mint| book.register(mint, takes_over))?;
     tracing::info!(address = %entrance.listener.local_addr()?, identity = %identity.public(), "reserve ready");
     if book.tables.is_copy().map_err(io::Error::other)? {
         tracing::error!(

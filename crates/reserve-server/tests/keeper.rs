@@ -284,7 +284,8 @@ async fn an_image_brings_back_no_withdrawn_approval() {
 async fn write_off(cast: &Cast, reserve: &LocalReserve) -> Position {
     let (previous, block) = (Era::FIRST, Digest([1; 32]));
     let ledger = LedgerHead { position: Position(2), head: block };
-    let restart = Restart { previous, height: 1, block, ledger, writes_off: true };
+    let restart =
+        Restart { previous, height: 1, block, ledger, writes_off: true, amendments: None };
     let minutes = async || reserve.minutes().await.expect("it answers");
     for motion in [Motion::Seal(previous), Motion::Restart(restart)] {
         for keys in &cast.dealt.guardians {

@@ -265,6 +265,7 @@ fn restart_at(height: u64) -> Option<Motion> {
         block,
         ledger,
         writes_off: false,
+        amendments: None,
     }))
 }
 

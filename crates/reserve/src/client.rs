@@ -11,7 +11,7 @@ use harbormint_protocol::{
     RequestId, TransferId,
 };
 use harbormint_transport::{proxy::Proxy, read_body};
-use reqwest::{Client, Method, RequestBuilder};
+use reqwest::{Client, Method, RequestBuilder, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -106,8 +106,17 @@ impl HttpReserve {
         self.open(signed, |said: &Balance| said.account == account)
     }
 
-    fn identity(&self) -> &PublicKey {
-        &self.federation.charter().reserve.identity
+    fn identity(&self) -> PublicKey {
+        self.federation.reserve_identity()
+    }
+
+    /// A page of bytes, or `None` for status 404.
+    pub(crate) async fn get_bytes(&self, path: String) -> Result<Option<Vec<u8>>, Error> {
+        match respond(self.call(Method::GET, &path)).await? {
+            (StatusCode::NOT_FOUND, _) => Ok(None),
+            (status, body) if status.is_success() => Ok(Some(body)),
+            (status, _) => Err(Error::Unknown(format!("HTTP status {status}"))),
+        }
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(&self, path: String) -> Result<T, Error> {
@@ -140,7 +149,8 @@ impl HttpReserve {
     }
 
     fn check(&self, paid: Paid, delivered: &[RequestId]) -> Result<Paid, Error> {
-        let is_true = delivered.starts_with(&paid.requests) && paid.verify(&self.federation);
+        let is_true = delivered.starts_with(&paid.requests)
+            && paid.is_signed(self.federation.id(), &self.identity());
         is_true.then_some(paid).ok_or_else(forged)
     }
 
@@ -149,7 +159,7 @@ impl HttpReserve {
         signed: Signed<S>,
         fits: impl Fn(&S) -> bool,
     ) -> Result<S, Error> {
-        signed.open(self.identity()).filter(fits).ok_or_else(forged)
+        signed.open(&self.identity()).filter(fits).ok_or_else(forged)
     }
 }
 
@@ -158,7 +168,8 @@ impl Reserve for HttpReserve {
         let question = Hex(Question { salt: Nonce(rand::random()), pin, subject });
         let path = format!("/mints/{}/excerpts", self.federation.id());
         let Hex::<Excerpt>(excerpt) = self.post(&path, &question).await?;
-        let is_true = excerpt.nonce == question.0.nonce() && excerpt.verify(&self.federation);
+        let is_true = excerpt.nonce == question.0.nonce()
+            && excerpt.is_signed(self.federation.id(), &self.identity());
         is_true.then_some(excerpt).ok_or_else(forged)
     }
 
@@ -201,7 +212,7 @@ impl Accounts for HttpReserve {
     }
 
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
-        let id = transfer.transfer.id(self.identity());
+        let id = transfer.transfer.id(&self.identity());
         let signed = self.post("/transfers", &transfer).await?;
         let verdict = self.open(signed, |said: &Verdict| said.transfer == id)?;
         verdict.refusal.map_or(Ok(id), |refusal| Err(refusal.into()))
@@ -228,17 +239,21 @@ impl Accounts for HttpReserve {
 }
 
 pub(crate) async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
-    let sent = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).send().await;
-    let mut response = sent.map_err(unreachable)?;
-    let body = read_body(&mut response, BODY_BYTES_MAX).await.map_err(unreachable)?;
-    let body = body.ok_or_else(forged)?;
-    if response.status().is_success() {
+    let (status, body) = respond(call).await?;
+    if status.is_success() {
         return serde_json::from_slice(&body).map_err(|_| forged());
     }
     match serde_json::from_slice(&body) {
         Ok(Problem { rejection: Some(rejection), .. }) => Err(rejection.into()),
-        _ => Err(Error::Unknown(format!("HTTP status {}", response.status()))),
+        _ => Err(Error::Unknown(format!("HTTP status {status}"))),
     }
+}
+
+async fn respond(call: RequestBuilder) -> Result<(StatusCode, Vec<u8>), Error> {
+    let sent = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS)).send().await;
+    let mut response = sent.map_err(unreachable)?;
+    let body = read_body(&mut response, BODY_BYTES_MAX).await.map_err(unreachable)?;
+    Ok((response.status(), body.ok_or_else(forged)?))
 }
 
 pub(crate) fn unreachable(error: reqwest::Error) -> Error {

@@ -113,6 +113,11 @@ impl<S: Statement> Signed<S> {
         Self { signature: reserve.sign(&hash(S::DOMAIN, &statement).0), statement }
     }
 
+    /// The statement, which anybody may have made up.
+    pub(crate) fn unverified(&self) -> &S {
+        &self.statement
+    }
+
     /// The statement, if `reserve` signed it.
     pub fn open(self, reserve: &PublicKey) -> Option<S> {
         let valid = reserve.verify(&hash(S::DOMAIN, &self.statement).0, &self.signature);

@@ -135,7 +135,7 @@ impl Wallet {
     }
 
     pub(crate) fn sign(&self, transfer: Transfer, key: &SigningKey) -> SignedTransfer {
-        transfer.sign(&self.federation.charter().reserve.identity, key)
+        transfer.sign(&self.federation.reserve_identity(), key)
     }
 
     /// Returns the key of an account that holds `amount` and the reserve's fee.

@@ -288,7 +288,7 @@ impl Wallet {
 
     /// The inputs digest of a request that claims `transfer` with these words.
     fn claim_digest(&self, transfer: &Transfer) -> Digest {
-        let id = transfer.id(&self.federation.charter().reserve.identity);
+        let id = transfer.id(&self.federation.reserve_identity());
         let claim = self.keys.claim(transfer.nonce).public();
         Deposit { transfer: id, amount: transfer.amount, claim }.digest()
     }

@@ -29,6 +29,7 @@ const Change = oneOf({
   activateKeyset: KeysetId,
   retireBefore: KeysetId,
   payFees: where(Payout, ({ amount }) => amount > 0n),
+  replaceReserve: struct({ identity: bytes32, url: Line }),
 });
 const Amendment = struct({
   previous: bytes32,
@@ -48,6 +49,7 @@ export interface Amended {
   gateways: string[];
   guardians: string[];
   reserve: string;
+  reserveIdentity: Hex;
   windDown?: WindDown;
 }
 
@@ -105,10 +107,13 @@ export function hasFollowed(mint: Federation, { amendment }: Link): boolean {
 
 export function amended({ charter }: Federation, invited: string[], chain: Amendment[]): Amended {
   const guardians = charter.guardians.map(({ url }) => url);
-  const now: Amended = { gateways: [...invited], guardians, reserve: charter.reserve.url };
+  const { url: reserve, identity: reserveIdentity } = charter.reserve;
+  const now: Amended = { gateways: [...invited], guardians, reserve, reserveIdentity };
   for (const { kind, value } of chain.flatMap(({ changes }) => changes)) {
     if (kind === "moveGuardian") guardians[value.guardian] = value.url;
     else if (kind === "moveReserve") now.reserve = value;
+    else if (kind === "replaceReserve")
+      [now.reserveIdentity, now.reserve] = [value.identity, value.url];
     else if (kind === "windDown") now.windDown = value;
     else if (kind === "addGateway" || kind === "removeGateway") {
       const others = now.gateways.filter((url) => bare(url) !== bare(value));

@@ -50,7 +50,9 @@ export function reroute(context: Context, purse: Purse): void {
   const now = routes(gateways.connection, mint, purse, crew);
   // The order of the gateways in use says which answered last.
   if (!areSame(now.gateways.urls, gateways.urls)) context.gateways = now.gateways;
-  if (now.reserve.reserve.url !== reserve.reserve.url) context.reserve = now.reserve;
+  const { identity, url } = now.reserve.reserve;
+  if (url !== reserve.reserve.url || identity !== reserve.reserve.identity)
+    context.reserve = now.reserve;
 }
 
 /** The mint as its amendments have left it. A browser needs a gateway, so it never drops all of its own. */
@@ -69,10 +71,10 @@ export function areSame(some: string[], others: string[]): boolean {
 }
 
 function routes(connection: Connection, mint: Federation, purse: Purse, crew: Crew) {
-  const { gateways, reserve: url } = amendedFor(mint, purse);
+  const { gateways, reserve: url, reserveIdentity: identity } = amendedFor(mint, purse);
   for (const it of [...gateways, url]) checkProxy(connection, it);
   return {
     gateways: new Gateways(connection, mint, gateways, crew),
-    reserve: new Reserve(connection, { ...mint.charter.reserve, url }),
+    reserve: new Reserve(connection, { identity, url }),
   };
 }

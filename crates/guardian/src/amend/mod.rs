@@ -3,6 +3,7 @@
 
 mod inspection;
 mod keyring;
+mod lost;
 mod rotator;
 mod shown;
 #[cfg(test)]
@@ -58,7 +59,25 @@ impl Ballots {
 }
 
 /// Puts each step that is due into the lane, again and again until the ledger has it.
-pub(crate) async fn run<E: Runtime>(guardian: Arc<Guardian<E>>) -> Result<Infallible, Error> {
+pub(crate) async fn run<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    reserve: impl Board,
+) -> Result<Infallible, Error> {
+    // Any other step could make a rival of a lost link. What is carried already only needs endorsing.
+    select! {
+        taken_in = lost::take_in(&guardian, &reserve) => taken_in?,
+        never = take_steps(&guardian, Steps::Endorsements) => return never,
+    }
+    take_steps(&guardian, Steps::All).await
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Steps {
+    Endorsements,
+    All,
+}
+
+async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<Infallible, Error> {
     let (clock, ballots) = (&guardian.context, &guardian.monitor.ballots);
     let mut handed_in = ballots.handed_in.subscribe();
     let (mut under_way, mut retry_at) = (Vec::new(), clock.current());
@@ -81,8 +100,10 @@ pub(crate) async fn run<E: Runtime>(guardian: Arc<Guardian<E>>) -> Result<Infall
         }
         let cast = handed_in.borrow_and_update().clone().into_values();
         let cast = cast.filter(|ballot| amendments.is_news(ballot)).map(AmendmentStep::Ballot);
-        let mut due = Vec::from_iter(cast.chain(endorsement(&guardian, &amendments)));
+        let mut due = Vec::from_iter(cast.chain(endorsement(guardian, &amendments)));
         due.extend(rotating.steps.into_iter().map(AmendmentStep::Rotation));
+        due.extend(succession(guardian, &amendments));
+        due.retain(|step| steps == Steps::All || matches!(step, AmendmentStep::Endorsement(..)));
 
         if clock.current() >= retry_at {
             under_way.clear();
@@ -144,6 +165,16 @@ async fn show_links<E: Runtime>(
         next = chain.link(known.saturating_add(1));
     }
     Some(next.is_none())
+}
+
+/// The operators' decision for a new reserve that the ledger has yet to carry.
+fn succession<E: Runtime>(
+    guardian: &Guardian<E>,
+    amendments: &Amendments,
+) -> Option<AmendmentStep> {
+    let is_next = |it| amendments.is_next_succession(&guardian.federation, it);
+    let next = guardian.eras.successions().find(|step| step.succession().is_some_and(is_next));
+    next.cloned().map(AmendmentStep::Succession)
 }
 
 /// This guardian's endorsement of what the ledger has carried, if the ledger lacks it.

@@ -172,7 +172,14 @@ impl Survey {
         }
         let Inventory { era: previous, height, block, ledger, .. } = *own;
         let writes_off = choices.accept_loss;
-        Ok(Motion::Restart(Restart { previous, height, block, ledger, writes_off }))
+        Ok(Motion::Restart(Restart {
+            previous,
+            height,
+            block,
+            ledger,
+            writes_off,
+            amendments: None,
+        }))
     }
 
     /// A sign that the ledger of `own` lacks something that members were told.

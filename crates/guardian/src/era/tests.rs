@@ -33,7 +33,8 @@ fn tell(n: usize, restarts: u64) {
     let mut eras = Eras::default();
     for height in 0..restarts {
         let previous = eras.current();
-        let restart = Restart { previous, height, block, ledger, writes_off: false };
+        let restart =
+            Restart { previous, height, block, ledger, writes_off: false, amendments: None };
         for motion in [Motion::Seal(previous), Motion::Restart(restart)] {
             let approve = |(id, key)| Approval::sign(key, mint, id, 0, Some(motion.clone()));
             let all = Vec::from_iter(federation.guardian_ids().zip(keys.clone()).map(approve));

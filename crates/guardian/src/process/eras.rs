@@ -1,11 +1,11 @@
-//! The page at which `harbormint recover` hands in a seal, for a guardian that the reserve cannot tell.
+//! The page at which `harbormint recover` hands in a seal, or reads the eras, when the reserve cannot.
 
 use std::{net::SocketAddr, sync::Arc};
 
 use axum::{
-    Extension, Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing::post,
+    Extension, Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing::get,
 };
-use harbormint_protocol::{Eras, Federation, decode, price};
+use harbormint_protocol::{Eras, Federation, decode, encode, price};
 use harbormint_transport::fair::Allowance;
 use tokio::sync::watch;
 
@@ -15,6 +15,12 @@ use crate::lost_history::peers::TARIFF;
 const SIGNATURE_BYTES: usize = 64;
 
 pub(super) fn page(federation: Arc<Federation>, handed_in: watch::Sender<Eras>) -> Router {
+    let known = handed_in.subscribe();
+    let show = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>| {
+        let eras = encode(&*known.borrow());
+        let _payment = allowance.pay(price::PAGE).await;
+        eras
+    };
     let take = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                            body: Bytes| {
         let _payment = allowance.pay(price::PAGE * (body.len() / SIGNATURE_BYTES) as u32).await;
@@ -29,5 +35,6 @@ pub(super) fn page(federation: Arc<Federation>, handed_in: watch::Sender<Eras>) 
         Ok(())
     };
     // The last part is all that a guardian lacks, if it can still give receipts.
-    Router::new().route("/eras", post(take).layer(DefaultBodyLimit::max(TARIFF.message_bytes_max)))
+    Router::new()
+        .route("/eras", get(show).post(take).layer(DefaultBodyLimit::max(TARIFF.message_bytes_max)))
 }

@@ -97,15 +97,16 @@ async fn end_deposits(federation: &Federation, chain: &Chain) -> anyhow::Result<
         return Ok(());
     }
     tokio::time::sleep(harbormint_reserve::limits::DEPOSIT_LEASE).await;
-    say(
-        "The reserve has not answered. It takes no deposit while it is cut off, unless it runs an earlier release.",
-    )
+    say("The reserve has not answered. It takes no deposit while it lacks an amendment.")
 }
 
 async fn tell_reserve(federation: &Federation, chain: &Chain) -> bool {
     let reserve = HttpReserve::new(federation, None);
     for (number, link) in (1..).zip(&chain.0) {
-        if !reserve.amend(link.clone()).await.is_ok_and(|known| known >= number) {
+        // A reserve with a rival of this link has as many, so their number shows nothing.
+        _ = reserve.amend(link.clone()).await;
+        let kept = reserve.link(number).await.ok().flatten();
+        if kept.is_none_or(|it| it.amendment != link.amendment) {
             return false;
         }
     }

@@ -1,17 +1,17 @@
 //! An operator's place on the reserve's board. An approval lasts only until the reserve stops.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use harbormint_protocol::{Approval, Federation, GuardianId, GuardianKeys, Motion};
+use harbormint_protocol::{Approval, Eras, Federation, GuardianId, GuardianKeys, Motion};
 use harbormint_reserve::{Board, HttpReserve, Minutes};
 
 use tokio::time::sleep;
 
-use crate::operator::{Operator, say};
+use crate::operator::{Operator, PATIENCE, say};
 
 pub struct Signatory {
-    pub federation: Federation,
+    pub federation: Arc<Federation>,
     pub guardian: GuardianId,
     pub reserve: HttpReserve,
     pub keys: GuardianKeys,
@@ -21,7 +21,7 @@ pub struct Signatory {
 
 const POLL_GAP: Duration = Duration::from_millis(500);
 
-pub const NO_RESERVE: &str = "nothing can be recovered without the reserve";
+pub const NO_RESERVE: &str = "nothing can be recovered without the reserve. If its key is lost for good, see `harbormint recover replace-reserve --help`";
 
 impl Signatory {
     /// `reserve_url` is for a reserve that is not where the mint says.
@@ -30,13 +30,16 @@ impl Signatory {
         reserve_url: Option<&str>,
         waits: bool,
     ) -> Self {
-        Self {
-            reserve: HttpReserve::new(&federation, reserve_url),
-            federation,
-            guardian,
-            keys,
-            waits,
-        }
+        let federation = Arc::new(federation);
+        let reserve = HttpReserve::new(&federation, reserve_url).following(&federation);
+        Self { reserve, federation, guardian, keys, waits }
+    }
+
+    /// Turns to the reserve that the guardians' eras name, and returns those.
+    pub async fn follow_eras(&self) -> Result<Eras> {
+        let eras = harbormint_audit::eras(&self.federation, PATIENCE).await?;
+        self.federation.follow_successors(eras.successors());
+        Ok(eras)
     }
 
     /// The board as it is now, with only what is validly signed.

@@ -10,9 +10,12 @@ use std::io::{self, IsTerminal};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use harbormint_guardian::era::Choices;
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{GuardianId, ReserveInfo};
 
-use crate::operator::{Files, Operator};
+use crate::{
+    operator::{Files, Operator},
+    setup::parse_reserve,
+};
 use board::Signatory;
 
 /// Show what each guardian holds, and reopen a closed mint with the other operators.
@@ -57,6 +60,14 @@ enum Step {
         #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
         without: Vec<u8>,
     },
+    /// Approve a new reserve in place of one whose key is lost. This seals the era too.
+    ///
+    /// Its keeper first starts it with `--take-over`. Then follow `restart` and `adopt`.
+    ReplaceReserve {
+        /// The new reserve's public key and URL.
+        #[arg(value_name = "KEY,URL", value_parser = parse_reserve)]
+        reserve: ReserveInfo,
+    },
     /// Approve going on with a reserve that has gone back, once its shortfall is paid in.
     Adopt,
     /// Make a data folder from those of version 0, and approve the end of their era.
@@ -73,6 +84,12 @@ impl Command {
             let operator = Signatory::of(Operator::new(&self.files, url).await?, url, waits);
             // A command that still waits would sign again what this one replaces or withdraws.
             let _alone = self.step.is_some().then(|| self.files.lock_keys()).transpose()?;
+            // Until the new era amends it, only guardians know where a new reserve is.
+            if matches!(self.step, None | Some(Step::Restart { .. }))
+                && operator.minutes().await.is_err()
+            {
+                operator.follow_eras().await?;
+            }
             match self.step {
                 None => restart::show(&operator).await,
                 Some(Step::Seal { era }) => restart::seal(&operator, era).await,
@@ -80,6 +97,9 @@ impl Command {
                     let without = without.into_iter().map(GuardianId).collect();
                     let choices = Choices { accept_loss, accept_risk, without };
                     restart::restart(&operator, era, &choices).await
+                }
+                Some(Step::ReplaceReserve { reserve }) => {
+                    restart::replace_reserve(&operator, reserve).await
                 }
                 Some(Step::Adopt) => adopt::adopt(&operator).await,
                 Some(Step::Convert(conversion)) => conversion.run(&operator).await,

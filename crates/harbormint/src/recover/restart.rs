@@ -5,9 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use harbormint_audit::{hear_enough, inventories, inventory};
 use harbormint_guardian::era::{Choices, Inventory, Objection, Provenance, Survey};
-use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Restart, encode};
-use harbormint_reserve::{Minutes, RowKeeper};
-use harbormint_transport::tls;
+use harbormint_protocol::{
+    Digest, Eras, Federation, GuardianId, Link, Motion, ReserveInfo, Restart, Succession, decode,
+    encode, limits::AMENDMENT_BYTES_MAX,
+};
+use harbormint_reserve::{Board, Minutes, RowKeeper};
+use harbormint_transport::{read_body, tls};
 use tokio::time::{Instant, sleep};
 
 use super::board::{NO_RESERVE, Signatory};
@@ -52,6 +55,62 @@ pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     say(&format!("Era {era} is sealed."))
 }
 
+pub async fn replace_reserve(operator: &Signatory, new: ReserveInfo) -> Result<()> {
+    let (federation, eras) = (&operator.federation, operator.follow_eras().await?);
+    let (era, previous, identity) = (eras.current(), eras.reserve(federation), new.identity);
+    let url = new.url.parse()?;
+    if previous != identity {
+        federation.follow_successors([eras.successors(), vec![new]].concat());
+    }
+    let unfit = "the new reserve must be running, with `--take-over` and this mint's `--mint`";
+    operator.reserve.remind(eras).await.context(unfit)?;
+    let mut minutes = operator.reserve.minutes().await.context(unfit)?;
+    let is_done = |it: &Minutes| it.eras.reserve(federation) == identity;
+    if !is_done(&minutes) {
+        survey(operator, &minutes, |it| it.seal().is_ok()).await?.seal()?;
+        let motion = Motion::ReplaceReserve(Succession { era, previous, identity, url });
+        say(&format!(
+            "You approve {}. All that the lost reserve held must be paid in anew.",
+            describe(&motion)
+        ))?;
+        minutes = operator.uphold(motion, async |it| is_done(it)).await?;
+    }
+    match (is_done(&minutes), minutes.eras.is_sealed()) {
+        (false, _) => Ok(()),
+        (true, false) => say("That is the mint's reserve already."),
+        (true, true) => {
+            close(federation, &minutes.eras).await?;
+            let era = number(&minutes.eras);
+            say(&format!(
+                "The reserve is replaced, and era {era} is sealed. Go on with `harbormint recover restart {era}`."
+            ))
+        }
+    }
+}
+
+/// The head of the reserve's amendments, as far as this operator's ledger has them or can take them in.
+async fn amendments_head(operator: &Signatory) -> Result<Digest> {
+    let Signatory { federation, guardian, reserve, .. } = operator;
+    let url = federation.roster().swap_remove(guardian.index()).url;
+    let http = tls::client_for([&*url]).timeout(TIMEOUT).build()?;
+    let mut head = Digest(federation.id().0);
+    for number in 1.. {
+        let Some(link) = reserve.link(number).await.context(NO_RESERVE)? else { break };
+        let is_next = link.amendment.previous == head && link.verify(federation);
+        ensure!(is_next, "the reserve shows an amendment that nobody signed");
+        let mut page =
+            http.get(format!("{}/amendments/{number}", url.trim_end_matches('/'))).send().await?;
+        let own = read_body(&mut page, AMENDMENT_BYTES_MAX)
+            .await?
+            .and_then(|it| decode::<Link>(&it).ok());
+        if !own.map_or(link.amendment.can_be_taken_in(), |it| it.amendment == link.amendment) {
+            break;
+        }
+        head = link.amendment.id();
+    }
+    Ok(head)
+}
+
 /// Hands the seal to the guardians, who may be out of the reserve's reach, and waits until t have
 /// saved it. The others are then too few for a receipt, even with the cheats among those t.
 async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
@@ -92,7 +151,10 @@ pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Res
     if number(&minutes.eras) == era {
         let is_enough = |it: &Survey| it.restart(operator.guardian, choices).is_ok();
         let survey = survey(operator, &minutes, is_enough).await?;
-        let motion = survey.restart(operator.guardian, choices)?;
+        let mut motion = survey.restart(operator.guardian, choices)?;
+        if let Motion::Restart(restart) = &mut motion {
+            restart.amendments = Some(amendments_head(operator).await?);
+        }
         ensure!(
             choices.accept_loss || !operator.reserve.is_copy().await.context(NO_RESERVE)?,
             "the reserve runs from a copy, so spent notes may be spent again. Have its keeper start \
@@ -175,6 +237,9 @@ fn holds(inventory: &Inventory, eras: &Eras) -> String {
 }
 
 fn describe(motion: &Motion) -> String {
+    if let Motion::ReplaceReserve(Succession { identity, url, .. }) = motion {
+        return format!("the reserve with the key {identity} at {url}, and to seal the era");
+    }
     let Motion::Restart(Restart { height, block, ledger, writes_off, .. }) = motion else {
         return "to seal the era".into();
     };

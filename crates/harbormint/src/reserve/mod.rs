@@ -42,6 +42,10 @@ pub struct Command {
     #[arg(long = "mint", value_name = "FILE")]
     mints: Vec<PathBuf>,
 
+    /// Open accounts for mints whose reserve has lost its key. Their operators must then name this one.
+    #[arg(long, requires = "mints")]
+    take_over: bool,
+
     /// The federation file of the mint whose guardians confirm the journal [default: the first that had an account].
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
@@ -115,8 +119,16 @@ impl Command {
             read_fee(&self.transfer_fee, &folder, &mints).context("--transfer-fee")?;
         let (terms, witness) =
             (Terms { faucet: self.faucet, transfer_fee }, witness.map(|it| it.id()));
-        serve(Config { folder, listen: self.listen, http: self.http, mints, witness, terms })
-            .context("the reserve has stopped")
+        serve(Config {
+            folder,
+            listen: self.listen,
+            http: self.http,
+            mints,
+            takes_over: self.take_over,
+            witness,
+            terms,
+        })
+        .context("the reserve has stopped")
     }
 }
 

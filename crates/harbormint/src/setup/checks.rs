@@ -33,7 +33,8 @@ pub fn before_founding(reserve: &ReserveInfo) -> Result<()> {
 pub fn for_phones(federation: &Federation, gateways: &[String], wallet: &str) -> Result<()> {
     let gateways = federation.amendments().gateways(gateways);
     ensure!(!gateways.is_empty(), "the web wallet needs a --gateway");
-    let reserve = ReserveInfo { url: federation.reserve_url(), ..federation.charter().reserve };
+    let reserve =
+        ReserveInfo { url: federation.reserve_url(), identity: federation.reserve_identity() };
     for url in gateways.iter().map(String::as_str).chain([wallet, &reserve.url]) {
         check_browsers_may_call(url)?;
         ensure!(is_local(wallet) || !is_local(url), "on a phone, {url} is the phone itself");

@@ -181,7 +181,7 @@ impl Founder {
     }
 }
 
-fn parse_reserve(text: &str) -> Result<ReserveInfo> {
+pub fn parse_reserve(text: &str) -> Result<ReserveInfo> {
     let (key, url) = text.split_once(',').context("expected KEY,URL")?;
     let identity = key.trim().parse().context("a key is 64 hexadecimal digits")?;
     let url = roster::parse_url(url.trim())?;

@@ -14,6 +14,8 @@ use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianCode, Invite};
 use zeroize::Zeroizing;
 
+pub use founder::parse_reserve;
+
 use crate::{files, operator::follow_amendments};
 use roster::Site;
 

@@ -1,6 +1,7 @@
 //! Every command and server finds a mint that has been amended.
 
 use std::{
+    cell::OnceCell,
     fs,
     net::SocketAddr,
     ops::Range,
@@ -147,7 +148,7 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
 
         local.start_all().unwrap();
         let (mint, reserve) =
-            (member.federation.account(), member.federation.charter().reserve.identity);
+            (member.federation.account(), member.federation.reserve_identity());
         let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
         let verdict = async || member.reserve.transfer(deposit.sign(&reserve, &owner)).await;
         // Not even the keeper's word lets a deposit in.
@@ -179,7 +180,7 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
                 Amount(1),
                 claim.public(),
             )
-            .sign(&member.federation.charter().reserve.identity, &owner)
+            .sign(&member.federation.reserve_identity(), &owner)
         });
         let made = async {
             while reserve.transfer(early).await.is_err() {
@@ -519,46 +520,45 @@ fn a_guardian_that_is_moved_to_an_ipv6_address_listens_there() {
 fn a_guardian_forgets_an_amendment_that_a_restart_has_lost() {
     with_rules(4, SHORT_EPOCHS, async |local, member| {
         let change = format!("--add-gateway {}", local.url(Node::Gateway(1)));
-        carry_and_lose(local, &member, &change).await;
+        carry_and_lose(local, &member, &change, false).await;
+        assert_eq!(get(&(local.url(guardian(3)) + "/amendments/1")), None);
         assert!(carry(local, &change).contains("Amendment 1 is now in force"));
     });
 }
 
 #[test]
 fn a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down() {
-    let mut is_made = false;
     with_rules(4, SHORT_EPOCHS, async |local, member| {
-        let owner = funded(&member, 1).await;
+        let owner = funded(&member, 2).await;
         let change = format!("--add-gateway {}", local.url(Node::Gateway(1)));
-        let lost = carry_and_lose(local, &member, &change).await;
-        // It would have fetched that itself, had it only been out of the guardians' reach.
+        let lost = carry_and_lose(local, &member, &change, true).await;
+        let page = local.url(guardian(3)) + "/amendments/1";
+        wait_until(|| get(&page) == Some(encode(&lost)));
         let reserve = HttpReserve::new(&member.federation, None);
-        assert_eq!(reserve.amend(lost).await, Ok(1));
-        assert!(carry(local, "--wind-down Farewell").contains("now in force"));
-
-        let (mint, key) =
-            (member.federation.account(), member.federation.charter().reserve.identity);
-        let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
-        let made = async {
-            while reserve.transfer(deposit.sign(&key, &owner)).await.is_err() {
-                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-            }
+        let deposit = async || {
+            let (mint, key) = (member.federation.account(), member.federation.reserve_identity());
+            let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
+            reserve.transfer(deposit.sign(&key, &owner)).await
         };
-        is_made = timeout(PATIENCE, made).await.is_ok();
+        deposit().await.unwrap();
+        assert!(carry(local, "--wind-down Farewell").contains("Amendment 2 is now in force"));
+        assert_eq!(deposit().await, Err(Refusal::WindingDown.into()));
     });
-    harbormint_known_bug::fails(840, "is made", || assert!(!is_made, "the deposit is made"));
 }
 
 /// Returns the mint's first link, which a restart has then lost.
-async fn carry_and_lose(local: &mut Local, member: &Member, change: &str) -> Link {
-    let (link, mut lost) = (local.url(guardian(3)) + "/amendments/1", None);
+async fn carry_and_lose(local: &mut Local, member: &Member, change: &str, reserve_has_it: bool) -> Link {
+    let (link, lost) = (local.url(guardian(3)) + "/amendments/1", OnceCell::<Link>::new());
     let amend = async |local: &mut Local| {
         carry(local, change);
         wait_until(|| get(&link).is_some());
-        lost = Some(decode(&get(&link).unwrap()).unwrap());
+        lost.set(decode(&get(&link).unwrap()).unwrap()).unwrap();
     };
-    lose(local, member, amend, async || {}).await;
-    lost.unwrap()
+    let tell_the_reserve = async || {
+        while reserve_has_it && member.reserve.amend(lost.get().unwrap().clone()).await != Ok(1) {}
+    };
+    lose(local, member, amend, tell_the_reserve).await;
+    lost.into_inner().unwrap()
 }
 
 /// Has a signed restart lose the amendments that `amend` makes, while the reserve is down.
@@ -594,7 +594,6 @@ pub async fn lose(
     crate::restart::restart(local, 0, 0..3, "--accept-loss --without 3");
     start(local, 3..4);
     local.wait_until_ready(guardian(3)).unwrap();
-    assert_eq!(get(&(local.url(guardian(3)) + "/amendments/1")), None);
 }
 
 /// Stand-ins show a ledger in which the third ballot came before the first was withdrawn.

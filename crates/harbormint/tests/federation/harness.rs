@@ -171,7 +171,7 @@ impl Member {
     /// Moves `amount` from the faucet to the mint, and returns the transfer and its claim key.
     pub async fn transfer(&self, amount: Amount) -> (TransferId, SigningKey) {
         let (owner, claim, mint) = (random_key(), random_key(), self.federation.account());
-        let reserve = &self.federation.charter().reserve.identity;
+        let reserve = &self.federation.reserve_identity();
         let faucet = Transfer::faucet(owner.public(), amount, Nonce(rand::random()));
         let deposit = Transfer::deposit(owner.public(), mint, amount, claim.public());
         self.reserve.transfer(faucet.sign(reserve, &owner)).await.unwrap();

@@ -57,6 +57,10 @@ async fn lose_a_rotation(
         }
     };
     lose(local, member, amend, tell_the_reserve).await;
+    assert_eq!(member.reserve.link(1).await, Ok(None));
+    assert_eq!(get(&(local.url(guardian(3)) + "/amendments/1")), None);
+    // The reserve has dropped them, but anybody can post them again.
+    tell_the_reserve().await;
     let (void, misled) = lost.into_inner().unwrap();
     (old, void, misled)
 }

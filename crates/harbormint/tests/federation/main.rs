@@ -40,6 +40,7 @@ mod readiness;
 mod relay;
 mod reserve_copies;
 mod reserve_files;
+mod reserve_lost;
 mod restart;
 mod sealing;
 mod servers;

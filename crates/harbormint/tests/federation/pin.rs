@@ -242,7 +242,7 @@ impl Paying {
     fn sign(member: &Member, owner: &SigningKey, amount: u64) -> Self {
         let (claim, mint) = (random_key(), member.federation.account());
         let transfer = Transfer::deposit(owner.public(), mint, Amount(amount), claim.public());
-        let reserve = member.federation.charter().reserve.identity;
+        let reserve = member.federation.reserve_identity();
         Self { id: transfer.id(&reserve), transfer: transfer.sign(&reserve, owner), claim }
     }
 
@@ -253,7 +253,7 @@ impl Paying {
 }
 
 pub async fn funded(member: &Member, amount: u64) -> SigningKey {
-    let (owner, reserve) = (random_key(), member.federation.charter().reserve.identity);
+    let (owner, reserve) = (random_key(), member.federation.reserve_identity());
     let gift = Transfer::faucet(owner.public(), Amount(amount), Nonce([0; 32]));
     member.reserve.transfer(gift.sign(&reserve, &owner)).await.unwrap();
     owner

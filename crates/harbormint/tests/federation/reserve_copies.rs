@@ -73,7 +73,7 @@ fn a_copy_gives_no_verdict_and_pauses_the_mint_until_its_keeper_confirms_it() {
             funded(&member, 777).await;
             put_back(local, way);
 
-            let (owner, reserve) = (random_key(), member.federation.charter().reserve.identity);
+            let (owner, reserve) = (random_key(), member.federation.reserve_identity());
             let gift = Transfer::faucet(owner.public(), Amount(1), Nonce([0; 32]));
             for _ in 0..2 {
                 let verdict = member.reserve.transfer(gift.sign(&reserve, &owner)).await;
@@ -328,7 +328,7 @@ async fn pay_40(
 ) -> Result<TransferId, harbormint_reserve::Error> {
     let gift = Transfer::faucet(payer.public(), Amount(40), Nonce([0; 32]));
     let transfer = Transfer { from: Some(gift.to), to: Account([payee; 32]), ..gift };
-    let reserve = member.federation.charter().reserve.identity;
+    let reserve = member.federation.reserve_identity();
     member.reserve.transfer(transfer.sign(&reserve, payer)).await
 }
 

@@ -211,6 +211,10 @@ impl Books {
             return;
         };
         self.advance(Change::Amended(carried.id()), era);
+        // The reserve may have paid its fees already.
+        if matches!(step, AmendmentStep::Lost(_)) {
+            return;
+        }
         for change in carried.changes {
             let inactive = &mut self.supply.inactive;
             match change {

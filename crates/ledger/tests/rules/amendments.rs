@@ -146,3 +146,20 @@ fn no_more_fees_are_paid_out_than_were_collected_and_none_to_the_mint_itself() {
     ledger.apply(&[VerifiedEntry::Paid(ids.into())]).unwrap();
     assert_eq!((ledger.books.unpaid().count_in(GuardianId(0)), ledger.books.redeemed()), (0, 3));
 }
+
+#[test]
+fn a_lost_link_is_taken_in_once_and_only_where_it_has_no_rival() {
+    let (mut before, lost) = (Ledger::owing(0), first("lost"));
+    before.vote(&[0, 1, 2], 0, Some(&lost));
+    before.endorse(&[0, 1, 2], &lost);
+    let step = AmendmentStep::Lost(before.links().remove(0));
+
+    let mut ledger = Ledger::owing(0);
+    (0..2).for_each(|_| ledger.step(step.clone()));
+    assert_eq!((ledger.links(), ledger.books.mark().position), (before.links(), Position(1)));
+
+    let mut ledger = Ledger::owing(0);
+    ledger.vote(&[0, 1, 2], 0, Some(&first("rival")));
+    ledger.step(step);
+    assert_eq!((ledger.carried(), ledger.links()), (Some(first("rival")), vec![]));
+}

@@ -170,7 +170,14 @@ fn nobody_is_named_while_a_sound_guardian_goes_on_voting_in_an_ended_era() {
     let named = simulate(0, 4, async |world| {
         let block = Digest([0; 32]);
         let ledger = LedgerHead { position: Position(0), head: block };
-        let restart = Restart { previous: Era::FIRST, height: 0, block, ledger, writes_off: false };
+        let restart = Restart {
+            previous: Era::FIRST,
+            height: 0,
+            block,
+            ledger,
+            writes_off: false,
+            amendments: None,
+        };
         world.nodes[..3].iter_mut().for_each(|node| node.restart = Some(restart));
         world.start_all();
         let mut named = BTreeSet::new();

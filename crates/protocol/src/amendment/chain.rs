@@ -1,6 +1,7 @@
 //! The amendments that are in force, and what they come to.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::PublicKey;
 
 use super::{Amendment, Change, Endorsement, Site, WindDown};
 use crate::{Digest, Federation, FederationId, GuardianId, KeysetId, KeysetSpec};
@@ -56,9 +57,22 @@ impl Chain {
     /// Where the reserve has last moved to.
     pub fn reserve_url(&self) -> Option<&str> {
         self.changes().rev().find_map(|change| match change {
-            Change::MoveReserve(url) => Some(&**url),
+            Change::MoveReserve(url) | Change::ReplaceReserve(_, url) => Some(&**url),
             _ => None,
         })
+    }
+
+    /// The keys of the reserves that have taken over, oldest first.
+    pub fn reserve_identities(&self) -> impl Iterator<Item = PublicKey> {
+        self.changes().filter_map(|change| match change {
+            Change::ReplaceReserve(identity, _) => Some(*identity),
+            _ => None,
+        })
+    }
+
+    /// The key of the last reserve that it knows of.
+    pub fn reserve_identity(&self, federation: &Federation) -> PublicKey {
+        self.reserve_identities().last().unwrap_or(federation.charter().reserve.identity)
     }
 
     /// The gateways of a wallet whose invite named `first`.

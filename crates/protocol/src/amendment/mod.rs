@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain::{Chain, Link};
+use harbormint_crypto::ed25519::PublicKey;
 pub use line::Line;
 pub use rotation::{
     Act, Dealing, DealingBody, Proposal, RotationStep, RotationTerms, SealedShares,
@@ -60,6 +61,8 @@ pub enum Change {
     RetireBefore(KeysetId),
     /// The reserve is to pay out this much of the fees, or all that there are if that is less.
     PayFees(Payout),
+    /// A reserve with this key, at this URL, has taken over by a signed restart.
+    ReplaceReserve(PublicKey, Line),
 }
 
 /// Where a guardian is reached. See [`Guardian`](crate::Guardian).
@@ -86,11 +89,20 @@ impl Amendment {
         hash("harbormint/1/amendment", self)
     }
 
-    /// Whether a ballot may name it. The steps of a rotation take the guardians' votes instead.
+    /// Whether a ballot may name it. A rotation's steps take the guardians' votes, and a new reserve a restart.
     pub fn is_for_operators(&self) -> bool {
+        !self.is_about_keysets()
+            && !self.changes.iter().any(|it| matches!(it, Change::ReplaceReserve(..)))
+    }
+
+    /// Whether a ledger that has lost its link can take that in again. A rotation's shares are lost with it.
+    pub fn can_be_taken_in(&self) -> bool {
+        !self.is_about_keysets() && self.rotation().is_none()
+    }
+
+    fn is_about_keysets(&self) -> bool {
         use Change::{ActivateKeyset, AnnounceKeyset, RetireBefore};
-        !self
-            .changes
+        self.changes
             .iter()
             .any(|it| matches!(it, AnnounceKeyset(..) | ActivateKeyset(_) | RetireBefore(_)))
     }

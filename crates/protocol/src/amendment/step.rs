@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use super::{Amendment, RotationStep};
-use crate::{Digest, Federation, FederationId, GuardianId, hash};
+use super::{Amendment, Link, RotationStep};
+use crate::{Digest, Federation, FederationId, GuardianId, Resolution, hash};
 
 /// One step towards the next link.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +13,10 @@ pub enum AmendmentStep {
     Ballot(Ballot),
     Endorsement(Digest, Endorsement),
     Rotation(RotationStep),
+    /// A link that a signed restart has lost.
+    Lost(Link),
+    /// The operators' decision to replace the reserve, which carries the amendment that tells wallets.
+    Succession(Resolution),
 }
 
 /// The one amendment that an operator is in favour of. No running guardian signs one by itself.
@@ -44,6 +48,10 @@ impl AmendmentStep {
             Self::Ballot(ballot) => ballot.verify(federation),
             Self::Endorsement(amendment, endorsement) => endorsement.verify(federation, *amendment),
             Self::Rotation(step) => step.verify(federation),
+            Self::Lost(link) => link.amendment.can_be_taken_in() && link.verify(federation),
+            Self::Succession(step) => {
+                step.succession().is_some_and(|it| step.is_signed(federation, it.previous))
+            }
         }
     }
 }

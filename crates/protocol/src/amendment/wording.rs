@@ -17,6 +17,9 @@ impl Change {
                 charter.guardians[guardian.index()].name
             ),
             Self::MoveReserve(url) => format!("The reserve moves to {url}"),
+            Self::ReplaceReserve(identity, url) => {
+                format!("The reserve with the key {identity}, at {url}, takes over")
+            }
             Self::AddGateway(url) => format!("Wallets also use the gateway {url}"),
             Self::RemoveGateway(url) => format!("Wallets stop using the gateway {url}"),
             Self::WindDown(WindDown { notice, successor }) => format!(

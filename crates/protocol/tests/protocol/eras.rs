@@ -22,7 +22,7 @@ fn after(eras: &Eras, motion: &Motion) -> Option<Eras> {
 
 fn restart(eras: &Eras, height: u64, writes_off: bool) -> Restart {
     let (previous, ledger) = (eras.current(), mark(height * 10, "true"));
-    Restart { previous, height, block: Digest([1; 32]), ledger, writes_off }
+    Restart { previous, height, block: Digest([1; 32]), ledger, writes_off, amendments: None }
 }
 
 fn restarted(eras: &Eras, height: u64, writes_off: bool) -> Option<Eras> {
@@ -121,4 +121,48 @@ fn heads_and_votes_name_every_era_but_the_first() {
     assert_eq!([0, 1, 300].map(|era| head.stamped(era).era_number()), [0, 1, 300]);
     assert_eq!(Era::FIRST.namespace(OTHER_MINT), OTHER_MINT.0);
     assert_ne!(Era([1; 32]).namespace(OTHER_MINT), Era([2; 32]).namespace(OTHER_MINT));
+}
+
+#[test]
+fn a_restart_without_amendments_keeps_the_bytes_of_earlier_releases() {
+    for writes_off in [false, true] {
+        let it = restart(&Eras::default(), 5, writes_off);
+        assert_eq!(encode(&it), encode(&(it.previous, it.height, it.block, it.ledger, writes_off)));
+        let naming = Restart { amendments: Some(Digest([2; 32])), ..it };
+        assert_ne!(naming.era(), it.era());
+        assert_eq!([it, naming].map(|it| decode::<Restart>(&encode(&it)).unwrap()), [it, naming]);
+    }
+}
+
+#[test]
+fn a_succession_seals_the_era_and_only_the_new_key_countersigns_from_then_on() {
+    let (federation, lost, new) = (SMALL.federation(), &SMALL.0.reserve, SMALL.identity(2));
+    let (previous, identity, url) = (lost.public(), new.public(), "https://new".parse().unwrap());
+    let succession = Succession { era: Era::FIRST, previous, identity, url };
+    let next = |eras: &Eras, key, motion| {
+        eras.clone().resolve(key, SMALL.id(), carried(&motion)).filter(|it| it.verify(federation))
+    };
+    for before in [Eras::default(), after(&Eras::default(), &SEAL).unwrap()] {
+        let stranger = Succession { previous: SMALL.identity(1).public(), ..succession.clone() };
+        assert_eq!(next(&before, new, Motion::ReplaceReserve(stranger)), None);
+        let motion = Motion::ReplaceReserve(succession.clone());
+        assert_eq!(next(&before, lost, motion.clone()), None);
+        let sealed = next(&before, new, motion).unwrap();
+        assert!(sealed.is_sealed() && sealed.has_ended(Era::FIRST));
+        let back = Succession { previous: identity, identity: previous, ..succession.clone() };
+        assert_eq!(next(&sealed, lost, Motion::ReplaceReserve(back)), None);
+
+        let motion = Motion::Restart(restart(&sealed, 5, false));
+        assert_eq!(next(&sealed, lost, motion.clone()), None);
+        let (eras, mut gathered) = (next(&sealed, new, motion).unwrap(), before);
+        assert!(gathered.gather(&eras, federation) && gathered.gather(&sealed, federation));
+        assert_eq!(gathered, eras);
+
+        let following = federation.clone();
+        following.follow_successors(eras.successors());
+        assert_eq!(
+            (following.reserve_identity(), &*following.reserve_url()),
+            (identity, "https://new")
+        );
+    }
 }

@@ -1,7 +1,7 @@
 //! The rules of the board, and the tables of what it has decided. Approvals are only in memory.
 
 use harbormint_protocol::{
-    Approval, Chain, Eras, Federation, FederationId, Link, Motion, decode, encode,
+    Approval, Chain, Digest, Eras, Federation, FederationId, Link, Motion, decode, encode,
 };
 use harbormint_recovery::approvals::{Approvals, OtherRun};
 use harbormint_reserve::{Minutes, Rejection};
@@ -78,6 +78,8 @@ impl Book {
         if let Some(carried) = carried
             && self.reaches_rows(federation, &carried.motion)?
             && let Some(eras) = minutes.eras.resolve(&self.identity, mint, carried)
+            && eras.reserve(federation) == self.identity.public()
+            && eras.verify(federation)
         {
             self.set_eras(mint, &eras)?;
             if !eras.is_sealed() {
@@ -100,16 +102,28 @@ impl Book {
         };
         let known = federation.amendments().0.len();
         federation.follow(links);
-        let chain = federation.amendments();
-        if chain.0.len() > known {
-            let insert = "INSERT OR REPLACE INTO amendments VALUES (?, ?)";
-            self.tables.write(insert, (mint.0, encode(&*chain)))?;
+        let length = federation.amendments().0.len();
+        if length > known {
+            self.save_amendments(federation)?;
         }
-        Ok(Ok(chain.0.len() as u64))
+        Ok(Ok(length as u64))
     }
 
-    pub(super) fn link(&self, mint: FederationId, number: u64) -> Option<Vec<u8>> {
-        self.signer_of(mint, |_| true)?.amendments().link(number).map(encode)
+    fn save_amendments(&self, federation: &Federation) -> Result<()> {
+        let values = (federation.id().0, encode(&*federation.amendments()));
+        self.tables.write("INSERT OR REPLACE INTO amendments VALUES (?, ?)", values)
+    }
+
+    /// Drops the links after `head`. Guardians bring again those that their ledger has.
+    fn keep_amendments_to(&self, mint: FederationId, head: Digest) -> Result<()> {
+        let Some(federation) = self.signer_of(mint, |_| true) else { return Ok(()) };
+        let links = federation.amendments().0.clone().into_iter();
+        federation.rely_on(&Chain(links.take_while(|it| it.amendment.previous != head).collect()));
+        self.save_amendments(federation)
+    }
+
+    pub(super) fn link(&self, mint: FederationId, number: u64) -> Option<Link> {
+        self.signer_of(mint, |_| true)?.amendments().link(number).cloned()
     }
 
     /// Follows the links on disk. Guardians bring again any that have rotted.
@@ -145,6 +159,10 @@ impl Book {
 
     fn set_eras(&self, mint: FederationId, eras: &Eras) -> Result<()> {
         tracing::warn!(%mint, era = %eras.current(), sealed = eras.is_sealed(), "a mint's era has changed");
+        let new_restarts = eras.restarts().skip(self.eras(mint)?.restarts().count());
+        for head in new_restarts.filter_map(|restart| restart.amendments) {
+            self.keep_amendments_to(mint, head)?;
+        }
         self.tables.1.note(Kind::Eras, mint.0, Some(encode(eras)));
         self.tables.write("INSERT OR REPLACE INTO eras VALUES (?, ?)", (mint.0, encode(eras)))
     }

@@ -19,6 +19,10 @@ impl Board for LocalReserve {
         Ok(self.call(|book| book.amend(self.mint.id(), &[link]))?)
     }
 
+    async fn link(&self, number: u64) -> Result<Option<Link>, Error> {
+        Ok(self.call(|book| Ok(book.link(self.mint.id(), number))))
+    }
+
     async fn minutes(&self) -> Result<Minutes, Error> {
         Ok(self.call(|book| book.minutes(self.mint.id())))
     }

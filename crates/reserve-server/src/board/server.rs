@@ -11,7 +11,7 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use harbormint_protocol::{Approval, Eras, FederationId, Link};
+use harbormint_protocol::{Approval, Eras, FederationId, Link, encode};
 use harbormint_reserve::{
     FreshMinutes,
     wire::{Challenge, Hex, Signed},
@@ -74,7 +74,7 @@ async fn link(
     let Path((mint, number)) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::page(1, desk.federation(mint)?.n())).await;
     let link = desk.call(payment, move |book| Ok(book.link(mint, number))).await?;
-    Ok(link.ok_or(StatusCode::NOT_FOUND))
+    Ok(link.map(|it| encode(&it)).ok_or(StatusCode::NOT_FOUND))
 }
 
 async fn minutes(

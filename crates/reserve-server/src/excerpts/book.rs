@@ -1,6 +1,6 @@
 //! Finds the answer to a question about a pin.
 
-use harbormint_protocol::{Excerpt, FederationId, Finding, JournalHead, RequestId};
+use harbormint_protocol::{Account, Excerpt, FederationId, Finding, JournalHead, RequestId};
 use harbormint_reserve::{
     Question, Rejection, Subject,
     limits::{DELIVERY_PAYOUTS_MAX, EXCERPT_HASHES_MAX},
@@ -12,9 +12,9 @@ use crate::book::{Answer, Book};
 
 impl Book {
     pub fn excerpt(&self, mint: FederationId, question: &Question) -> Answer<Excerpt> {
-        let Some(federation) = self.federations().find(|it| it.id() == mint) else {
+        if !self.is_mint(Account(mint.0)) {
             return Ok(Err(Rejection::UnknownMint));
-        };
+        }
         let pinned = question.pin.head;
         let finding = match &question.subject {
             _ if self.tables.is_copy()? || !self.tables.extends(pinned)? => Finding::Diverged,
@@ -27,7 +27,7 @@ impl Book {
                 None => Finding::NoDeposit,
             },
             Subject::Paid(paid) if paid.requests.len() <= DELIVERY_PAYOUTS_MAX => {
-                if !paid.verify(federation) {
+                if !paid.is_signed(mint, &self.identity.public()) {
                     return Ok(Err(Rejection::BadSignature));
                 }
                 self.find_payouts(mint, pinned, &paid.requests)?

@@ -1,9 +1,13 @@
 //! The board as operators and guardians reach it over HTTP.
 
-use harbormint_protocol::{Approval, Eras, Link, Nonce};
+use harbormint_protocol::{Approval, Eras, Link, Nonce, decode};
 
 use super::{Board, FreshMinutes, Minutes};
-use crate::{Error, HttpReserve, wire::Hex};
+use crate::{
+    Error, HttpReserve,
+    client::forged,
+    wire::{Hex, Signed},
+};
 
 impl Board for HttpReserve {
     async fn approve(&self, approval: Approval) -> Result<(), Error> {
@@ -18,9 +22,22 @@ impl Board for HttpReserve {
         self.post(&format!("/mints/{}/amendments", self.federation.id()), &Hex(link)).await
     }
 
+    async fn link(&self, number: u64) -> Result<Option<Link>, Error> {
+        let page = format!("/mints/{}/amendments/{number}", self.federation.id());
+        self.get_bytes(page).await?.map(|it| decode(&it).map_err(|_| forged())).transpose()
+    }
+
     async fn minutes(&self) -> Result<Minutes, Error> {
         let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
-        let signed = self.get(format!("/mints/{mint}/minutes?nonce={nonce}")).await?;
+        let signed: Signed<FreshMinutes> =
+            self.get(format!("/mints/{mint}/minutes?nonce={nonce}")).await?;
+        // The eras speak for themselves, and may name the key that has signed the rest.
+        let eras = &signed.unverified().minutes.eras;
+        if eras.successions().count() > self.federation.successors().len()
+            && eras.verify(&self.federation)
+        {
+            self.federation.follow_successors(eras.successors());
+        }
         let fits = |said: &FreshMinutes| said.mint == mint && said.nonce == nonce;
         let FreshMinutes { minutes, run, .. } = self.open(signed, fits)?;
         Ok(Minutes { run, ..minutes })

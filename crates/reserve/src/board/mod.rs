@@ -32,6 +32,9 @@ pub trait Board: Clone + Send + Sync + 'static {
     /// Shows the reserve an amendment. Returns how many it has then, which is not signed.
     fn amend(&self, link: Link) -> impl Future<Output = Result<u64, Error>> + Send;
 
+    /// The reserve's amendment with this number, from 1. It is not verified.
+    fn link(&self, number: u64) -> impl Future<Output = Result<Option<Link>, Error>> + Send;
+
     /// The reserve's own word on the board, which is no older than this call.
     fn minutes(&self) -> impl Future<Output = Result<Minutes, Error>> + Send;
 }

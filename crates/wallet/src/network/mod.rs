@@ -114,6 +114,10 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// The transfer's final verdict: `None` if it is made.
     pub(crate) async fn transfer(&self, signed: SignedTransfer) -> Result<Option<Refusal>, Error> {
+        // It was signed for a reserve that has been replaced since, and no other can make it.
+        if signed.verify(&self.federation.reserve_identity()).is_none() {
+            return Ok(Some(Refusal::Expired));
+        }
         let verdict = self.reserve.ask(self.timeout, |at| async move {
             match at.transfer(signed).await {
                 Ok(_) => Ok(None),
@@ -154,7 +158,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     }
 
     pub(crate) async fn attest(&self, transfer: &Transfer) -> Result<Certificate<Deposit>, Error> {
-        let id = transfer.id(&self.federation.charter().reserve.identity);
+        let id = transfer.id(&self.federation.reserve_identity());
         let attested = self.mint.ask(self.timeout, |mint| async move {
             let attested = mint.attest_deposit(id).await.map_err(Miss::of_pausable)?;
             let genuine = attested.fact.transfer == id && attested.verify(&self.federation);

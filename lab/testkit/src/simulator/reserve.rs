@@ -92,6 +92,10 @@ impl Board for RemoteReserve {
         self.call(self.local.amend(link)).await
     }
 
+    async fn link(&self, number: u64) -> Result<Option<Link>, Error> {
+        self.call(self.local.link(number)).await
+    }
+
     async fn minutes(&self) -> Result<Minutes, Error> {
         self.call(self.local.minutes()).await
     }

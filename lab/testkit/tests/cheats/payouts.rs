@@ -342,6 +342,10 @@ impl Board for SwitchedReserve {
         self.reach()?.amend(link).await
     }
 
+    async fn link(&self, number: u64) -> Result<Option<Link>, Error> {
+        self.reach()?.link(number).await
+    }
+
     async fn minutes(&self) -> Result<Minutes, Error> {
         self.reach()?.minutes().await
     }

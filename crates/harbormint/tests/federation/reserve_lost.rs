@@ -1,0 +1,80 @@
+//! The reserve's key is lost, and operators name a new reserve: "A lost key" in `docs/reserve.md`.
+
+use std::fs;
+
+use harbormint_protocol::Address;
+use harbormint_testkit::local::{Local, Node};
+
+use crate::{
+    amended::set,
+    audit::{audit, invite},
+    gate::{reboot, start, stop},
+    harness::{guardian, with_federation},
+    pin::until_all,
+    restart::{insist, recover, restart},
+    shell::{Shell, wait_until},
+};
+
+/// Starts a reserve with a new key at `address`. Returns what operators name it by.
+fn lose_the_key(local: &mut Local, shell: &Shell, address: &str) -> String {
+    let data = local.layout().data(Node::Reserve);
+    local.kill(Node::Reserve).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    let key = shell.succeed(&format!("reserve --data {} --print-identity", data.display()));
+    set(local, Node::Reserve, "--listen", address);
+    local.command_line(Node::Reserve).retain(|it| it != "--take-over");
+    local.command_line(Node::Reserve).push("--take-over".into());
+    local.start(Node::Reserve).unwrap();
+    format!("{key},http://{address}")
+}
+
+/// The second time the new reserve is elsewhere, and must be told of the first restart.
+#[test]
+fn a_closed_mint_gets_a_new_reserve_twice_and_wallets_follow() {
+    with_federation(4, async |local, member| {
+        let shell = Shell::new();
+        let wallet = |line: &str| shell.wallet("ada", line);
+        for line in [&format!("join {}", invite(local)), "faucet 100", "deposit 100"] {
+            wallet(line).unwrap();
+        }
+        let addresses = [
+            local.ports().reserve(),
+            local.ports().guardian(harbormint_protocol::GuardianId(5))[0],
+        ];
+        for (era, address) in addresses.into_iter().enumerate() {
+            stop(local, 2..4);
+            let new = lose_the_key(local, &shell, &address.to_string());
+            reboot(local, 2..4);
+            start(local, 2..4);
+            let refused = recover(local, 0, &format!("seal {era}")).unwrap_err();
+            assert!(refused.contains("replace-reserve"), "{refused}");
+
+            let step = format!("replace-reserve {new}");
+            for operator in 0..2 {
+                assert!(!insist(local, operator, &step, "Signed").unwrap().contains("is replaced"));
+            }
+            insist(local, 2, &step, "The reserve is replaced").unwrap();
+            wait_until(|| recover(local, 0, "").is_ok_and(|it| it.contains("which is sealed")));
+            restart(local, era, 0..3, "");
+            until_all(local, |it| it.pause.is_some());
+            let link = format!("/amendments/{}", era + 1);
+            wait_until(|| local.guardians().all(|node| local.get(node, &link).is_ok()));
+
+            let mint = Address(member.federation.account());
+            insist(local, 0, "adopt", &format!("reserve credit {mint}")).unwrap_err();
+            let data = local.layout().data(Node::Reserve);
+            let (deposited, data) = (local.status(guardian(0)).unwrap().deposited, data.display());
+            shell.succeed(&format!(
+                "reserve credit {mint} {deposited} --data {data} --url http://{address}"
+            ));
+            (0..3).for_each(|operator| drop(insist(local, operator, "adopt", "Signed").unwrap()));
+            until_all(local, |it| it.pause.is_none());
+
+            wait_until(|| wallet("account").is_ok());
+            wallet("redeem 30").unwrap();
+            wallet("deposit 10").unwrap();
+            assert_eq!(wallet("balance").unwrap()["spendable"], 80 - 20 * era);
+            audit(&invite(local), 0, "fully backed").await;
+        }
+    });
+}
