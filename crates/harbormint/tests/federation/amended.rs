@@ -147,8 +147,7 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
         );
 
         local.start_all().unwrap();
-        let (mint, reserve) =
-            (member.federation.account(), member.federation.reserve_identity());
+        let (mint, reserve) = (member.federation.account(), member.federation.reserve_identity());
         let deposit = Transfer::deposit(owner.public(), mint, Amount(1), random_key().public());
         let verdict = async || member.reserve.transfer(deposit.sign(&reserve, &owner)).await;
         // Not even the keeper's word lets a deposit in.
@@ -547,7 +546,12 @@ fn a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down() {
 }
 
 /// Returns the mint's first link, which a restart has then lost.
-async fn carry_and_lose(local: &mut Local, member: &Member, change: &str, reserve_has_it: bool) -> Link {
+async fn carry_and_lose(
+    local: &mut Local,
+    member: &Member,
+    change: &str,
+    reserve_has_it: bool,
+) -> Link {
     let (link, lost) = (local.url(guardian(3)) + "/amendments/1", OnceCell::<Link>::new());
     let amend = async |local: &mut Local| {
         carry(local, change);
