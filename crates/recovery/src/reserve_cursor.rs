@@ -18,6 +18,8 @@ pub struct ReserveCursor {
     guardians: Vec<Reported>,
     /// How long the journal was when the keeper let this run go on alone.
     word_at: Option<u64>,
+    /// The same for the last word that guardians have shown to be false. It never counts again.
+    voided_at: Option<u64>,
 }
 
 /// A guardian's report, compared with the reserve's folder. It must have been made for this run.
@@ -65,7 +67,12 @@ pub struct Reported {
 impl ReserveCursor {
     /// The state at every start, for a mint in which `quorum` of `guardians` sign a receipt.
     pub fn new(guardians: usize, quorum: usize) -> Self {
-        Self { quorum, guardians: vec![Reported::default(); guardians], word_at: None }
+        Self {
+            quorum,
+            guardians: vec![Reported::default(); guardians],
+            word_at: None,
+            voided_at: None,
+        }
     }
 
     /// Takes in a report of the guardian with this index.
@@ -79,6 +86,7 @@ impl ReserveCursor {
                     Reported { pinned: reported.pinned.max(pinned), is_ahead: pinned.is_none() };
             }
         }
+        self.void_false_word();
     }
 
     /// Takes the keeper's word that this folder, whose journal has `length`, is the newest.
@@ -86,17 +94,16 @@ impl ReserveCursor {
     /// The word lapses once the mint pins a later movement, since it can then be waited for again.
     pub fn go_alone(&mut self, length: u64) {
         self.word_at = self.word_at.max(Some(length));
+        self.void_false_word();
     }
 
     /// Why the reserve answers now, or does not.
     pub fn standing(&self) -> Standing {
-        let faults = self.guardians.len() - self.quorum;
-        let is_outdated = self.guardians.iter().filter(|it| it.is_ahead).count() > faults;
-        let has_word = self.word_at.is_some() && self.pinned() <= self.word_at;
+        let has_word = self.word_at > self.voided_at && self.pinned() <= self.word_at;
         match self.pinned() {
-            _ if has_word && !is_outdated => Standing::Alone,
+            _ if has_word => Standing::Alone,
             Some(_) => Standing::Confirmed,
-            None if is_outdated => Standing::Outdated,
+            None if self.is_outdated() => Standing::Outdated,
             None => Standing::Waiting,
         }
     }
@@ -114,6 +121,16 @@ impl ReserveCursor {
     /// What each guardian has reported. A model sorts these, to merge states that differ only in names.
     pub fn reported_mut(&mut self) -> &mut [Reported] {
         &mut self.guardians
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.guardians.iter().filter(|it| it.is_ahead).count() > self.guardians.len() - self.quorum
+    }
+
+    fn void_false_word(&mut self) {
+        if self.is_outdated() {
+            self.voided_at = self.word_at;
+        }
     }
 
     /// How much of the journal a quorum has pinned, once a quorum has confirmed it.
@@ -169,5 +186,9 @@ mod tests {
         assert_eq!(cursor.standing(), Standing::Alone);
         hear(&mut cursor, 2..3, Unknown, Some(0));
         assert_eq!((cursor.standing(), cursor.may_tell(0)), (Standing::Outdated, false));
+        // Nor does it come back once operators have adopted the journal.
+        hear(&mut cursor, 0..7, Same, Some(0));
+        cursor.go_alone(0);
+        assert_eq!(cursor.standing(), Standing::Confirmed);
     }
 }

@@ -135,7 +135,7 @@ impl Wallet {
         let mut past = look_up(network, &self.keys, &[], None).await?;
         // Before the second look, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = match self.transfers(network, &past).await {
-            Err(Error::NoAnswer { .. }) => None,
+            Err(Error::NoAnswer { .. } | Error::Paused) => None,
             answered => Some(answered?),
         };
         let mut spent = network.spent_of(serials_of(&past)).await?;

@@ -74,7 +74,9 @@ impl Access {
                 "guardians have seen movements or a restart that this folder lacks. Start the \
                  newest folder. If that is lost, see \"Restoring a backup\" in docs/reserve.md"
             ),
-            Standing::Waiting => bail!("the reserve has started again: repeat the command"),
+            Standing::Waiting => {
+                bail!("the reserve has not taken the word: restart it, and repeat the command")
+            }
         }
     }
 

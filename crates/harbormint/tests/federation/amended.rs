@@ -78,14 +78,11 @@ fn move_guardian(local: &mut Local, number: u8, site: u8) -> [SocketAddr; 3] {
 }
 
 pub fn cut_off_from_the_reserve(local: &mut Local, numbers: Range<u8>) {
-    reach_the_reserve_at(local, numbers, &local.url(Node::Gateway(5)));
-}
-
-fn reach_the_reserve_at(local: &mut Local, numbers: Range<u8>, url: &str) {
+    let nowhere = local.url(Node::Gateway(5));
     local.settled_status().unwrap();
     for node in numbers.map(guardian) {
         local.kill(node).unwrap();
-        set(local, node, "--reserve-url", url);
+        set(local, node, "--reserve-url", &nowhere);
         local.start_all().unwrap();
     }
 }
@@ -170,7 +167,13 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         let address = local.ports().guardian(GuardianId(5))[0];
         set(local, Node::Reserve, "--listen", &address.to_string());
         local.restart(Node::Reserve).unwrap();
-        reach_the_reserve_at(local, 0..4, &format!("http://{address}"));
+        let send_guardians_to = |local: &mut Local, url: &str| {
+            for node in local.guardians() {
+                set(local, node, "--reserve-url", url);
+                local.restart(node).and_then(|()| local.wait_until_ready(node)).unwrap();
+            }
+        };
+        send_guardians_to(local, &format!("http://{address}"));
         let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
         let [early, late] = [random_key(), random_key()].map(|claim| {
             Transfer::deposit(
@@ -188,7 +191,7 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         };
         timeout(PATIENCE, made).await.unwrap();
 
-        cut_off_from_the_reserve(local, 0..4);
+        send_guardians_to(local, &local.url(Node::Reserve));
         let said = carry(local, "--wind-down Farewell");
         assert!(said.contains("now in force"), "{said}");
         assert_eq!(reserve.transfer(late).await.map_err(|it| it.code()), Err(630));

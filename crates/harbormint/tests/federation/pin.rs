@@ -169,17 +169,17 @@ fn a_wallet_is_told_why_it_waits_and_finishes_once_the_true_journal_is_back() {
         back_up(local, "true");
         restore(local, "old");
         until_all(local, |it| it.pause.is_some());
-        for order in ["deposit", "redeem"] {
+        // No deposit begins, since the reserve shows no balance.
+        for (order, status) in [("deposit", 1), ("redeem", 3)] {
             let mut command = Command::new(PROGRAM);
             command
                 .args(["wallet", "--timeout", "180", "--folder"])
                 .arg(shell.path("ada"))
                 .args([order, "7"]);
-            run(command, 3, "redemptions wait for the operators. Payments still work").await;
+            run(command, status, "redemptions wait for the operators. Payments still work").await;
         }
         restore(local, "true");
-        // The deposit had not begun, since the reserve showed no balance.
-        wait_until(|| local.status(guardian(0)).is_ok_and(|it| it.pause.is_none()));
+        wait_until(|| wallet("account").is_ok());
         _ = wallet("deposit 7");
         let is_finished = || {
             wallet("balance").is_ok()

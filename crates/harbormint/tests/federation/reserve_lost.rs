@@ -6,7 +6,7 @@ use harbormint_protocol::Address;
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    amended::set,
+    amended::{get, set},
     audit::{audit, invite},
     gate::{reboot, start, stop},
     harness::{guardian, with_federation},
@@ -58,7 +58,7 @@ fn a_closed_mint_gets_a_new_reserve_twice_and_wallets_follow() {
             restart(local, era, 0..3, "");
             until_all(local, |it| it.pause.is_some());
             let link = format!("/amendments/{}", era + 1);
-            wait_until(|| local.guardians().all(|node| local.get(node, &link).is_ok()));
+            wait_until(|| local.guardians().all(|node| get(&(local.url(node) + &link)).is_some()));
 
             let mint = Address(member.federation.account());
             insist(local, 0, "adopt", &format!("reserve credit {mint}")).unwrap_err();
