@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, thread, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::{Amount, GuardianId};
-use harbormint_reserve::{Accounts, HttpReserve};
+use harbormint_reserve::{Accounts, HttpReserve, Rejection};
 use tokio::{net::TcpListener, runtime::Runtime};
 
 use self::{floods::Floods, processes::Processes};
@@ -159,8 +159,14 @@ impl<'a> Servers<'a> {
         let reserve = HttpReserve::new(local.federation(), None);
         let transfers = prepare::backing(self.setup.seed, local.federation(), outstanding);
         self.runtimes[0].block_on(async {
+            let began = Instant::now();
             for transfer in transfers {
-                reserve.transfer(transfer).await?;
+                // The reserve waits for its guardians, which may still be starting.
+                while let Err(error) = reserve.transfer(transfer).await {
+                    let waits = [Rejection::MintUnheard, Rejection::Unpinned].map(Into::into);
+                    let is_late = began.elapsed().as_secs_f64() > STARTUP_S;
+                    ensure!(waits.contains(&error) && !is_late, error);
+                }
             }
             Ok(())
         })
