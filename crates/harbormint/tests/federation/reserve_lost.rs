@@ -73,7 +73,7 @@ fn a_closed_mint_gets_a_new_reserve_twice_and_wallets_follow() {
             wait_until(|| wallet("account").is_ok());
             wallet("redeem 30").unwrap();
             wallet("deposit 10").unwrap();
-            assert_eq!(wallet("balance").unwrap()["spendable"], 80 - 20 * era);
+            assert_eq!(wallet("balance").unwrap()["balance"]["spendable"], 80 - 20 * era);
             audit(&invite(local), 0, "fully backed").await;
         }
     });
