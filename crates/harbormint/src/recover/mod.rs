@@ -85,7 +85,7 @@ impl Command {
             // A command that still waits would sign again what this one replaces or withdraws.
             let _alone = self.step.is_some().then(|| self.files.lock_keys()).transpose()?;
             // Until the new era amends it, only guardians know where a new reserve is.
-            if matches!(self.step, None | Some(Step::Restart { .. }))
+            if !matches!(self.step, Some(Step::ReplaceReserve { .. }))
                 && operator.minutes().await.is_err()
             {
                 operator.follow_eras().await?;

@@ -72,8 +72,11 @@ fn a_guardian_that_is_cut_off_does_not_keep_a_false_shortfall() {
 fn deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_loss() {
     with_federation(4, async |local, member| {
         let is_cut = Arc::new(AtomicBool::new(false));
+        // A reserve that has gone back takes no deposit, so the loss is a theft.
+        bury_thefts(local).await;
         reroute(local, Duration::ZERO, is_cut.clone()).await;
-        lose_deposit(local, &member, &[6]).await;
+        member.deposit(&[6]).await;
+        rob(local, &member, Position(1), 64).await;
         for quarter in [7, 6] {
             wait_until(|| {
                 overview(local).backing.is_some_and(|it| {
@@ -96,12 +99,11 @@ fn deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_loss() {
 #[test]
 fn a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss() {
     with_federation(4, async |local, member| {
+        member.transfer(Amount(64)).await;
         lose_deposit(local, &member, &[6]).await;
         let backing = || overview(local).backing;
-        wait_until(|| backing().is_some_and(|it| it.verdict == Verdict::Short(64)));
-        member.transfer(Amount(64)).await;
         wait_until(|| {
-            backing().is_some_and(|it| it.balance == 64 && it.verdict != Verdict::Unknown)
+            backing().is_some_and(|it| it.balance == 64 && matches!(it.verdict, Verdict::Short(_)))
         });
         until_short(local, 64, 64);
 
@@ -135,8 +137,8 @@ fn a_list_of_credits_that_takes_several_calls_is_checked_again_when_the_reserve_
         iter(0..count).for_each_concurrent(16, async |_| drop(member.deposit(&[0]).await)).await;
         let is_backed = |it: Backing| it.verdict == Verdict::Backed(count as u128);
         wait_until(|| overview(local).backing.is_some_and(is_backed));
-        lose_deposit(local, &member, &[6]).await;
         member.transfer(Amount(128)).await;
+        lose_deposit(local, &member, &[6]).await;
         until_short(local, count as u64 + 128, 64);
     });
 }
