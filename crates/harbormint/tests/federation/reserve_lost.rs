@@ -74,6 +74,9 @@ fn a_closed_mint_gets_a_new_reserve_twice_and_wallets_follow() {
             wallet("redeem 30").unwrap();
             wallet("deposit 10").unwrap();
             assert_eq!(wallet("balance").unwrap()["balance"]["spendable"], 80 - 20 * era);
+            // The mint has each earlier payout made again.
+            wait_until(|| wallet("account").is_ok_and(|it| it["amount"] == 20 + 30 * era));
+            until_all(local, |it| it.pin.head.length == 3 + era as u64 && it.unpaid == 0);
             audit(&invite(local), 0, "fully backed").await;
         }
     });
