@@ -79,5 +79,6 @@ async def rotten_reserve(s: Stage) -> None:
         s.rig.kill("reserve")
         shutil.rmtree(folder)
         os.rename(f"{folder}-sound", folder)
+        await s.run_command("reserve", "confirm", "--data", "reserve")
         await restart_reserve(s)
         s.ok(68, "a copy of the whole folder has all", await s.balance(s.account.public) == before)
