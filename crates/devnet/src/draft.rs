@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
 use harbormint_protocol::{
-    Certificate, Denomination, Deposit, Federation, Inputs, Note, OutputSecret, OwnedNote, Payout,
-    Request, Salt, Tag, Terms,
+    Amount, Certificate, Cheque, Denomination, Deposit, Federation, Inputs, Memo, Note,
+    OutputSecret, OwnedNote, Payee, Payout, Request, Root, Salt, Tag, Terms, Token,
 };
 
 /// Terms with fresh, random secrets behind them. Any field may be changed before it is signed.
@@ -81,4 +81,21 @@ impl<'a> Draft<'a> {
         };
         self.secrets.iter().zip(signatures).map(note).collect()
     }
+}
+
+/// A cheque that hands in `token`, and locks `amount` to a shop in the keyset of its first note.
+pub fn cheque(token: &Token, payee: Payee, amount: Amount) -> Cheque {
+    let mut notes = token.notes.clone();
+    notes.sort_unstable_by_key(|owned| owned.note.serial);
+    let signed = |id: [u8; 32]| notes.iter().map(|it| (it.note, it.key.sign(&id))).collect();
+    let unsigned = Cheque {
+        payee,
+        root: Root(rand::random()),
+        amount,
+        keyset: notes[0].note.keyset,
+        salt: Salt(rand::random()),
+        memo: Memo(rand::random()),
+        notes: signed([0; 32]),
+    };
+    Cheque { notes: signed(unsigned.summary().id(payee.federation).0), ..unsigned }
 }

@@ -1,6 +1,11 @@
 //! A shop at a local federation, and a caller of its API.
 
-use std::{path::PathBuf, process::Command};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::Invite;
@@ -55,6 +60,21 @@ impl LocalShop {
         Ok(shop)
     }
 
+    /// A second shop at `address`, as an image of this stopped one's disk would give it. It cannot
+    /// know that it is a copy.
+    pub fn image(&self, address: SocketAddr) -> Result<Self> {
+        let folder = self.folder.with_extension("image");
+        copy_as_image(&self.folder, &folder)?;
+        let arguments = arguments! { "shop", "--data" = folder, "--listen" = address.to_string(), };
+        Ok(Self {
+            launch: Launch::new(&self.launch.program, arguments),
+            api: ShopApi { url: format!("http://{address}"), ..self.api.clone() },
+            log: self.log.with_file_name("shop-image.log"),
+            folder,
+            running: None,
+        })
+    }
+
     /// What one of the owner's commands prints.
     pub fn command(&self, words: &str) -> Result<String> {
         let mut command = Command::new(&self.launch.program);
@@ -77,6 +97,23 @@ impl LocalShop {
     pub fn kill(&mut self) {
         self.running = None;
     }
+}
+
+/// A hard link keeps an anchor's inode and time of birth.
+fn copy_as_image(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let name = entry?.file_name();
+        let (from, to) = (from.join(&name), to.join(&name));
+        if from.is_dir() {
+            copy_as_image(&from, &to)?;
+        } else if name.to_string_lossy().starts_with("anchor-") {
+            fs::hard_link(from, to)?;
+        } else {
+            fs::copy(from, to)?;
+        }
+    }
+    Ok(())
 }
 
 impl ShopApi {

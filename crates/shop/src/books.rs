@@ -5,6 +5,8 @@
 
 use std::{iter, sync::mpsc};
 
+use borsh::BorshSerialize;
+use harbormint_protocol::hash;
 use rusqlite::{Connection, Params, Row};
 use tokio::sync::oneshot;
 
@@ -72,4 +74,9 @@ pub fn write(books: &Connection, query: &str, values: impl Params) -> Result<usi
 /// A name that no other row will have, even in books that are put back from a backup.
 pub fn new_id(prefix: &str) -> String {
     format!("{prefix}_{:024x}", rand::random::<u128>() >> 32)
+}
+
+/// A name that is the same for the same `subject`, in any copy of the books.
+pub fn id_from(prefix: &str, subject: &impl BorshSerialize) -> String {
+    format!("{prefix}_{}", hex::encode(&hash("harbormint/1/shop/id", subject).0[..12]))
 }

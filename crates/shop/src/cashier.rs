@@ -1,55 +1,86 @@
-//! All that the wallet does for the shop: taking tokens, making transfers, and keeping itself in order.
+//! Taking payments: each is cashed by itself, and those that are ready are swept together.
 
 use std::sync::Arc;
 
-use harbormint_protocol::{Amount, Conflict, hash};
-use harbormint_wallet::{self as wallet, Offer, Progress};
+use harbormint_protocol::PaymentRequest;
+use harbormint_wallet::{self as wallet, ShopRefusal, Takings};
 use tokio::{
+    runtime::Handle,
     sync::{Semaphore, mpsc, oneshot},
-    time::{Instant, sleep, timeout},
+    task::JoinHandle,
+    time::{Instant, sleep},
 };
 use tracing::warn;
 
 use crate::{
     delivery::Delivery,
     error::Error,
-    limits::{BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, MINT_TIMEOUT, RETRY_DELAY, UPKEEP_INTERVAL},
-    orders,
+    limits::{BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, CASHINGS_AT_ONCE_MAX, RETRY_DELAY},
+    orders::{self, Payment},
     shop::Shop,
-    transfers::{self, Outcome},
 };
 
-/// The queue of tokens that wait to be reissued. Each has a pending order, which bounds it.
-pub struct Cashier(mpsc::UnboundedSender<Waiting>);
-
-pub struct Queue(mpsc::UnboundedReceiver<Waiting>);
-
-struct Waiting {
-    delivery: Arc<Delivery>,
-    since: Instant,
-    answer: oneshot::Sender<bool>,
+/// The way to the wallet's threads.
+pub struct Cashier {
+    threads: Handle,
+    cashings: Semaphore,
+    sweeps: mpsc::UnboundedSender<Sweep>,
 }
 
+/// What waits to be swept. The ledger has accepted each, which bounds it.
+pub struct Queue(mpsc::UnboundedReceiver<Sweep>);
+
+/// Its answer is the wallet's operation that has taken the money, unless a copy's has.
+type Sweep = (Takings, oneshot::Sender<Option<u64>>);
+
 impl Cashier {
-    pub fn new() -> (Self, Queue) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), Queue(receiver))
+    pub fn new(threads: Handle) -> (Self, Queue) {
+        let (sweeps, queue) = mpsc::unbounded_channel();
+        (Self { threads, cashings: Semaphore::new(CASHINGS_AT_ONCE_MAX), sweeps }, Queue(queue))
     }
 }
 
 impl Shop {
-    /// Has the token of a pending order reissued. The answer, which may be dropped, is whether it has paid.
-    pub fn take(&self, delivery: Arc<Delivery>) -> oneshot::Receiver<bool> {
-        let (answer, answered) = oneshot::channel();
+    /// Cashes and sweeps a payment whose order is pending, or which is in the ledger already.
+    /// It goes on if the result is dropped, which is the refusal, if there is one.
+    pub fn take(
+        self: &Arc<Self>,
+        delivery: Arc<Delivery>,
+    ) -> JoinHandle<Result<Option<ShopRefusal>, Error>> {
+        let (shop, since) = (self.clone(), Instant::now());
         self.metrics.pending_orders.inc();
-        // If the shop is stopping, its next start finds the order.
-        let _ = self.cashier.0.send(Waiting { delivery, since: Instant::now(), answer });
-        answered
+        self.cashier.threads.spawn(async move {
+            let refusal = take(&shop, delivery).await?;
+            shop.metrics.pending_orders.dec();
+            shop.metrics.payment_seconds.observe(since.elapsed().as_secs_f64());
+            Ok(refusal)
+        })
     }
 }
 
-/// A token goes at once while the shop is quiet. Once it is busy, those that wait share a request.
-pub async fn take_tokens(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(), Error> {
+async fn take(shop: &Arc<Shop>, delivery: Arc<Delivery>) -> Result<Option<ShopRefusal>, Error> {
+    let turn = shop.cashier.cashings.acquire().await;
+    let cashed = insist(|| shop.wallet.cash(&shop.network, &delivery.tender)).await;
+    drop(turn);
+    let (payment, refusal) = match cashed {
+        Ok(takings) => {
+            let (answer, answered) = oneshot::channel();
+            shop.cashier.sweeps.send((takings, answer)).or(Err(Error::Stopping))?;
+            let operation = answered.await.or(Err(Error::Stopping))?;
+            (Some(Payment { token_id: Some(delivery.tender.token_id()), operation }), None)
+        }
+        Err(ShopRefusal::Late) => (Some(Payment::BY_A_COPY), Some(ShopRefusal::Late)),
+        Err(refusal) => (None, Some(refusal)),
+    };
+    let recorded = shop.with_books(move |shop, books| {
+        orders::end_payment(shop, books, &delivery.request, delivery.tender.token_id())?;
+        payment.map_or(Ok(()), |it| orders::record_payment(shop, books, &delivery.request, it))
+    });
+    recorded.await.map(|()| refusal)
+}
+
+/// A payment is swept at once while the shop is quiet. Once it is busy, those that wait share a request.
+pub async fn sweep(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(), Error> {
     let slots = Arc::new(Semaphore::new(BATCHES_AT_ONCE_MAX));
     loop {
         let (slot, shop, mut batch) =
@@ -57,104 +88,37 @@ pub async fn take_tokens(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(),
         if queue.recv_many(&mut batch, BATCH_TOKENS_MAX).await == 0 {
             return Err(Error::Stopping);
         }
-        tokio::spawn(async move { (take_batch(shop, batch).await, slot).0 });
+        tokio::spawn(async move {
+            let (takings, answers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let takers = insist(|| shop.wallet.sweep(&shop.network, &takings)).await;
+            answers.into_iter().zip(takers).for_each(|(answer, taker)| _ = answer.send(taker));
+            drop(slot);
+        });
     }
 }
 
-async fn take_batch(shop: Arc<Shop>, batch: Vec<Waiting>) -> Result<(), Error> {
-    let deliveries = Vec::from_iter(batch.iter().map(|it| it.delivery.clone()));
-    let offer = |it: &Arc<Delivery>| Offer {
-        key: hash("harbormint/1/shop/offer", &(it.request.digest(), it.token_id)),
-        token: it.token.clone(),
-    };
-    let offers: Vec<_> = deliveries.iter().map(offer).collect();
-    let takers = loop {
-        match shop.wallet.receive_many(&shop.network, &offers).await {
-            Ok(takers) => break takers,
-            Err(error) => warn!(%error, "payments are waiting"),
-        }
-        sleep(RETRY_DELAY).await;
-    };
-    let recorded = shop.with_books(move |shop, books| {
-        for (delivery, taker) in deliveries.iter().zip(&takers) {
-            orders::end_payment(shop, books, &delivery.request.terms().id, *taker)?;
-        }
-        Ok(takers)
-    });
-    for (Waiting { since, answer, .. }, taker) in batch.into_iter().zip(recorded.await?) {
-        shop.metrics.pending_orders.dec();
-        shop.metrics.payment_seconds.observe(since.elapsed().as_secs_f64());
-        let _ = answer.send(taker.is_some());
+/// Records which of the orders that were `open` at the start are paid. The books may be a copy
+/// without knowing it, and a payer who has had its answer does not come back.
+pub async fn find_payments(shop: Arc<Shop>, open: Vec<String>) -> Result<(), Error> {
+    for texts in open.chunks(BATCH_TOKENS_MAX) {
+        let requests: Vec<PaymentRequest> = texts.iter().flat_map(|it| it.parse()).collect();
+        let are_paid = insist(|| shop.wallet.are_paid(&shop.network, &requests)).await;
+        let recorded = shop.with_books(move |shop, books| {
+            let mut paid = requests.iter().zip(are_paid).filter(|(_, is_paid)| *is_paid);
+            paid.try_for_each(|(it, _)| orders::record_payment(shop, books, it, Payment::BY_A_COPY))
+        });
+        recorded.await?;
     }
     Ok(())
 }
 
-/// Makes the pending refunds and payouts, oldest first. One that is held up is tried again after the others.
-pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
+/// Repeats a call of the wallet until it succeeds.
+async fn insist<T, F: Future<Output = Result<T, wallet::Error>>>(call: impl Fn() -> F) -> T {
     loop {
-        let pending = shop.books.run(transfers::pending).await?;
-        shop.metrics.pending_transfers.set(pending.len() as i64);
-        if pending.is_empty() {
-            shop.new_transfer.notified().await;
+        match call().await {
+            Ok(done) => return done,
+            Err(error) => warn!(%error, "payments are waiting"),
         }
-        for payment in pending {
-            let keyset = || shop.wallet.federation().active_keyset().id();
-            let (began_in, made) = (keyset(), shop.wallet.pay_once(&shop.network, &payment).await);
-            // The mint's keys or fee have changed under it, so a new try may well succeed.
-            let is_outdated = |code| code == Conflict::KeysetRetired.code() || keyset() != began_in;
-            let outcome = match made {
-                Ok(Progress::Done(done)) => shop
-                    .wallet
-                    .token_of(&done)
-                    .map(|token| Outcome::Done(done, token))
-                    .map_err(|it| it.to_string()),
-                Ok(Progress::Failed(failed, why))
-                    if failed.paid_out() == Amount::ZERO && is_outdated(why.code()) =>
-                {
-                    Err(why.to_string())
-                }
-                Ok(Progress::Failed(failed, why)) => Ok(Outcome::Failed(failed, why)),
-                Ok(unfinished) => Err(unfinished.to_string()),
-                Err(error) if may_pass(&error) || is_outdated(error.code()) => {
-                    Err(error.to_string())
-                }
-                Err(error) => Ok(Outcome::NotBegun(error)),
-            };
-            let id = payment.label.key;
-            match outcome {
-                Ok(outcome) => {
-                    shop.with_books(move |shop, books| transfers::end(shop, books, &id, outcome))
-                        .await?;
-                }
-                Err(why) => {
-                    warn!(id, why, "a refund or payout is waiting");
-                    let _ = timeout(RETRY_DELAY, shop.new_transfer.notified()).await;
-                }
-            }
-        }
+        sleep(RETRY_DELAY).await;
     }
-}
-
-/// Follows the mint, notices a restore elsewhere, and merges notes so that a payout finds few.
-pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
-    let (wallet, network) = (&shop.wallet, &shop.network);
-    loop {
-        let round = async {
-            network.follow_amendments(MINT_TIMEOUT).await;
-            wallet.keep_amendments()?;
-            wallet.resume_change(network).await?;
-            if !wallet.read_notices(network).await?.is_empty() {
-                warn!("a restore of the shop's 12 words has moved its money to another device");
-            }
-            wallet.restock(network).await
-        };
-        let outcome = round.await.inspect_err(|error| warn!(%error, "the wallet cannot catch up"));
-        shop.metrics.mint_up.set(outcome.is_ok().into());
-        sleep(UPKEEP_INTERVAL).await;
-    }
-}
-
-fn may_pass(error: &wallet::Error) -> bool {
-    use wallet::Error::*;
-    matches!(error, NoAnswer { .. } | ChangeUnfinished { .. } | Storage(_))
 }

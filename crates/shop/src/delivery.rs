@@ -1,36 +1,45 @@
-//! Answering a payer who posts a token. `docs/payments.md` has the table that this follows.
+//! Answering a payer who posts a cheque or a token. `docs/payments.md` has the table that this follows.
 
-use std::sync::Arc;
+use std::{slice, sync::Arc};
 
 use futures::FutureExt;
-use harbormint_protocol::{Digest, PaymentRequest, TextError, Token};
-use harbormint_wallet::{self as wallet, GenuineToken, ShopRefusal};
+use harbormint_protocol::{Cheque, PaymentRequest};
+use harbormint_wallet::{self as wallet, PaidBy, ShopRefusal, Tender};
 use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     error::Error,
-    limits::{PATIENCE, RETRY_DELAY, TOKEN_NOTES_MAX},
-    orders::{self, Status},
+    limits::{PATIENCE, RETRY_DELAY},
+    orders::{self, Payment, Status},
     shop::Shop,
 };
 
-/// One of this shop's requests, and a genuine token for it.
+/// One of this shop's requests, and a genuine cheque or token for it.
 pub struct Delivery {
     pub request: PaymentRequest,
-    pub token: GenuineToken,
-    pub token_id: Digest,
+    pub tender: Tender,
+    text: String,
 }
 
 enum Verdict {
     Paid,
     Pending,
     Refused(ShopRefusal),
+}
+
+/// What the books make of a delivery.
+enum Judgement {
+    Final(Verdict),
+    /// It is now written down for its order, and must go to the cashier.
+    Begun,
+    /// They take no payment for its request. But a copy of the shop may have taken this one.
+    Late,
 }
 
 #[derive(Deserialize)]
@@ -54,18 +63,18 @@ pub async fn answer(shop: Arc<Shop>, body: &[u8]) -> Result<Value, Error> {
         read.await.or(Err(Error::Stopping))
     };
     let mut delivery = read().await?;
-    if let Err(wallet::Error::UnknownKeyset(_)) = delivery {
-        // Anyone can name a keyset, so the mint is asked about one at most once a second.
-        let Ok(turn) = shop.learning.clone().try_lock_owned() else {
+    if let (Err(wallet::Error::UnknownKeyset(_)), Ok(request)) = (&delivery, body.request.parse()) {
+        if !learn_keysets(&shop, &request).await {
             return Ok(json!({ "status": "pending" }));
-        };
-        tokio::spawn(sleep(RETRY_DELAY).map(|()| drop(turn)));
-        shop.network.follow_amendments(PATIENCE).await;
+        }
         delivery = read().await?;
     }
     let delivery = match delivery {
         Ok(delivery) => Arc::new(delivery),
         Err(wallet::Error::OtherMint) => return Ok(refusal(ShopRefusal::OtherMint)),
+        Err(wallet::Error::UnknownKeyset(_)) if body.token.parse::<Cheque>().is_ok() => {
+            return Ok(refusal(ShopRefusal::Stale));
+        }
         Err(_) => return Ok(refusal(ShopRefusal::Invalid)),
     };
     // In a task of its own, or a payer who hangs up could leave an order pending with nobody at work on it.
@@ -74,63 +83,85 @@ pub async fn answer(shop: Arc<Shop>, body: &[u8]) -> Result<Value, Error> {
         Verdict::Refused(why) => refusal(why),
         Verdict::Pending => json!({ "status": "pending" }),
         Verdict::Paid => {
-            let signature = shop.wallet.acknowledge(&delivery.request, delivery.token_id);
+            let signature = shop.wallet.acknowledge(&delivery.request, delivery.tender.token_id());
             json!({ "status": "paid", "signature": signature })
         }
     })
 }
 
+/// Whether the shop now knows all the keysets of any payment that `request` has had.
+async fn learn_keysets(shop: &Shop, request: &PaymentRequest) -> bool {
+    // Anyone can name a keyset, so the mint is asked about one at most once a second.
+    let Ok(turn) = shop.learning.clone().try_lock_owned() else { return false };
+    tokio::spawn(sleep(RETRY_DELAY).map(|()| drop(turn)));
+    // A route that shows a record must show its keyset too.
+    let asked = timeout(PATIENCE, shop.wallet.are_paid(&shop.network, slice::from_ref(request)));
+    matches!(tokio::join!(shop.network.follow_amendments(PATIENCE), asked), (_, Ok(Ok(_))))
+}
+
 async fn settle(shop: Arc<Shop>, delivery: Arc<Delivery>) -> Result<Verdict, Error> {
     let deadline = Instant::now() + PATIENCE;
-    loop {
+    let is_late = loop {
         let (change, judged) = (shop.changes.next(&delivery.request.terms().id), delivery.clone());
         match shop.with_books(move |shop, books| judged.judge(shop, books)).await? {
-            Some(Verdict::Pending) if timeout_at(deadline, change).await.is_ok() => {}
-            Some(verdict) => return Ok(verdict),
-            None => break,
+            Judgement::Final(Verdict::Pending) if timeout_at(deadline, change).await.is_ok() => {}
+            Judgement::Final(verdict) => return Ok(verdict),
+            Judgement::Begun => break false,
+            Judgement::Late => break true,
+        }
+    };
+    if is_late {
+        let asked = async {
+            let _turn = shop.look_ups.acquire().await;
+            shop.wallet.paid_by(&shop.network, &delivery.tender).await
+        };
+        match timeout_at(deadline, asked).await {
+            Ok(Ok(PaidBy::This)) => {}
+            Ok(Ok(PaidBy::Nothing)) => return Ok(Verdict::Refused(ShopRefusal::Late)),
+            Ok(Ok(PaidBy::Another)) => {
+                let recorded = shop.with_books(move |shop, books| {
+                    orders::record_payment(shop, books, &delivery.request, Payment::BY_A_COPY)
+                });
+                return recorded.await.map(|()| Verdict::Refused(ShopRefusal::Late));
+            }
+            Ok(Err(_)) | Err(_) => return Ok(Verdict::Pending),
         }
     }
     Ok(match timeout_at(deadline, shop.take(delivery)).await {
-        Ok(Ok(true)) => Verdict::Paid,
-        Ok(Ok(false)) => Verdict::Refused(ShopRefusal::Spent),
-        Ok(Err(_)) | Err(_) => Verdict::Pending,
+        Ok(Ok(Ok(refusal))) => refusal.map_or(Verdict::Paid, Verdict::Refused),
+        _ => Verdict::Pending,
     })
 }
 
 impl Delivery {
     /// All that can be checked without the books. It takes a few milliseconds.
-    pub fn read(shop: &Shop, request: &str, token: &str) -> Result<Self, wallet::Error> {
-        let (request, token): (PaymentRequest, Token) = (request.parse()?, token.parse()?);
-        shop.wallet.check_payee(&request.terms().payee).or(Err(wallet::Error::OtherPayee))?;
-        if token.notes.len() > TOKEN_NOTES_MAX {
-            return Err(TextError::TooLong.into());
-        }
-        Ok(Self {
-            request,
-            token_id: token.id(),
-            token: GenuineToken::verify(shop.wallet.federation(), token)?,
-        })
+    pub fn read(shop: &Shop, request: &str, text: &str) -> Result<Self, wallet::Error> {
+        let request: PaymentRequest = request.parse()?;
+        // The wallet's own requests, which are paid in person, have the same kind of key.
+        request.terms().deliver_to.as_ref().ok_or(wallet::Error::OtherPayee)?;
+        Ok(Self { tender: shop.wallet.read_tender(&request, text)?, request, text: text.into() })
     }
 
-    /// `None` if the token is now written down for its order, and must go to the cashier.
-    fn judge(&self, shop: &Shop, books: &Connection) -> Result<Option<Verdict>, Error> {
-        use ShopRefusal::*;
-        let order = match orders::get(shop, books, &self.request.terms().id) {
+    fn judge(&self, shop: &Shop, books: &Connection) -> Result<Judgement, Error> {
+        let refused = |why| Judgement::Final(Verdict::Refused(why));
+        let (terms, token_id) = (self.request.terms(), self.tender.token_id());
+        let order = match orders::get(shop, books, &terms.id) {
             Ok(order) if order.request == self.request.to_string() => order,
-            Ok(_) | Err(Error::NotFound(_)) => return Ok(Some(Verdict::Refused(Invalid))),
+            Ok(_) | Err(Error::NotFound(_)) => return Ok(Judgement::Late),
             Err(error) => return Err(error),
         };
-        Ok(Some(match order.status {
-            Status::Paid if order.token_id == Some(self.token_id) => Verdict::Paid,
-            Status::Pending => Verdict::Pending,
-            Status::Paid | Status::Expired | Status::Cancelled => Verdict::Refused(Late),
-            Status::Open if self.token.amount() < order.amount => Verdict::Refused(TooLittle),
-            Status::Open if self.token.amount() > order.amount => Verdict::Refused(TooMuch),
+        // No copy takes another amount, so the ledger need not be asked about that.
+        Ok(match order.status {
+            Status::Paid if order.token_id == Some(token_id) => Judgement::Final(Verdict::Paid),
+            Status::Paid if order.token_id.is_some() => refused(ShopRefusal::Late),
+            Status::Pending => Judgement::Final(Verdict::Pending),
+            Status::Paid | Status::Expired | Status::Cancelled => Judgement::Late,
+            Status::Open if self.tender.amount() < order.amount => refused(ShopRefusal::TooLittle),
+            Status::Open if self.tender.amount() > order.amount => refused(ShopRefusal::TooMuch),
             Status::Open => {
-                let token = self.token.token().to_string();
-                return orders::begin_payment(books, &order.id, self.token_id, &token)
-                    .map(|()| None);
+                orders::begin_payment(books, &order.id, token_id, &self.text)?;
+                Judgement::Begun
             }
-        }))
+        })
     }
 }

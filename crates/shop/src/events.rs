@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::{
-    books::{new_id, read, write},
+    books::{id_from, read, write},
     error::Error,
     limits::WEBHOOK_PAUSE_S_MAX,
     shop::Shop,
@@ -28,12 +28,18 @@ pub struct Event {
     pub attempts: u32,
 }
 
-pub fn add(shop: &Shop, books: &Connection, kind: &str, data: &Value) -> Result<(), Error> {
+/// Its id follows from what it is about, so a copy of the shop that finds the same gives the same id.
+pub fn add(
+    shop: &Shop,
+    books: &Connection,
+    about @ (kind, _): (&str, &str),
+    data: &Value,
+) -> Result<(), Error> {
     let query = "INSERT INTO events (id, type, created, data, due) VALUES (?, ?, ?, ?, ?)";
     write(
         books,
         query,
-        (new_id("evt"), kind, now_s(), data.to_string(), shop.has_webhook.then_some(0)),
+        (id_from("evt", &about), kind, now_s(), data.to_string(), shop.has_webhook.then_some(0)),
     )?;
     shop.metrics.pending_webhooks.inc_by(shop.has_webhook.into());
     shop.new_event.notify_one();

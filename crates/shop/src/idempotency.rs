@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use serde_json::Value;
 
 use crate::{
-    books::{read, write},
+    books::{id_from, read, write},
     error::Error,
     limits::IDEMPOTENCY_KEY_BYTES_MAX,
 };
@@ -33,8 +33,7 @@ impl IdempotencyKey {
     pub fn payment_id(&self, prefix: &str) -> Result<String, Error> {
         let why = "this call pays money, so it needs an Idempotency-Key header";
         let key = self.0.as_ref().ok_or(Error::BadCall(why.into()))?;
-        let digest = hash("harbormint/1/shop/transfer", key).0;
-        Ok(format!("{prefix}_{}", hex::encode(&digest[..12])))
+        Ok(id_from(prefix, key))
     }
 
     /// Returns the id that `make` returned when the key was first used, if that was for the same `call`.

@@ -9,6 +9,9 @@
 //!
 //! Each start repeats step 2 for whatever is pending, and the key makes the wallet give the same
 //! answer. So the process may be killed at any moment.
+//!
+//! Whether an order is paid does not rest on the books, which may be a copy: the ledger accepts one
+//! payment under the tag of the order's request.
 
 mod api_keys;
 mod books;
@@ -28,6 +31,7 @@ mod server;
 mod shop;
 mod till;
 mod transfers;
+mod treasurer;
 mod webhooks;
 
 pub use api_keys::{ApiKeys, Role};

@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-/// The body of a call. The largest token takes 18 KiB.
-pub const BODY_BYTES_MAX: usize = 32 << 10;
-
-/// The notes of one token, as `docs/payments.md` says.
-pub const TOKEN_NOTES_MAX: usize = 128;
+/// The body of a call. The largest cheque takes 31 KiB.
+pub const BODY_BYTES_MAX: usize = 48 << 10;
 
 /// Open connections.
 pub const CONNECTIONS_MAX: usize = 16_384;
@@ -35,7 +32,13 @@ pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the wallet reads the mint's amendments and notices, and merges spare notes.
 pub const UPKEEP_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Tokens that are handed to the wallet together, and so share its 13 syncs. A slower disk makes
+/// Payments that are being cashed. At 500 a second, that allows the mint two seconds for each.
+pub const CASHINGS_AT_ONCE_MAX: usize = 1_024;
+
+/// Questions whether a payment that the books would refuse is in the ledger. Anyone can cause one.
+pub const LOOK_UPS_AT_ONCE_MAX: usize = 16;
+
+/// Payments that are swept together, and so share its 13 syncs. A slower disk makes
 /// batches larger, and lowers the rate only once they are full.
 pub const BATCH_TOKENS_MAX: usize = 256;
 

@@ -5,12 +5,14 @@
 //! ```
 //!
 //! A token makes an open order pending, and only the wallet's word on that token moves it on.
+//! An order of any status becomes paid if the ledger shows that a copy of the shop has taken its payment.
 
-use harbormint_protocol::{Amount, Digest, PaymentRequest, parse_amount};
+use harbormint_protocol::{Amount, Digest, PaymentRequest, PaymentTerms, parse_amount};
 use harbormint_wallet::{self as wallet, now_s};
 use rusqlite::{Connection, Params, Row};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tracing::warn;
 
 use crate::{
     books::{new_id, read, write},
@@ -49,6 +51,19 @@ pub enum Status {
     Paid,
     Expired,
     Cancelled,
+}
+
+/// What the books know of an order's payment.
+#[derive(Clone, Copy)]
+pub struct Payment {
+    pub token_id: Option<Digest>,
+    /// The one in this wallet's history that has swept it.
+    pub operation: Option<u64>,
+}
+
+impl Payment {
+    /// The ledger has a payment, and its payer has not shown this shop which.
+    pub const BY_A_COPY: Self = Self { token_id: None, operation: None };
 }
 
 /// What a caller says to make one.
@@ -115,13 +130,7 @@ pub fn create(
     let id = key.once(books, &call, || match get(shop, books, &terms.id) {
         Ok(first) if first.amount == terms.amount && first.memo == terms.memo => Ok(first.id),
         Ok(_) => Err(Error::Reused("id")),
-        Err(Error::NotFound(_)) => {
-            let query = "INSERT INTO orders (id, amount, memo, created, expires, request)
-                VALUES (?, ?, ?, ?, ?, ?)";
-            let request = request?.to_string();
-            let values = (&terms.id, terms.amount.0, &terms.memo, now_s(), terms.expires, request);
-            write(books, query, values).map(|_| terms.id)
-        }
+        Err(Error::NotFound(_)) => insert(books, &request?).map(|()| terms.id),
         Err(error) => Err(error),
     })?;
     get(shop, books, &id)
@@ -161,29 +170,74 @@ pub fn begin_payment(
     write(books, query, (token_id.0, token, id)).map(drop)
 }
 
-/// Records which `operation` of the wallet has taken that token. With none, the order is open again.
+/// Makes an order open again, if it is pending with this token.
 pub fn end_payment(
     shop: &Shop,
     books: &Connection,
-    id: &str,
-    operation: Option<u64>,
+    request: &PaymentRequest,
+    token_id: Digest,
 ) -> Result<(), Error> {
-    let (state, paid) = if operation.is_some() { ("paid", Some(now_s())) } else { ("open", None) };
-    let query = "UPDATE orders SET state = ?, paid = ?, operation = ?, token = NULL
-        WHERE id = ? AND state = 'pending'";
-    let ended = write(books, query, (state, paid, operation, id))?;
-    assert_eq!(ended, 1, "each pending order is with the cashier once");
-    shop.changes.announce(id);
-    if operation.is_some() {
-        events::add(shop, books, "order.paid", &json!({ "order": get(shop, books, id)? }))?;
+    let query = "UPDATE orders SET state = 'open', token_id = NULL, token = NULL
+        WHERE id = ? AND request = ? AND token_id = ? AND state = 'pending'";
+    write(books, query, (&request.terms().id, request.to_string(), token_id.0))?;
+    shop.changes.announce(&request.terms().id);
+    Ok(())
+}
+
+/// Records that the ledger has a `payment` of `request`, and announces that once.
+///
+/// Books from a backup may lack the order.
+pub fn record_payment(
+    shop: &Shop,
+    books: &Connection,
+    request: &PaymentRequest,
+    Payment { token_id, operation }: Payment,
+) -> Result<(), Error> {
+    let (PaymentTerms { id, amount, .. }, text) = (request.terms(), request.to_string());
+    let token_id = token_id.map(|it| it.0);
+    let order = match get(shop, books, id) {
+        Err(Error::NotFound(_)) => insert(books, request).and_then(|()| get(shop, books, id))?,
+        found => found?,
+    };
+    match order.status {
+        _ if order.request != text => {
+            warn!(id, %amount, "an earlier order with this id was paid, and the books have lost it");
+        }
+        // The cashier will find the same in the ledger.
+        Status::Pending => {}
+        Status::Paid => {
+            let query = "UPDATE orders SET token_id = coalesce(token_id, ?),
+                operation = coalesce(operation, ?) WHERE id = ?";
+            write(books, query, (token_id, operation, id))?;
+        }
+        Status::Open | Status::Expired | Status::Cancelled => {
+            let query = "UPDATE orders SET state = 'paid', paid = ?, token_id = ?, operation = ? WHERE id = ?";
+            write(books, query, (now_s(), token_id, operation, id))?;
+            shop.changes.announce(id);
+            let data = json!({ "order": get(shop, books, id)? });
+            events::add(shop, books, ("order.paid", &text), &data)?;
+        }
     }
     Ok(())
+}
+
+/// The request of each order that nobody has been told the end of.
+pub fn open(books: &Connection) -> Result<Vec<String>, Error> {
+    read(books, "SELECT request FROM orders WHERE state = 'open'", (), |row| row.get(0))
 }
 
 /// The request and the token of each pending order.
 pub fn pending(books: &Connection) -> Result<Vec<(String, String)>, Error> {
     let query = "SELECT request, token FROM orders WHERE state = 'pending' ORDER BY number";
     read(books, query, (), |row| Ok((row.get(0)?, row.get(1)?)))
+}
+
+fn insert(books: &Connection, request: &PaymentRequest) -> Result<(), Error> {
+    let PaymentTerms { id, amount, memo, expires, .. } = request.terms();
+    let query = "INSERT INTO orders (id, amount, memo, created, expires, request)
+        VALUES (?, ?, ?, ?, ?, ?)";
+    let values = (id, amount.0, memo, now_s(), expires.unwrap_or_default(), request.to_string());
+    write(books, query, values).map(drop)
 }
 
 fn select(

@@ -27,7 +27,7 @@ CREATE TABLE orders (
     expires INTEGER NOT NULL,
     request TEXT NOT NULL,
     state TEXT NOT NULL DEFAULT 'open' CHECK (state IN ('open', 'pending', 'paid', 'expired', 'cancelled')),
-    -- Of the token that is being reissued, or has paid it. The token itself is kept until then.
+    -- Of the cheque or token that is being cashed, or has paid it. Its text is kept until it is swept.
     token_id BLOB,
     token TEXT,
     paid INTEGER,

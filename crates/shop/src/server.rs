@@ -21,11 +21,14 @@ use crate::{
     database::{Database, skip_numbers},
     delivery::Delivery,
     error::Error,
-    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, MINT_TIMEOUT, SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT},
+    limits::{
+        BATCHES_AT_ONCE_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX, LOOK_UPS_AT_ONCE_MAX, MINT_TIMEOUT,
+        SPARE_DESCRIPTORS, WEBHOOK_TIMEOUT,
+    },
     metrics::Metrics,
     orders, routes,
     shop::{Changes, Shop},
-    transfers,
+    transfers, treasurer,
     webhooks::{self, Webhook},
 };
 
@@ -47,7 +50,8 @@ pub fn serve(folder: &Path, config: Config) -> Result<()> {
             .build()
     };
     // The wallet's calls wait for the disk and the curves, so they get threads of their own.
-    let (for_calls, for_wallet) = (runtime(4)?, runtime(2)?);
+    // Each sweep may hold one, and the payments that are being cashed must not wait for that.
+    let (for_calls, for_wallet) = (runtime(4)?, runtime(2 + BATCHES_AT_ONCE_MAX)?);
     let stopped = for_calls.block_on(run(config, books, (wallet, &proxy), for_wallet.handle()));
     for_calls.shutdown_background();
     for_wallet.shutdown_background();
@@ -68,7 +72,7 @@ async fn run(
     let (address, cores) =
         (entrance.listener.local_addr()?, thread::available_parallelism()?.get());
     let url = own_url(&config, address, entrance.tls.is_some())?;
-    let ((books, keeper), (cashier, queue)) = (Books::new(), Cashier::new());
+    let ((books, keeper), (cashier, queue)) = (Books::new(), Cashier::new(for_wallet.clone()));
     let shop = Arc::new(Shop {
         books,
         wallet,
@@ -78,15 +82,16 @@ async fn run(
         wallet_url: config.wallet_url.map(String::from),
         has_webhook: config.webhook.is_some(),
         verifiers: Arc::new(Semaphore::new(cores)),
+        look_ups: Semaphore::new(LOOK_UPS_AT_ONCE_MAX),
         learning: Arc::default(),
         changes: Changes::new(),
         new_transfer: Notify::new(),
         new_event: Notify::new(),
         metrics: Metrics::new(),
     });
-    let pending = database.transact(|books| {
+    let (open, pending) = database.transact(|books| {
         catch_up_with_wallet(&shop, books)?;
-        Ok(orders::pending(books)?)
+        Ok((orders::open(books)?, orders::pending(books)?))
     })?;
     for (request, token) in pending {
         let read = || Delivery::read(&shop, &request, &token);
@@ -100,9 +105,10 @@ async fn run(
     }
 
     let mut tasks = JoinSet::new();
-    tasks.spawn_on(cashier::take_tokens(shop.clone(), queue), for_wallet);
-    tasks.spawn_on(cashier::make_transfers(shop.clone()), for_wallet);
-    tasks.spawn_on(cashier::keep_up(shop.clone()), for_wallet);
+    tasks.spawn_on(cashier::sweep(shop.clone(), queue), for_wallet);
+    tasks.spawn_on(cashier::find_payments(shop.clone(), open), for_wallet);
+    tasks.spawn_on(treasurer::make_transfers(shop.clone()), for_wallet);
+    tasks.spawn_on(treasurer::keep_up(shop.clone()), for_wallet);
     if let Some(url) = config.webhook {
         let http = proxy.client_for(url.as_str()).timeout(WEBHOOK_TIMEOUT).build()?;
         tasks.spawn(webhooks::post_events(shop.clone(), Arc::new(Webhook { http, url })));
@@ -117,7 +123,7 @@ async fn run(
         site = site.with_metrics(move || shop.metrics.encode());
     }
     tracing::info!(%address, till = format!("{url}/"), "shop listening");
-    // The tasks end only when the books do.
+    // No task fails unless the books do.
     tokio::select! {
         never = http::serve(entrance, site, capacity, |_, _| ()) => match never {},
         kept = tokio::task::spawn_blocking(|| keeper.run(database)) => kept?.context("the books cannot be kept"),

@@ -23,6 +23,8 @@ pub struct Shop {
     pub has_webhook: bool,
     /// One permit for each token that may be verified at a time.
     pub verifiers: Arc<Semaphore>,
+    /// One for each question about a payment that the books would refuse.
+    pub look_ups: Semaphore,
     /// Held for a while after a token has made the shop ask for amendments.
     pub learning: Arc<Mutex<()>>,
     pub changes: Changes,

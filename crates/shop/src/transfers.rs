@@ -160,7 +160,7 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     let ended = get(shop, books, id)?.ok_or(Error::NotFound("transfer"))?;
     let kind = if ended.order.is_some() { "refund" } else { "payout" };
     let data = json!({ kind: Transfer { token: None, link: None, ..ended } });
-    events::add(shop, books, &format!("{kind}.{status}"), &data)
+    events::add(shop, books, (&format!("{kind}.{status}"), id), &data)
 }
 
 /// After a restore of the wallet: ends the pending transfers that its earlier files may have made.

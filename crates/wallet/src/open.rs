@@ -122,5 +122,6 @@ fn load(store: Store, folder: &Path) -> Result<Wallet, Error> {
         invite_gateways: gateways,
         spending: Default::default(),
         finishing: Default::default(),
+        pages: Default::default(),
     })
 }

@@ -73,7 +73,7 @@ pub(crate) async fn follow_pointers(
     for pointer in past.iter().filter_map(|past| past.pointer) {
         let payee = pointer.payee(network.federation().id());
         let in_person = payee.map(|payee| Tag::of(&keys.root(&payee).tag_key()));
-        for tag in in_person.into_iter().chain(pointer.tag()) {
+        for tag in in_person.into_iter().chain(pointer.tag()).chain(keys.tags_of_page(pointer)) {
             // A member who pays itself points to one tag as both payer and payee.
             payees.entry(tag).or_insert_with(Vec::new).extend(payee);
         }

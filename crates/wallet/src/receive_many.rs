@@ -1,4 +1,4 @@
-//! Taking many tokens in one request, each whole or not at all, as a shop does.
+//! Taking many tokens in one request, each whole or not at all, as a shop does with what it has cashed.
 //!
 //! A token is *taken* if it is on file under an operation that has ended. One that cannot be taken
 //! leaves the file in the same write that learns so, and the others go on in a new request.
@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use harbormint_client::Mint;
 use harbormint_protocol::{Amount, Digest, Inputs, Note, Rejection, limits::INPUTS_MAX};
 use harbormint_reserve::{Accounts, Reserve};
+use rayon::prelude::*;
 
 use crate::{
-    Error, GenuineToken, Kind, Network, Operation, Wallet, limits::AMOUNT_MAX, store::State,
-    wallet::check_amount,
+    AnyToken, Error, GenuineToken, Kind, Network, Operation, Wallet, limits::AMOUNT_MAX,
+    store::State, wallet::check_amount,
 };
 
 /// A token, and what it is to pay.
@@ -21,6 +22,15 @@ pub struct Offer {
     pub key: Digest,
     /// Of at most [`INPUTS_MAX`] notes.
     pub token: GenuineToken,
+}
+
+/// The notes that a [cashed](Wallet::cash) payment has given. Any copy of the shop has them too.
+#[derive(Clone)]
+pub struct Takings {
+    pub(crate) key: Digest,
+    pub(crate) token: AnyToken,
+    /// What the shop has paid the mint for them.
+    pub(crate) fee: Amount,
 }
 
 impl Wallet {
@@ -37,10 +47,27 @@ impl Wallet {
         offers: &[Offer],
     ) -> Result<Vec<Option<u64>>, Error> {
         offers.iter().try_for_each(|offer| self.check_offer(&offer.token))?;
-        let takers = || -> Result<Vec<_>, Error> {
-            offers.iter().map(|offer| Ok(self.store.taker(offer.key)?)).collect()
+        let takings = |Offer { key, token }: &Offer| Takings {
+            key: *key,
+            token: AnyToken::Open(token.token().clone()),
+            fee: Amount::ZERO,
         };
-        self.begin_several(|| self.file(offers))?;
+        self.sweep(network, &Vec::from_iter(offers.iter().map(takings))).await
+    }
+
+    /// [`Self::receive_many`], which makes `takings` this device's alone, and part of its backup.
+    ///
+    /// The payment stands even with `None`: another device of these words has swept it.
+    pub async fn sweep(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        takings: &[Takings],
+    ) -> Result<Vec<Option<u64>>, Error> {
+        let takers = || -> Result<Vec<_>, Error> {
+            takings.iter().map(|it| Ok(self.store.taker(it.key)?)).collect()
+        };
+        let notes: Vec<_> = takings.par_iter().map(|it| it.token.plain_notes()).collect();
+        self.begin_several(|| self.file(takings, notes))?;
         let network = &network.for_bulk();
         let numbers = BTreeSet::from_iter(takers()?.into_iter().flatten());
         self.finish_in_turn(network, numbers).await?;
@@ -78,10 +105,9 @@ impl Wallet {
     }
 
     /// Writes down the tokens that are new, in operations of one request each.
-    fn file(&self, offers: &[Offer]) -> Result<(), Error> {
+    fn file(&self, takings: &[Takings], notes: Vec<Vec<Note>>) -> Result<(), Error> {
         let mut filled: Vec<(Operation, Vec<Note>)> = Vec::new();
-        for Offer { key, token } in offers {
-            let (notes, amount) = (token.token().plain_notes(), token.amount());
+        for (Takings { key, token, fee }, notes) in takings.iter().zip(notes) {
             let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
             let mut is_known = self.store.taker(*key)?.is_some();
             for &serial in &serials {
@@ -97,12 +123,21 @@ impl Wallet {
                 filled.push((self.store.add_operation(Kind::Receive, Amount::ZERO)?, Vec::new()));
             }
             let (operation, inputs) = filled.last_mut().expect("there is one with room");
-            operation.amount = operation.amount.try_add(amount)?;
-            inputs.extend(notes);
-            self.store.add_whole_token(*key, operation.number, &serials)?;
-            for owned in &token.token().notes {
-                self.store.add_note(owned, State::Received, operation.number)?;
+            operation.amount = operation.amount.try_add(token.amount()?)?.try_add(*fee)?;
+            operation.fee = operation.fee.try_add(*fee)?;
+            let number = operation.number;
+            self.store.add_whole_token(*key, number, &serials)?;
+            match token {
+                AnyToken::Open(token) => (token.notes.iter())
+                    .try_for_each(|owned| self.store.add_note(owned, State::Received, number))?,
+                AnyToken::Locked(token) => {
+                    for (note, locked) in notes.iter().zip(&token.notes) {
+                        let lock = (token.payee, locked.lock);
+                        self.store.add_locked_note(note, &lock, State::Received, number)?;
+                    }
+                }
             }
+            inputs.extend(notes);
         }
         filled.into_iter().try_for_each(|(mut operation, inputs)| {
             self.commit(&mut operation, |op| match self.store.count(|it| it.are_scarce())? {

@@ -56,12 +56,13 @@ impl Wallet {
         })
     }
 
-    /// Makes a shop's request, whose token is to be posted to `url`. The caller keeps it.
+    /// Makes a shop's request, whose cheque or token is to be posted to `url`, and then
+    /// [cashed](Self::cash). The caller keeps it.
     pub fn request_at(&self, order: Order, url: &str) -> Result<PaymentRequest, Error> {
         self.sign_request(order, Some(url.into()))
     }
 
-    /// The payee's word that a token has paid its `request`. Give it only once the token is reissued.
+    /// The payee's word that a token has paid its `request`. Give it only once that is swept.
     pub fn acknowledge(&self, request: &PaymentRequest, token_id: Digest) -> Signature {
         request.acknowledge(token_id, &self.keys.payee_key(request.terms().payee.salt))
     }
@@ -116,7 +117,11 @@ impl Wallet {
         deliver_to: Option<String>,
     ) -> Result<PaymentRequest, Error> {
         self.check_outlasts_fees(amount, 1)?;
-        let salt = Salt(self.store.host.random());
+        let salt = if deliver_to.is_some() {
+            self.next_shop_salt()
+        } else {
+            Salt(self.store.host.random())
+        };
         let terms =
             PaymentTerms { payee: self.keys.payee(salt), amount, id, memo, expires, deliver_to };
         Ok(PaymentRequest::sign(terms, &self.keys.payee_key(salt))?)

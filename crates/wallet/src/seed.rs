@@ -129,6 +129,17 @@ impl Keys {
         Pointer { salt: Salt(array::from_fn(|at| stamp[at])).marked(), key: tag }
     }
 
+    /// The salt with which every copy of a shop reissues this token under `tag`.
+    pub(crate) fn claim_salt(&self, tag: Tag, token_id: Digest) -> Salt {
+        let salt = self.derive("claim-salt", (tag, token_id));
+        Salt(array::from_fn(|at| salt[at]))
+    }
+
+    /// One round's pad for the salt of a shop's request.
+    pub(crate) fn order_salt_pad(&self, round: u8, half: [u8; 6]) -> Zeroizing<[u8; 32]> {
+        self.derive("order-salt", (round, half))
+    }
+
     /// The salt of a request that files a restore notice. Other devices can try every `draw`.
     pub fn restore_salt(&self, counter: u64, draw: [u8; 2]) -> Salt {
         let salt = self.derive("restore-salt", (counter, draw));

@@ -13,6 +13,7 @@ use crate::{
     gather::Fit,
     keyed::Purpose,
     limits::AMOUNT_MAX,
+    pages::Pages,
     store::{State, Store},
     tally::Tally,
 };
@@ -28,6 +29,7 @@ pub struct Wallet {
     pub(crate) spending: Mutex<()>,
     /// The same for each operation that several calls may be finishing.
     pub(crate) finishing: parking_lot::Mutex<BTreeMap<u64, Arc<Mutex<()>>>>,
+    pub(crate) pages: parking_lot::Mutex<Pages>,
 }
 
 /// What a wallet holds. No money is counted twice.

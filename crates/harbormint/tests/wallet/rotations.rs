@@ -28,7 +28,7 @@ fn rotate(local: &Local, options: &[&str]) -> KeysetId {
     federation.active_keyset().id()
 }
 
-fn with_known_keys(folder: &Path) -> (Local, Dealt) {
+pub fn with_known_keys(folder: &Path) -> (Local, Dealt) {
     let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
     let dealt = Dealt::new(4, &mut rand::rng(), |charter| ports.assign(charter)).unwrap();
     harbormint_testkit::local::write_keys(&layout, &dealt).unwrap();
@@ -37,7 +37,7 @@ fn with_known_keys(folder: &Path) -> (Local, Dealt) {
     (local, dealt)
 }
 
-fn forge(dealt: &Dealt, exponent: u8) -> String {
+pub fn forge(dealt: &Dealt, exponent: u8) -> String {
     let key = harbormint_crypto::ed25519::SigningKey::random(&mut rand::rng());
     let notes = vec![dealt.mint(Denomination::new(exponent).unwrap(), key)];
     Token { root: None, federation: dealt.federation.id(), notes }.to_string()
@@ -202,7 +202,7 @@ fn a_leaked_old_key_takes_only_what_is_left_in_its_keyset() {
 
 #[test]
 fn a_running_shop_takes_old_and_new_notes_and_none_that_overdraw_their_keyset() {
-    use super::shop_server::{deliver, order, settled};
+    use super::shop_server::{copies::cheque, deliver, order, settled};
     let folder = tempfile::tempdir().unwrap();
     let (local, dealt) = with_known_keys(folder.path());
     let (alice, mut shop) =
@@ -214,6 +214,11 @@ fn a_running_shop_takes_old_and_new_notes_and_none_that_overdraw_their_keyset() 
     let new = alice.token("send 100");
     assert!(is_all_of(keyset, &new));
 
+    let sale = order(&shop.api, "64", 64);
+    assert_eq!(
+        settled(|| deliver(&shop.api, &sale, cheque(&sale, &old.parse().unwrap()))),
+        "stale"
+    );
     for (token, amount, answer) in
         [(new, 100, "paid"), (forge(&dealt, 7), 128, "spent"), (old, 64, "paid")]
     {

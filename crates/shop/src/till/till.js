@@ -22,6 +22,7 @@ const REFUSALS = {
   too_little: "That token is worth too little.",
   too_much: "That token is worth too much.",
   spent: "That token is spent already.",
+  stale: "That cheque is out of date. The customer can pay again.",
 };
 
 const SILENCE = "The shop is not answering.";

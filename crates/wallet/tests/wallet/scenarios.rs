@@ -1,6 +1,6 @@
 //! The scenarios of `spec/payment-scenarios.json`, which the web wallet passes too.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, slice, sync::Arc};
 
 use harbormint_protocol::{Amount, PaymentRequest};
 use harbormint_transport::proxy::Proxy;
@@ -23,6 +23,8 @@ struct Stage {
     requests: BTreeMap<String, PaymentRequest>,
     /// Each by its payer and its number.
     payments: BTreeMap<String, (String, u64)>,
+    /// What the payer of each payment to a shop posts, even after it has taken that back.
+    deliveries: BTreeMap<String, (PaymentRequest, String)>,
 }
 
 #[tokio::test(start_paused = true)]
@@ -32,11 +34,9 @@ async fn each_shared_scenario_ends_as_it_says() {
     let scenarios: Vec<Scenario> = serde_json::from_value(spec["scenarios"].take()).unwrap();
     assert!(!scenarios.is_empty());
     for Scenario { name, fee, steps } in scenarios {
-        if steps.iter().any(|step| step["do"] == "deliver") {
-            continue;
-        }
-        let (members, requests, payments) = Default::default();
-        let mut stage = Stage { world: World::with_fee(1, fee), members, requests, payments };
+        let (members, requests, payments, deliveries) = Default::default();
+        let mut stage =
+            Stage { world: World::with_fee(1, fee), members, requests, payments, deliveries };
         for step in steps {
             println!("{name}: {step}");
             let unanswered = step["unanswered"] == true;
@@ -102,7 +102,13 @@ impl Stage {
                 } else {
                     member.pay_in_person(network, request).await.map(word)
                 };
-                self.payments.insert(text("as"), (text("who"), member.last_number().unwrap()));
+                let number = member.last_number().unwrap();
+                self.payments.insert(text("as"), (text("who"), number));
+                let cheque = member.cheque(number).unwrap().map(|it| it.to_string());
+                if let Some(posted) = cheque.or(member.token(number).ok().map(|it| it.to_string()))
+                {
+                    self.deliveries.insert(text("as"), (request.clone(), posted));
+                }
                 said.unwrap_or_else(|error| json!(error.code()))
             }
             "receive" => {
@@ -114,6 +120,19 @@ impl Stage {
                     (taken, _) => taken,
                 };
                 taken.map_or_else(|error| json!(error.code()), word)
+            }
+            "deliver" => {
+                let (request, posted) = &self.deliveries[&text("payment")];
+                let tender = member.read_tender(request, posted).unwrap();
+                match member.cash(network, &tender).await {
+                    Ok(Ok(takings))
+                        if member.sweep(network, slice::from_ref(&takings)).await.is_ok() =>
+                    {
+                        json!("paid")
+                    }
+                    Ok(Err(refusal)) => json!(refusal),
+                    _ => json!("pending"),
+                }
             }
             "take_back" => {
                 let (_, number) = payment.unwrap();

@@ -1,6 +1,7 @@
 //! `harbormint shop`, as its owner's program and its payers see it.
 
 mod books;
+pub mod copies;
 mod webhooks;
 
 use std::{

@@ -5,24 +5,24 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::post};
 use clap::Args;
-use harbormint_devnet::{LocalShop, ShopApi};
-use harbormint_protocol::{PaymentRequest, Token};
+use harbormint_devnet::{LocalShop, ShopApi, draft};
+use harbormint_protocol::{Amount, PaymentRequest, Token};
 use rayon::prelude::*;
 use reqwest::Client;
 use serde_json::{Value, json};
 use tokio::{
     net::TcpListener,
     sync::mpsc,
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::{Instant, sleep_until, timeout},
 };
 
 use super::mint::Mint;
 
 /// What `docs/shop.md` tells the operator of a busy shop's gateway.
-pub const GATEWAY_RATE_LIMIT: u32 = 500;
+pub const GATEWAY_RATE_LIMIT: u32 = 2_000;
 
-/// Make orders of 1.00 to 200.00, pay each with a token, and wait for its webhook.
+/// Make orders of 1.00 to 200.00, pay each with a cheque or a token, and wait for its webhook.
 #[derive(Args)]
 pub struct Load {
     /// Sales a second, at random moments.
@@ -32,24 +32,44 @@ pub struct Load {
     #[arg(long, default_value_t = 60)]
     seconds: u32,
 
-    /// So many more are tried with a token that is spent.
+    /// So many are paid with a token, as by a payer who is offline or has an earlier release.
+    #[arg(long, default_value_t = 10)]
+    token_percent: u32,
+
+    /// So many more are tried with notes that are spent.
     #[arg(long, default_value_t = 1)]
     spent_percent: u32,
+}
+
+/// A payer's notes. Those for a cheque cover its fees too.
+struct Purchase {
+    price: Amount,
+    notes: Token,
+    by_cheque: bool,
 }
 
 impl Load {
     pub async fn run(&self, mint: Mint) -> Result<()> {
         let count = self.rate as usize * self.seconds as usize;
-        let token = |_| mint.token((100.0 * 200f64.powf(rand::random())) as u64);
-        let good: Vec<_> = (0..count).into_par_iter().map(token).collect();
-        let spent: Vec<_> = (0..count * self.spent_percent as usize / 100).map(token).collect();
-        let total: u64 = good.iter().flat_map(Token::amount).map(|it| it.0).sum();
+        let fee = mint.local.federation().active_keyset().note_fee().0.0;
+        let purchase = |_| {
+            let price = Amount((100.0 * 200f64.powf(rand::random())) as u64);
+            let by_cheque = !rand::random_ratio(self.token_percent, 100);
+            let fees = if by_cheque { fee * price.denominations().count() as u64 } else { 0 };
+            Purchase { price, notes: mint.token(price.0 + fees), by_cheque }
+        };
+        let good: Vec<_> = (0..count).into_par_iter().map(purchase).collect();
+        let spent: Vec<_> = (0..count * self.spent_percent as usize / 100).map(purchase).collect();
+        let total: u64 = good.iter().map(|it| it.price.0).sum();
         let (cheat, till) = (mint.member("cheat")?, mint.member("shop/wallet")?);
         // This backs the notes that were made above.
-        cheat.deposit(total + 20_000 * spent.len() as u64)?;
+        cheat.deposit(
+            good.iter().chain(&spent).flat_map(|it| it.notes.amount()).map(|it| it.0).sum(),
+        )?;
         let (wallet, network) = cheat.open()?;
-        for tokens in spent.chunks(500) {
-            let offers: Result<Vec<_>> = tokens.iter().map(|it| mint.offer(it.clone())).collect();
+        for part in spent.chunks(500) {
+            let offers: Result<Vec<_>> =
+                part.iter().map(|it| mint.offer(it.notes.clone())).collect();
             wallet.receive_many(&network, &offers?).await?;
         }
 
@@ -64,10 +84,10 @@ impl Load {
         let http =
             Client::builder().no_proxy().pool_idle_timeout(Duration::from_secs(20)).build()?;
         let (began, mut sales) = (Instant::now() + Duration::from_secs(1), JoinSet::new());
-        for (tokens, status) in [(good, "paid"), (spent, "spent")] {
-            for token in tokens {
+        for (purchases, status) in [(good, "paid"), (spent, "spent")] {
+            for purchase in purchases {
                 let due = began + Duration::from_secs(self.seconds.into()).mul_f64(rand::random());
-                sales.spawn(sell(http.clone(), shop.api.clone(), (token, status), due));
+                sales.spawn(sell(http.clone(), shop.api.clone(), (purchase, status), due));
             }
         }
         let mut waits = sales.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
@@ -105,17 +125,23 @@ impl Load {
 async fn sell(
     http: Client,
     api: ShopApi,
-    (token, status): (Token, &str),
+    (Purchase { price, notes, by_cheque }, status): (Purchase, &str),
     due: Instant,
 ) -> Result<Duration> {
     sleep_until(due).await;
     let call = |path, body: &Value| {
         http.post(format!("{}{path}", api.url)).bearer_auth(&api.key).json(body)
     };
-    let order = call("/v1/orders", &json!({ "amount": token.amount()?, "memo": "Groceries" }));
-    let order: Value =
-        order.header("idempotency-key", token.id().to_string()).send().await?.json().await?;
-    let delivery = json!({ "request": order["request"], "token": token.to_string() });
+    let order = call("/v1/orders", &json!({ "amount": price, "memo": "Groceries" }));
+    let id = notes.id();
+    let order: Value = order.header("idempotency-key", id.to_string()).send().await?.json().await?;
+    let request: PaymentRequest = order["request"].as_str().unwrap_or_default().parse()?;
+    let payee = request.terms().payee;
+    let write = move || match by_cheque {
+        true => draft::cheque(&notes, payee, price).to_string(),
+        false => notes.to_string(),
+    };
+    let delivery = json!({ "request": order["request"], "token": spawn_blocking(write).await? });
     let mut answer = json!({ "status": "pending" });
     while answer["status"] == "pending" {
         answer = call("/pay", &delivery).send().await?.json().await?;
@@ -123,9 +149,8 @@ async fn sell(
     let wait = due.elapsed();
     ensure!(answer["status"] == status, "the answer should be {status}, and is {answer}");
     if status == "paid" {
-        let request: PaymentRequest = order["request"].as_str().unwrap_or_default().parse()?;
         let signature = serde_json::from_value(answer["signature"].take())?;
-        ensure!(request.is_acknowledged(token.id(), &signature), "a payer's proof is false");
+        ensure!(request.is_acknowledged(id, &signature), "a payer's proof is false");
     }
     Ok(wait)
 }

@@ -1,0 +1,141 @@
+//! A shop cashes a token under its request's tag, and sweeps it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use harbormint_protocol::{Amount, FederationId, PaymentRequest, Salt, Tag, Token};
+use harbormint_wallet::{Order, PaidBy, Pointer, Seed, ShopRefusal};
+
+use crate::{
+    Member,
+    fake::World,
+    restores::{dies, restored},
+    spendable, token,
+};
+
+fn ask(shop: &Member, amount: u64) -> PaymentRequest {
+    let order = Order { amount: Amount(amount), ..Order::default() };
+    shop.request_at(order, "https://shop.example/pay").unwrap()
+}
+
+/// The operation that has swept the token, unless another device has.
+async fn take(
+    world: &Arc<World>,
+    shop: &Member,
+    (request, token): (&PaymentRequest, &Token),
+) -> Result<Option<u64>, ShopRefusal> {
+    let tender = shop.read_tender(request, &token.to_string()).unwrap();
+    let takings = shop.cash(&world.honest(), &tender).await.unwrap()?;
+    Ok(shop.sweep(&world.honest(), &[takings]).await.unwrap()[0])
+}
+
+fn is_spent(world: &World, token: &Token) -> bool {
+    token.notes.iter().any(|it| world.state().spent.contains(&it.note.serial.ledger_key()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_words_find_a_token_at_whatever_moment_the_shop_and_its_payer_are_lost() {
+    for moment in 0.. {
+        let world = World::new(1);
+        let shop = Member::funded(&world, 100).await;
+        // The last is beyond a short page.
+        let request = (0..20).map(|_| ask(&shop, 11)).reduce(|_, last| last).unwrap();
+        let token = token(&world, &[0, 1, 3]);
+        let died = dies(&world, moment, take(&world, &shop, (&request, &token))).await;
+        let heir = restored(&world, shop.seed(), None).await;
+        let is_taken = is_spent(&world, &token);
+        assert_eq!(heir.holds(), spendable(if is_taken { 111 } else { 100 }), "{moment}");
+        assert_eq!(take(&world, &heir, (&request, &token)).await.unwrap().is_none(), is_taken);
+        heir.prove(&world, 111).await;
+        if !died {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shop_that_holds_nothing_finds_a_token_again_when_it_is_delivered_again() {
+    for moment in 0.. {
+        let world = World::new(1);
+        let shop = Member::new(&world);
+        let (request, token) = (ask(&shop, 11), token(&world, &[0, 1, 3]));
+        let died = dies(&world, moment, take(&world, &shop, (&request, &token))).await;
+        let heir = restored(&world, shop.seed(), None).await;
+        take(&world, &heir, (&request, &token)).await.unwrap();
+        heir.prove(&world, 11).await;
+        if !died {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_takes_no_second_token_and_counts_the_first_no_second_time() {
+    let world = World::new(1);
+    let shop = Member::new(&world);
+    let (request, image) = (ask(&shop, 3), shop.copy());
+    let [first, second] = [(); 2].map(|()| token(&world, &[0, 1]));
+    let paid_by = async |token: &Token| {
+        let tender = image.read_tender(&request, &token.to_string()).unwrap();
+        image.paid_by(&world.honest(), &tender).await.unwrap()
+    };
+    assert_eq!(paid_by(&first).await, PaidBy::Nothing);
+    assert_eq!(take(&world, &shop, (&request, &first)).await, Ok(Some(1)));
+    assert_eq!([paid_by(&first).await, paid_by(&second).await], [PaidBy::This, PaidBy::Another]);
+    assert_eq!(take(&world, &image, (&request, &second)).await, Err(ShopRefusal::Late));
+    assert!(!is_spent(&world, &second));
+
+    let reordered = Token { notes: first.notes.iter().rev().cloned().collect(), ..first.clone() };
+    assert_eq!(take(&world, &image, (&request, &reordered)).await, Ok(None));
+    assert_eq!(take(&world, &image, (&ask(&image, 3), &first)).await, Err(ShopRefusal::Spent));
+    assert_eq!(image.holds(), spendable(0));
+    shop.prove(&world, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_keyset_pays_a_token_out_once() {
+    let world = World::new(1);
+    let shop = Member::new(&world);
+    let (request, token) = (ask(&shop, 8), token(&world, &[3]));
+    world.state().closed_with = Some(Amount(100));
+    for _ in 0..2 {
+        assert_eq!(take(&world, &shop, (&request, &token)).await, Ok(Some(1)));
+    }
+    let history = shop.history(9).unwrap();
+    assert!(history.len() == 1 && history[0].cashed_out() == Amount(8));
+    assert_eq!(shop.accounts().unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_pointer_serves_a_page_and_the_history_has_every_fee() {
+    let world = World::with_fee(1, 1);
+    let shop = Member::new(&world);
+    for _ in 0..5 {
+        take(&world, &shop, (&ask(&shop, 96), &token(&world, &[5, 6]))).await.unwrap();
+    }
+    assert_eq!(world.state().records.len(), 2 * 5 + 1);
+    let fees: u64 = shop.history(99).unwrap().iter().map(|it| it.fee.0).sum();
+    assert_eq!(shop.holds(), spendable(5 * 96 - fees));
+}
+
+#[test]
+fn no_two_requests_of_a_shop_or_its_image_share_a_salt_or_a_part_of_one() {
+    let world = World::new(1);
+    let shop = Member::new(&world);
+    let image = shop.copy();
+    let salts = (0..1100).flat_map(|_| [&shop, &image]).map(|it| ask(it, 1).terms().payee.salt);
+    let halves = salts
+        .inspect(|it| assert!(it.is_marked()))
+        .flat_map(|Salt(it)| [it[..6].to_vec(), it[6..12].to_vec()]);
+    assert_eq!(BTreeSet::from_iter(halves).len(), 4400);
+}
+
+#[test]
+fn the_tags_of_a_page_are_those_of_the_shared_vectors() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../spec/payment-vectors.json")).unwrap();
+    let text = |name: &str| vectors[name].as_str().unwrap();
+    let keys = Seed::from_words(text("words")).unwrap().keys(FederationId([1; 32]));
+    let tags = keys
+        .tags_of_page(Pointer { salt: text("page_pointer").parse().unwrap(), key: Tag([0; 32]) });
+    assert_eq!((tags.len(), hex::encode(tags[1].0)), (16, text("page_tag_1").into()));
+}
