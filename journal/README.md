@@ -59,6 +59,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [payment-requests](payment-requests.md): what makes a payment final offline, and why a shop gets no locked token.
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
 - [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
+- [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
+- [the-shops-books](the-shops-books.md): books that go back in time, refunds with no amount, and wage files in doubt.
 - [web-wallet-crowd](web-wallet-crowd.md): many payments at once in Node.
 - [web-wallet-records](web-wallet-records.md): calls that cost the same after 100,000 operations, and the curve in WebAssembly.
 - [web-wallet-rotation](web-wallet-rotation.md): keysets that change under an open wallet.

@@ -95,12 +95,17 @@ impl Wallet {
             if index < SHORT_PAGE_REQUESTS { SHORT_PAGE_REQUESTS } else { PAGE_REQUESTS_MAX };
         let salt = decode(&encode(&(page, count, 0u32))).expect("that is 16 bytes");
         self.finish_change(network).await?;
-        self.check_ownership(network).await?;
-        let Some((change, _)) = self.cheapest_change()? else { return Ok(()) };
-        match self.prepare(network, change, Some(Pointer { salt, key: Tag([0; 32]) })).await {
-            // Then the token is paid out or refused.
-            Err(Error::Preparing(Failure::Closed(_))) => return Ok(()),
-            filed => _ = filed?,
+        loop {
+            self.check_ownership(network).await?;
+            let Some((change, _)) = self.cheapest_change()? else { return Ok(()) };
+            match self.prepare(network, change, Some(Pointer { salt, key: Tag([0; 32]) })).await {
+                Ok(_) => break,
+                // A copy has spent that note, or the fee has just changed.
+                Err(Error::Preparing(Failure::Spent { .. } | Failure::FeeChanged)) => {}
+                // Then the token is paid out or refused.
+                Err(Error::Preparing(Failure::Closed(_))) => return Ok(()),
+                Err(error) => return Err(error),
+            }
         }
         let covered = &mut self.pages.lock().covered;
         if covered.len() >= PAGES_REMEMBERED_MAX {
