@@ -36,4 +36,4 @@ A quiet shop's page thus holds one request, so a pointer covers 16 where those a
 
 A gateway's limit counts calls, so a busy shop needs a higher one than before.
 
-RESULTS
+**The rate of this design is not measured yet.** The command is `harbormint-lab bench-payments --folder NEW shop`.

@@ -71,6 +71,7 @@ pub async fn keep_up(shop: Arc<Shop>) -> Result<(), Error> {
             if !wallet.read_notices(network).await?.is_empty() {
                 warn!("a restore of the shop's 12 words has moved its money to another device");
             }
+            wallet.resume_incoming(network).await?;
             wallet.restock(network).await
         };
         let outcome = round.await.inspect_err(|error| warn!(%error, "the wallet cannot catch up"));

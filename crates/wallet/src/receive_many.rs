@@ -11,8 +11,8 @@ use harbormint_reserve::{Accounts, Reserve};
 use rayon::prelude::*;
 
 use crate::{
-    AnyToken, Error, GenuineToken, Kind, Network, Operation, Wallet, limits::AMOUNT_MAX,
-    store::State, wallet::check_amount,
+    AnyToken, Error, GenuineToken, Kind, Network, Operation, RestoreStep, Wallet,
+    limits::AMOUNT_MAX, store::State, wallet::check_amount,
 };
 
 /// A token, and what it is to pay.
@@ -72,6 +72,20 @@ impl Wallet {
         let numbers = BTreeSet::from_iter(takers()?.into_iter().flatten());
         self.finish_in_turn(network, numbers).await?;
         takers()
+    }
+
+    /// Finishes the sweeps that a crash has left pending, and the reissue of the balance after an
+    /// accepted loss. Unlike [`Self::resume`], it may run beside other calls.
+    pub async fn resume_incoming(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let mut pending = self.pending()?;
+        pending.retain(|it| {
+            matches!(it.kind, Kind::Receive | Kind::Restore(RestoreStep::Reissuing { .. }))
+        });
+        let numbers = pending.iter().map(|it| it.number).collect();
+        self.finish_in_turn(&network.for_bulk(), numbers).await.map(drop)
     }
 
     /// Lets go of the tokens of `operation` that have a note which is `doomed`, if they go whole.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use harbormint_protocol::{Amount, FederationId, PaymentRequest, Salt, Tag, Token};
-use harbormint_wallet::{Order, PaidBy, Pointer, Seed, ShopRefusal};
+use harbormint_wallet::{Kind, Order, PaidBy, Pointer, Seed, ShopRefusal};
 
 use crate::{
     Member,
@@ -89,6 +89,23 @@ async fn an_image_takes_no_second_token_and_counts_the_first_no_second_time() {
     assert_eq!(take(&world, &image, (&ask(&image, 3), &first)).await, Err(ShopRefusal::Spent));
     assert_eq!(image.holds(), spendable(0));
     shop.prove(&world, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shop_finishes_a_lost_sweep_and_the_reissue_after_an_accepted_loss_unasked() {
+    let world = World::new(1);
+    let (shop, network) = (Member::funded(&world, 100).await, world.honest());
+    let tender = shop.read_tender(&ask(&shop, 3), &token(&world, &[0, 1]).to_string()).unwrap();
+    let takings = [shop.cash(&network, &tender).await.unwrap().unwrap()];
+    assert!(dies(&world, 0, shop.sweep(&network, &takings)).await);
+    world.state().leapt += 1_000_000_000_000;
+    let shop = shop.restart();
+    // The first round learns of the loss.
+    for _ in 0..2 {
+        shop.resume_incoming(&network).await.unwrap();
+    }
+    assert!(shop.history(9).unwrap().iter().any(|it| matches!(it.kind, Kind::Restore(_))));
+    shop.prove(&world, 103).await;
 }
 
 #[tokio::test(start_paused = true)]
