@@ -59,6 +59,11 @@ pub enum Error {
          left before it pays. Try again online"
     )]
     Unchecked,
+    #[error(
+        "another device has used your 12 words with an earlier release, and may have paid this request. \
+         Pay it there, or restore this wallet first, which moves all your money here"
+    )]
+    MayBePaidElsewhere,
     #[error("nothing was paid: {0}")]
     ShopRefused(ShopRefusal),
     #[error("operation {0} has no proof that it paid a request")]
@@ -190,7 +195,7 @@ impl Error {
                 harbormint_reserve::Error::Refused(harbormint_reserve::Refusal::WindingDown).code()
             }
             Self::Stopped => 725,
-            Self::StaleCopy | Self::CopyOf(_) => 727,
+            Self::StaleCopy | Self::CopyOf(_) | Self::MayBePaidElsewhere => 727,
             Self::Gateway(_) | Self::Proxy(_) | Self::NoRoute(_) => 728,
         }
     }

@@ -124,7 +124,10 @@ impl Wallet {
                     // Whose an unread one is, the usual reading decides.
                     _ if place >= read => {}
                     true => self.store.add_own_notice(id)?,
-                    false => self.store.set_other_device(Some(id))?,
+                    false => {
+                        self.store.set_other_device(Some(id))?;
+                        self.store.set_may_lack_locks(true)?;
+                    }
                 }
             }
             self.observe(Event::Checked)

@@ -54,6 +54,9 @@ impl Wallet {
         let PaymentTerms { payee, amount, .. } = *request.terms();
         self.check_payable(request, &Proxy::default())?;
         self.refuse_paid(network, request).await?;
+        if self.store.may_lack_locks()? {
+            return Err(Error::MayBePaidElsewhere);
+        }
         self.get_ready_to_pay(network).await?;
         let (fee, cost) = (self.fee(), self.cost_of_lock(amount)?);
         self.quote_fixed_lock(amount)?;

@@ -188,6 +188,7 @@ impl Wallet {
             self.write_off(&gone)?;
             self.observe(Event::Checked)?;
             self.store.set_other_device(None)?;
+            self.store.set_may_lack_locks(false)?;
             // After a loss the notices are read again, and those of these requests are then no news.
             past.iter().try_for_each(|it| self.store.add_own_notice(it.tag.notice_id()))?;
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));

@@ -152,6 +152,7 @@ impl Store {
         if version < 8 {
             self.recall_other_device()?;
         }
+        self.set_may_lack_locks(self.other_device()?.is_some())?;
         // One that is there already must go on showing any damage.
         if version < 7 {
             self.write_checksum()?;

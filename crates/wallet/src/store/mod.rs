@@ -203,6 +203,14 @@ impl Store {
         self.write("UPDATE wallet SET other_device = ?", [notice.map(|id| id.0)])
     }
 
+    pub fn may_lack_locks(&self) -> Result<bool> {
+        self.connection.lock().query_row("SELECT may_lack_locks FROM wallet", (), |row| row.get(0))
+    }
+
+    pub fn set_may_lack_locks(&self, may_lack: bool) -> Result<()> {
+        self.write("UPDATE wallet SET may_lack_locks = ?", [may_lack])
+    }
+
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
         self.connection
             .lock()

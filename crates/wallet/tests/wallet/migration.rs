@@ -10,6 +10,7 @@ use crate::{
     Member,
     copies::pays_with_new_money,
     fake::{Call, World},
+    paid_once::request_for,
     restores::restored,
 };
 
@@ -164,12 +165,18 @@ async fn a_wallet_that_was_overtaken_before_its_upgrade_pays_no_request_again() 
         }
         let mut other = restored(&world, alice.seed(), None).await;
         alice.read_notices(&network).await.unwrap();
-        let request = pays_with_new_money(&world, &mut other).await;
+        // That release paid a request with a lock in its series.
+        let request = request_for(&world, 64);
+        other.receive(&network, &crate::token(&world, &[6])).await.unwrap();
+        other.lock(&network, Amount(64), request.terms().payee).await.unwrap();
         let mut alice = upgraded(alice);
         alice.read_notices(&network).await.unwrap();
         alice.receive(&network, &crate::token(&world, &[6])).await.unwrap();
         let again = alice.pay_in_person(&network, &request).await;
-        assert_eq!(again.err().map(|it| it.code()), Some(731), "{was_restored} {has_sent_all}");
+        assert_eq!(again.err().map(|it| it.code()), Some(727), "{was_restored} {has_sent_all}");
+        alice.restore(&network, None).await.unwrap();
+        assert_eq!(alice.pay_in_person(&network, &request).await.unwrap_err().code(), 731);
+        pays_with_new_money(&world, &mut alice).await;
     }
 }
 
@@ -206,6 +213,7 @@ const TO_9: &str = "DROP TABLE labels; DROP TABLE whole_tokens; DROP TABLE side_
     ALTER TABLE wallet ADD COLUMN takeover BLOB NOT NULL DEFAULT x'00';
     UPDATE wallet SET is_copy = ownership = x'04', met_other_device = other_device IS NOT NULL;
     ALTER TABLE wallet RENAME COLUMN other_device TO others_notice;
+    ALTER TABLE wallet DROP COLUMN may_lack_locks;
     ALTER TABLE wallet DROP COLUMN ownership; PRAGMA user_version = 9;";
 const TO_8: &str = "ALTER TABLE wallet DROP COLUMN takeover; PRAGMA user_version = 8;";
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;

@@ -152,29 +152,28 @@ async fn past_a_silent_gateway_only_one_device_pays_a_request() {
     assert_eq!(phone.pay_in_person(&network, &request).await.unwrap_err().code(), 731);
 }
 
+/// Two devices that were restored empty, and have each got the price of the request since.
+async fn two_heirs() -> (Arc<World>, PaymentRequest, [Member; 2]) {
+    let (world, seed) = (World::new(1), crate::words());
+    let mut heirs = [restored(&world, &seed, None).await, restored(&world, &seed, None).await];
+    for heir in &mut heirs {
+        heir.receive(&world.honest(), &token(&world, &[3])).await.unwrap();
+    }
+    let request = request_for(&world, 8);
+    (world, request, heirs)
+}
+
 #[tokio::test(start_paused = true)]
 async fn two_devices_that_were_restored_empty_do_not_both_pay_a_request_at_once() {
-    let world = World::new(1);
-    let (network, request, phone) = (world.honest(), request_for(&world, 8), Member::new(&world));
-    let mut one = restored(&world, phone.seed(), None).await;
-    let mut other = restored(&world, phone.seed(), None).await;
-    for device in [&mut one, &mut other] {
-        device.receive(&network, &token(&world, &[3])).await.unwrap();
-    }
+    let (world, request, [mut one, mut other]) = two_heirs().await;
     let codes = tokio::join!(pay(&world, &mut one, &request), pay(&world, &mut other, &request));
     assert!(matches!(codes, (Some(731), None) | (None, Some(731))), "{codes:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn nor_if_one_searches_while_the_others_lock_is_under_way() {
-    let world = World::new(1);
-    let (network, request, phone) = (world.honest(), request_for(&world, 8), Member::new(&world));
-    let mut one = restored(&world, phone.seed(), None).await;
-    let mut other = restored(&world, phone.seed(), None).await;
-    for device in [&mut one, &mut other] {
-        device.receive(&network, &token(&world, &[3])).await.unwrap();
-        device.read_notices(&network).await.unwrap();
-    }
+    let (world, request, [mut one, mut other]) = two_heirs().await;
+    let network = world.honest();
     world.state().submits_left = Some((1, false));
     assert_eq!(pay(&world, &mut one, &request).await, Some(722));
     world.state().submits_left = None;
