@@ -22,7 +22,6 @@ The late work took `c2d3a44` for unreleased, and changed formats without new ver
 | A guardian took links from the reserve before it had caught up, and links now held keysets. | After a restart that lost a rotation, a replay could have skipped a valid batch. | It [takes keysets only from its ledger](keysets-from-the-ledger.md). |
 | A take-back found its payment by the notes that were not yet seen spent, while a shop's token now stayed unclaimed after that. | The shop's receipt could no longer be asked for. | It finds the payment that holds the notes. |
 | A guardian with a damaged segment showed its checkpoint's amendments early, and keys were opened only when those changed. | It could have lacked the later keysets until the next amendment. | One function does both. |
-| A starting guardian took amendments from the reserve, lost ones too. | It could have accepted outputs in a lost keyset. | It verifies with [its ledger's keysets](keysets-from-the-ledger.md) alone. |
 | `/ready` failed at a mint with a closed keyset. | It would have failed for ever, although a rotation had brought new keys. | It asks about the active keyset. |
 
 ## What stayed out
