@@ -57,6 +57,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [locked-payments-in-a-restore](locked-payments-in-a-restore.md): finding them from the words alone.
 - [wallet-defaults](wallet-defaults.md): what the command-line wallet does unasked.
 - [payment-requests](payment-requests.md): what makes a payment final offline, and why a shop gets no locked token.
+- [paying-once](paying-once.md): why a request fixes its payment's tag, and why a pointer comes first.
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
 - [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.

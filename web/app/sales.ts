@@ -61,6 +61,10 @@ export function restId({ id, payee }: Terms): string {
   return id.startsWith(REST) ? id : REST + saleIn(payee.salt);
 }
 
+export function isRestId(id: string): boolean {
+  return new RegExp(`^${REST}[0-9a-f]{12}$`).test(id);
+}
+
 /** A token that was recovered knows no request, and pays its sale all the same. */
 function restIdOf({ asked, lockedTo }: Operation): string | undefined {
   return asked ? restId(asked) : lockedTo && REST + saleIn(lockedTo);

@@ -2,6 +2,7 @@
 
 import { formatAmount, parseAmount, type Quote, type Terms, type Unit } from "../core/index.ts";
 import type { Question } from "./parts/review.tsx";
+import { isRestId } from "./sales.ts";
 
 /** A page has one mint. */
 let unit: Unit | undefined;
@@ -13,20 +14,19 @@ export const hasDecimals = () => !!unit?.decimals;
 export const signed = (amount: bigint) =>
   amount < 0n ? `−${figure(-amount)}` : `+${figure(amount)}`;
 
-export function when(timeMs: number): string {
-  return new Date(timeMs).toLocaleString(undefined, {
-    month: "short",
-    day: "numeric",
-    hour: "numeric",
-    minute: "2-digit",
-  });
-}
+const DAY = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
+const TIME = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+export const day = (timeMs: number) => DAY.format(timeMs);
+export const time = (timeMs: number) => TIME.format(timeMs);
+export const when = (timeMs: number) => `${day(timeMs)}, ${time(timeMs)}`;
 
 /** What a payee has written into a request. */
 export function particulars({ id, memo }: Terms, author = "The payee"): Question["facts"] {
   const facts = [
     { name: `${author} wrote`, value: memo, isQuoted: true },
-    { name: "Order", value: id, isQuoted: true },
+    isRestId(id)
+      ? { name: "For", value: "The rest of a payment that was too little" }
+      : { name: "Order", value: id, isQuoted: true },
   ];
   return facts.filter(({ value }) => value !== "");
 }

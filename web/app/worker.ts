@@ -31,6 +31,9 @@ on("activate", (event) => {
 on("fetch", (event) => {
   const url = new URL(event.request.url);
   if (url.origin !== location.origin) return;
+  // Some programs write a link's `#` as `%23`.
+  if (url.href.includes("%23") && event.request.mode === "navigate")
+    return event.respondWith(Promise.resolve(Response.redirect(url.href.replace("%23", "#"))));
   url.pathname = url.pathname.replace(/\/index\.html$/, "/");
   const kept = caches.match(url, { cacheName: CACHE, ignoreSearch: true });
   event.respondWith(kept.then((response) => response ?? fetch(event.request)));

@@ -1,6 +1,7 @@
 // A stall's requests, and what its screens say of each.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { describe, test } from "node:test";
 import { RequestText } from "../core/index.ts";
 import { photograph } from "./phone.ts";
@@ -47,6 +48,57 @@ describe("a stall's sales", () => {
     await stall.go("Receive");
     await stall.sees("Cress");
     assert.equal(await stall.page.getByLabel("Open requests").getByRole("link").count(), 1);
+  });
+
+  test("the screens fit a small phone, and say in words why a request fails", async () => {
+    const [ada, stall] = await Promise.all([town.member(), town.member()]);
+    await stall.page.setViewportSize({ width: 390, height: 720 });
+    await stall.go("Receive", "Ask for an amount");
+    await stall.type("Amount", "740");
+    await stall.type("What it is for", "é".repeat(131));
+    await stall.press("Show the request");
+    await stall.sees(/Leave out 3 or more of its characters/);
+    const link = await stall.ask("740", "Beans, a large bag of those from the hills, and cress");
+    const button = await stall.page.getByRole("button", { name: "Scan a QR code" }).boundingBox();
+    assert(button!.y + button!.height <= 720);
+    await photograph(stall.page, "request-small");
+
+    await ada.page.reload();
+    await ada.page.goto(link.replace("#", "%23"));
+    await ada.sees(/^That is more than/);
+    assert.equal(await ada.fact("Asked for"), "740");
+  });
+
+  test("the history has takings, a search and a file, and keeps the member's place", async () => {
+    const [ada, stall] = await Promise.all([town.member("5,000"), town.member()]);
+    for (const memo of ["Apples", "Beans"])
+      await stall.receive(await ada.pay(await stall.ask("300", memo)), "Paid");
+    await ada.send("7");
+    await ada.go();
+    await ada.press("See which are collected");
+    await ada.press("Ask");
+    await ada.page.getByLabel("Confirmation").waitFor({ state: "detached" });
+    assert.deepEqual(await ada.page.locator(".history .badge").allInnerTexts(), [
+      "Not seen collected",
+    ]);
+
+    await stall.go();
+    await stall.sees(/^Taken: (300|600)$/);
+    await photograph(stall.page, "history");
+    await stall.page.getByLabel("Search the history").fill("apple");
+    const line = stall.page.locator(".history a", { hasText: "Apples" });
+    await stall.page.getByText("Beans").waitFor({ state: "detached" });
+    await line.scrollIntoViewIfNeeded();
+    const top = await stall.page.evaluate(() => scrollY);
+    await line.click();
+    await stall.page.getByRole("link", { name: "Back to the wallet" }).first().click();
+    await line.waitFor();
+    assert.equal(await stall.page.locator(".history a").count(), 1);
+    assert.equal(await stall.page.evaluate(() => scrollY), top);
+
+    const saving = stall.page.waitForEvent("download");
+    await stall.press("Save the history as a file");
+    assert.match(await readFile(await (await saving).path(), "utf8"), /"Apples".*\r\n.*"Beans"/);
   });
 
   test("a paid request shows no live code", async () => {

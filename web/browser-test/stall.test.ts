@@ -107,7 +107,7 @@ describe("a stall", () => {
     await stall.sees("Done");
     await photograph(stall.page, "stall-recovered");
     await stall.holds("740");
-    assert.match(await stall.page.locator(".history").innerText(), /^Received/);
+    assert.match(await stall.page.locator(".history a").first().innerText(), /^Received/);
   });
 });
 

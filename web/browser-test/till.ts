@@ -10,6 +10,7 @@ import { NodeCrew, NodeStore } from "../core/node.ts";
 import { LocalFederation } from "./federation.ts";
 
 const ROUND_TRIP_MS = 80;
+const SHOP = "https://shop.example/";
 const [count = 200, underWay = 64] = process.argv.slice(2).map(Number);
 const mint = new LocalFederation();
 await mint.start();
@@ -23,10 +24,12 @@ const { address } = await till.overview();
 const table: Record<string, object> = {};
 const tokens = await timed("send", prices, async (price) => (await payer.send(price)).token);
 const deliveries = prices.map((amount, i) => ({
-  request: till.request({ amount, deliverTo: "https://shop.example" }),
+  request: till.request({ amount, deliverTo: SHOP }),
   token: tokens[i],
 }));
 await timed("takeDelivery", deliveries, async (it) => (await till.takeDelivery(it)).operation);
+const orders = prices.map((amount) => till.request({ amount, deliverTo: SHOP }));
+await timed("pay and take a cheque", orders, async (it) => (await payer.pay(it)).proof);
 await timed("lock", prices, async (price) => (await payer.lock(price, address)).token);
 console.table(table);
 await mint.stop();
@@ -34,7 +37,12 @@ await mint.stop();
 function member(name: string): Promise<Wallet> {
   return Wallet.join(new NodeStore(join(mint.folder, name)), mint.invite, {
     crew: process.env["ALONE"] ? undefined : new NodeCrew(),
-    fetch: (...call) => (calls++, sleep(ROUND_TRIP_MS).then(() => fetch(...call))),
+    async fetch(url, options) {
+      calls++;
+      await sleep(ROUND_TRIP_MS);
+      if (url !== SHOP) return fetch(url, options);
+      return Response.json((await till.takeDelivery(JSON.parse(options!.body as string))).answer);
+    },
   });
 }
 

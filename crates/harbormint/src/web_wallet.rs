@@ -8,12 +8,13 @@ use anyhow::Result;
 use axum::{
     Router,
     http::{
-        HeaderMap, StatusCode,
+        HeaderMap, StatusCode, Uri,
         header::{
             CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH, REFERRER_POLICY,
             X_CONTENT_TYPE_OPTIONS, X_FRAME_OPTIONS,
         },
     },
+    response::Redirect,
     routing::get,
 };
 use clap::Args;
@@ -45,7 +46,7 @@ impl Command {
 }
 
 pub async fn serve(entrance: Entrance) -> Infallible {
-    let ready = Router::new().route("/ready", get(async || "ready\n"));
+    let ready = Router::new().route("/ready", get(async || "ready\n")).fallback(mend_link);
     let router = FILES.into_iter().fold(ready, |router, (path, kind, bytes)| {
         let headers = [
             (CONTENT_TYPE, kind),
@@ -66,6 +67,12 @@ pub async fn serve(entrance: Entrance) -> Infallible {
     });
     let connections = CAPACITY.connections.min(descriptors_max() / 4 * 3);
     http::serve(entrance, router, http::Capacity { connections, ..CAPACITY }, |_, _| ()).await
+}
+
+/// Some programs write a link's `#` as `%23`, and the code behind it then reaches the server as a path.
+async fn mend_link(uri: Uri) -> Result<Redirect, StatusCode> {
+    let code = uri.path().strip_prefix("/%23").filter(|it| it.chars().all(char::is_alphanumeric));
+    code.map(|code| Redirect::to(&format!("./#{code}"))).ok_or(StatusCode::NOT_FOUND)
 }
 
 const CAPACITY: http::Capacity =

@@ -46,7 +46,8 @@ export function useAccounts(wallet: Wallet, isWatching: boolean, inputs: unknown
   return answer ? { ...answer, text: figure(answer.sum!) } : { ...none, text: "…" };
 }
 
-export function AccountsCard({ wallet, accounts }: Pick<Props, "wallet"> & { accounts: Accounts }) {
+export function AccountsCard(props: Pick<Props, "wallet" | "windDown"> & { accounts: Accounts }) {
+  const { wallet, windDown, accounts } = props;
   const [standing, ...others] = accounts.holdings;
   const payouts = others.filter(({ amount }) => amount > 0n);
   return (
@@ -56,7 +57,7 @@ export function AccountsCard({ wallet, accounts }: Pick<Props, "wallet"> & { acc
         <output aria-label="At the reserve">{accounts.text}</output>
       </p>
       <small>
-        Money is paid in at this address.
+        {windDown ? "This is your own address there." : "Money is paid in at this address."}
         {standing && payouts.length > 0 && ` It holds ${figure(standing.amount)}.`}
       </small>
       <Copy label="Your account" text={wallet.account} />

@@ -34,6 +34,12 @@ export function CodeField(
   return (
     <div class="field">
       <label for={id}>{label}</label>
+      {onScan && (
+        <button type="button" onClick={() => setIsScanning(!isScanning)}>
+          <Icon name="scan" />
+          {isScanning ? "Stop scanning" : "Scan a QR code"}
+        </button>
+      )}
       {isScanning ? (
         <Scanner onText={(text) => (setIsScanning(false), onChange(text), onScan?.(text))} />
       ) : (
@@ -42,12 +48,6 @@ export function CodeField(
           {...{ id, placeholder, value, ...PRIVATE }}
           onInput={(event) => onChange(event.currentTarget.value)}
         />
-      )}
-      {onScan && (
-        <button type="button" onClick={() => setIsScanning(!isScanning)}>
-          <Icon name="scan" />
-          {isScanning ? "Stop scanning" : "Scan a QR code"}
-        </button>
       )}
     </div>
   );

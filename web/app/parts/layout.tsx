@@ -19,8 +19,10 @@ export function Screen({ title, children }: { title: string; children: Component
 
 /** An amount in large type, which shrinks to stay on one line. */
 export function Headline({ label, text }: { label: string; text: string }) {
+  // With large text a rem grows, and the screen does not.
+  const fontSize = `min(2.8rem, ${30 / text.length}rem, ${120 / text.length}vw)`;
   return (
-    <output aria-label={label} style={{ fontSize: `${Math.min(2.8, 30 / text.length)}rem` }}>
+    <output aria-label={label} style={{ fontSize }}>
       {text}
     </output>
   );

@@ -3,6 +3,7 @@
 import type { VNode } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { RequestText, type Terms, type Wallet, type Wish } from "../../core/index.ts";
+import { MEMO_BYTES_MAX } from "../../core/limits.ts";
 import type { Props } from "../app.tsx";
 import { go, useLoaded, useTask } from "../hooks.ts";
 import { useLine } from "../lines.ts";
@@ -18,8 +19,14 @@ export function Ask({ wallet }: Props): VNode {
   const [typed, setTyped] = useState("");
   const [memo, setMemo] = useState("");
   const task = useTask();
-  const show = async () =>
-    ask(wallet, { amount: amountOf(typed), memo: memo.replace(/\s+/g, " ").trim() });
+  const show = async () => {
+    const [amount, line] = [amountOf(typed), memo.replace(/\s+/g, " ").trim()];
+    const { read } = new TextEncoder().encodeInto(line, new Uint8Array(MEMO_BYTES_MAX));
+    const { length } = Array.from(line.slice(read));
+    if (length > 0)
+      throw new Error(`What it is for is too long. Leave out ${length} or more of its characters.`);
+    ask(wallet, { amount, memo: line });
+  };
   return (
     <Screen title="Ask for a payment">
       <Form task={task} action="Show the request" onSubmit={show}>
@@ -69,7 +76,7 @@ export function Asking({ request, ...props }: Props & { request: string }): VNod
   const dismiss = () => wallet.dismissRequest(request).then(() => go("receive", "replace"));
   return (
     <Screen title="Ask for a payment">
-      <section class="outcome">
+      <section class="outcome asking">
         <Headline label="Amount" text={figure(terms.amount)} />
         {terms.memo && <bdi class="memo">{terms.memo}</bdi>}
         {isOpen && <Qr text={link} isWhole />}
@@ -80,8 +87,8 @@ export function Asking({ request, ...props }: Props & { request: string }): VNod
           See that payment
         </a>
       )}
-      {isOpen && <Copy label="Request" text={link} />}
       <TakeToken {...props} request={request} />
+      {isOpen && <Copy label="Request" text={link} />}
       {isListed && (
         <Form task={dismissing} action="Remove this request" isMinor onSubmit={dismiss} />
       )}

@@ -1,29 +1,23 @@
-import { useState } from "preact/hooks";
-import { cashedOut, isSilence, type Operation, type WindDown } from "../../core/index.ts";
+import { cashedOut, isSilence, type WindDown } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useIsOnline, useLoaded } from "../hooks.ts";
-import { nextNumber } from "../lines.ts";
+import { useIsOnline } from "../hooks.ts";
 import { useAccounts } from "../parts/accounts.tsx";
+import { History } from "../parts/history.tsx";
 import { Copy, Headline, Icon, Offline } from "../parts/layout.tsx";
 import { Unspendable } from "../parts/unspendable.tsx";
-import { isRecovery, isWorthShowing, wordingAmong, wordingOf } from "../outcomes.ts";
-import { figure, when } from "../wording.ts";
+import { isRecovery, isWorthShowing, wordingOf } from "../outcomes.ts";
+import { figure } from "../wording.ts";
 import { BackupCard } from "./backup.tsx";
 import { Offer } from "./details.tsx";
 
-const PAGE_OPERATIONS = 100;
 const ACTIONS = { send: "Send", receive: "Receive", deposit: "Deposit", redeem: "Redeem" } as const;
 
 export function Home(props: Props & { trouble: unknown; isSlow: boolean; hasJustJoined: boolean }) {
   const { wallet, balance, operations, isRestoring, isSeekingDeposits, trouble } = props;
   const { isBackedUp, isEmpty, isMintSilent, isSlow, mayBeDeleted, hasJustJoined, windDown } =
     props;
-  const [count, setCount] = useState(0);
-  const older = useLoaded(() => wallet.history({ count }), [count, operations]) ?? [];
-  const known = new Map([...older, ...operations].map((it) => [it.number, it]));
   const isOnline = useIsOnline();
-  const history = [...known.values()].filter(isWorthShowing).sort((a, b) => b.number - a.number);
-  const offer = history.find(({ status }) => status === "offered");
+  const offer = operations.find(({ status }) => status === "offered");
   return (
     <main>
       <section class="hero">
@@ -77,22 +71,11 @@ export function Home(props: Props & { trouble: unknown; isSlow: boolean; hasJust
         <BackupCard
           {...{ wallet, mayBeDeleted }}
           isAsking
-          isOpen={hasJustJoined && history.length === 0}
+          isOpen={hasJustJoined && !operations.some(isWorthShowing)}
         />
       )}
       <h2>History</h2>
-      {history.length === 0 ? (
-        <p class="quiet">Nothing yet. Deposit, or have someone pay you.</p>
-      ) : (
-        <ul class="card history">
-          {history.map((operation) => (
-            <Row key={operation.number} {...{ operation, history }} />
-          ))}
-        </ul>
-      )}
-      {known.size < nextNumber(operations) && (
-        <button onClick={() => setCount(known.size + PAGE_OPERATIONS)}>Show older</button>
-      )}
+      <History {...props} />
     </main>
   );
 }
@@ -143,24 +126,5 @@ function NoCash({ wallet }: Pick<Props, "wallet">) {
         ? `Your money is at the reserve, where these 12 words have ${figure(sum)}.`
         : "These 12 words have no money at this mint or its reserve. If you expected some, check each word against your paper."}
     </p>
-  );
-}
-
-function Row({ operation, history }: { operation: Operation; history: Operation[] }) {
-  const { title, badge, tone, change, sum } = wordingAmong(history, operation);
-  const gain = tone === "wait" ? "quiet" : "gain";
-  const none = operation.status === "failed" || operation.status === "takenBack" ? "void" : "quiet";
-  return (
-    <li>
-      <a href={`#history/${operation.number}`}>
-        <span>
-          <b>{title}</b>
-          <small>
-            {when(operation.timeMs)} {badge && <span class={`badge ${tone}`}>{badge}</span>}
-          </small>
-        </span>
-        <b class={change > 0n ? gain : change < 0n ? "" : none}>{sum}</b>
-      </a>
-    </li>
   );
 }

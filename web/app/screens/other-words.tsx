@@ -9,7 +9,7 @@ import { WordsField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
 import { figure } from "../wording.ts";
 
-export function OtherWords({ wallet, join, isEmpty }: Props): VNode {
+export function OtherWords({ wallet, join, isEmpty, windDown }: Props): VNode {
   const [words, setWords] = useState("");
   const [task, { sum }] = [useTask(), useAccounts(wallet, true)];
   const restore = async () => {
@@ -22,7 +22,7 @@ export function OtherWords({ wallet, join, isEmpty }: Props): VNode {
         <p class="notice wait">
           The 12 words here have {figure(sum)} at the reserve, and a browser holds only one wallet.
           Restore your other words in another browser, or first move that money under{" "}
-          <a href="#deposit">Deposit</a>.
+          <a href="#deposit">{windDown ? "Reserve" : "Deposit"}</a>.
         </p>
       ) : isEmpty || task.isBusy ? (
         <Form task={task} action="Restore my wallet" onSubmit={restore}>

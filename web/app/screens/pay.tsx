@@ -4,10 +4,10 @@ import type { VNode } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { AlreadyPaid, Code, Problem, RequestText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { go, useIsOnline, useTask } from "../hooks.ts";
+import { go, useIsOnline, useLoaded, useTask } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
-import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { costs, figure, particulars } from "../wording.ts";
 
 export function FindRequest(): VNode {
@@ -66,6 +66,7 @@ export function Pay({ request, ...props }: Props & { request: string }): VNode {
   }, [isOnline]);
   return (
     <Screen title="Pay a request">
+      {task.error && !review.question && <Asked request={request} wallet={wallet} />}
       {task.error instanceof AlreadyPaid ? (
         <>
           <p class="notice wait">{task.error.message}</p>
@@ -81,6 +82,17 @@ export function Pay({ request, ...props }: Props & { request: string }): VNode {
         />
       )}
     </Screen>
+  );
+}
+
+/** What a request that cannot be paid asks for. One that is damaged, or counts in another mint's unit, shows nothing. */
+function Asked({ request, wallet }: Pick<Props, "wallet"> & { request: string }): VNode | null {
+  const terms = useLoaded(async () => RequestText.parse(request).terms, [request]);
+  if (terms?.payee.federation !== wallet.mint.id) return null;
+  return (
+    <section class="card">
+      <Facts facts={[{ name: "Asked for", value: figure(terms.amount) }, ...particulars(terms)]} />
+    </section>
   );
 }
 

@@ -44,7 +44,7 @@ export function Deposit(props: Props) {
     <Screen title={windDown ? "Reserve" : "Deposit"}>
       {blocked && <p class="notice bad">{blocked}</p>}
       {windDown && <Closing windDown={windDown} />}
-      <AccountsCard {...{ wallet, accounts }} />
+      <AccountsCard {...{ wallet, windDown, accounts }} />
       {!windDown && !review.question && <PlayMoney {...{ wallet, operations }} />}
       {!review.task.isBusy &&
         waiting.map(({ amount }) => (

@@ -158,6 +158,8 @@ async fn the_web_wallet_survives_sighup_and_shows_its_certificates_expiry_only_w
     let metrics = get(format!("http://{private}/metrics")).await.text().await.unwrap();
     assert!(metrics.contains("tls_expiry_timestamp_seconds 978307200"), "{metrics}");
     assert_eq!(get(format!("https://{public}/metrics")).await.status(), 404);
+    let escaped = get(format!("https://{public}/%23hmrequest1q")).await;
+    assert_eq!(escaped.url().fragment(), Some("hmrequest1q"));
 
     fs::write(shell.path("key"), renewed.1).unwrap();
     hang_up();
