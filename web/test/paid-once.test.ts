@@ -32,13 +32,17 @@ for (const isClaimed of [false, true])
       assert.deepEqual([other.progress, await heir.spendable()], ["done", 2500n]);
     });
 
-for (const call of ["takeBack", "receive"] as const) {
-  test(`a payment that another tab gets back by ${call} has failed, and can be made again`, async (t) => {
+for (const [kind, call] of [
+  ["cheque", "takeBack"],
+  ["cheque", "receive"],
+  ["token", "receive"],
+]) {
+  test(`a ${kind} that another tab gets back by ${call} has failed, and can be made again`, async (t) => {
     const { world, ada, shop, request, viaShop } = await shopping(t);
-    // Only a token can be received, and a wallet that cannot reach the mint makes one.
-    ada.network = without(call === "receive" ? /shop|notices/ : /shop/);
+    // A wallet that gets no answer from the mint makes a token.
+    ada.network = without(kind === "token" ? /shop|notices/ : /shop/);
     const paying = ada.wallet.pay(request);
-    await world.pass(call === "receive" ? NOTICES_WAIT_MS + 1000 : 1000);
+    await world.pass(kind === "token" ? NOTICES_WAIT_MS + 1000 : 1000);
     const [tab, payment] = [await ada.newTab(), (await ada.purse()).operations.at(-1)!];
     const back = call === "receive" ? tab.receive(payment.token!) : tab.takeBack(payment);
     assert.equal((await world.run(back)).progress, "done");

@@ -6,6 +6,7 @@ import { AMOUNT_MAX, PART_NOTES_MIN } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { ChequeText } from "../protocol/fixed-tags.ts";
 import { keyed, shorten, worth } from "../protocol/notes.ts";
+import { findAll } from "../protocol/pasted.ts";
 import { ProofText, type Terms } from "../protocol/payments.ts";
 import { inputsDigest, requestId } from "../protocol/request.ts";
 import { fewest, price } from "./change.ts";
@@ -48,6 +49,13 @@ export async function signCheque(context: Context, payment: Operation): Promise<
   });
   const serials = notes.map(({ serial }) => serial);
   return (_, it) => moveTo(it, { status: "unclaimed", token, serials, isUndelivered: true });
+}
+
+/** The open payment whose cheque is in the text, if it is this wallet's. */
+export async function ownCheque({ store }: Context, text: string): Promise<Operation | undefined> {
+  const [cheque] = findAll(text, "hmcheque");
+  if (!cheque) return undefined;
+  return (await store.read()).operations.find(({ token }) => token === cheque);
 }
 
 /** Some notes of a cheque that is being taken back are spent. Only the ledger can say whether the shop has cashed it. */

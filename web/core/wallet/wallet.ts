@@ -15,6 +15,7 @@ import { Till, type OpenRequest, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
 import { ascending, reach } from "./change.ts";
 import { checkPayment, dropSpent, unspentOf } from "./checks.ts";
+import { ownCheque } from "./cheques.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
 import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
 import { Shop, type Delivery } from "./deliveries.ts";
@@ -413,8 +414,10 @@ export class Wallet {
     return started(await this.#till.accept(token, request));
   }
 
-  /** Accepts a token and reissues it. */
+  /** Accepts a token and reissues it. The wallet's own cheque is taken back. */
   async receive(token: string, request?: string): Promise<Started> {
+    const own = await ownCheque(this.#context, token);
+    if (own) return this.takeBack(own);
     return this.finish(await this.accept(token, request));
   }
 
