@@ -312,7 +312,7 @@ All are mended unless they say otherwise.
 - [252](bug-252-wallet-after-a-loss.md): after the mint or the reserve lost history, money could not be found.
 - [253](bug-253-too-many-notes-for-a-shop.md): a shop was sent more notes than it takes.
 - [254](bug-254-backup-that-finds-nothing.md): damaged words went unnoticed, and a long backup could not be read.
-- [255](bug-255-what-the-ledger-cannot-tell.md): what the ledger cannot tell the command-line wallet. **Open.**
+- [255](bug-255-what-the-ledger-cannot-tell.md): what the ledger cannot tell the command-line wallet.
 - [256](bug-256-json-for-scripts.md): JavaScript rounded a large balance.
 - [270](bug-270-a-thousand-times-the-amount.md): the page sent a thousand times what was typed.
 - [271](bug-271-request-paid-again-after-a-restore.md): a request was paid again after a restore.
@@ -325,7 +325,7 @@ All are mended unless they say otherwise.
 - [278](bug-278-web-wallet-after-a-loss.md): after an accepted loss, the words missed new money, and a restore went unnoticed.
 - [279](bug-279-web-wallet-lost-deposit.md): a deposit that the reserve lost stayed pending, or failed for good.
 - [280](bug-280-wrong-sums-in-lines-and-quotes.md): lines and quotes had wrong sums.
-- [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet. **Open.**
+- [281](bug-281-what-the-ledger-cannot-tell-a-wallet.md): what the ledger cannot tell a web wallet.
 - [282](bug-282-opening-undid-a-commit.md): opening a shared `NodeStore` undid another process's commit.
 - [283](bug-283-arabic-comma.md): the Arabic comma sent a thousand times the amount.
 - [284](bug-284-surplus-called-final.md): a stall was told of a surplus that was not final.
@@ -340,7 +340,7 @@ All are mended unless they say otherwise.
 - [300](bug-300-double-tap.md): a double tap also answered the confirmation.
 - [301](bug-301-sale-in-parts.md): a stall read "Paid" with most of the price at risk.
 - [302](bug-302-no-new-payment.md): a real payment was called "no new payment".
-- [303](bug-303-restored-shop.md): a restored shop took a second payment for one request. **Partly mended.**
+- [303](bug-303-restored-shop.md): a restored shop took a second payment for one request.
 - [304](bug-304-overtaken-till.md): a till that knew of a restore elsewhere called a spent token final.
 - [305](bug-305-shop-answers.md): a shop refused a token in doubt, and never answered for one under the fee.
 - [306](bug-306-example-shop.md): the example shop missed an order that `resume` finished.
@@ -432,7 +432,7 @@ All are mended unless they say otherwise.
 - [544](bug-544-fee-over-its-quote.md): a token that was taken offline cost more than its quote.
 - [545](bug-545-restored-lock-without-fee.md): a restored lock showed a fee of 0.
 - [546](bug-546-lost-redemption-waits.md): a redemption that the mint had lost waited for ever.
-- [547](bug-547-image-pays-a-request-again.md): a backup or image paid a request again, online. **Partly mended.**
+- [547](bug-547-image-pays-a-request-again.md): a backup or image paid a request again, online.
 - [548](bug-548-repeated-take-back.md): a repeated `take-back` gave up the shop's receipt.
 - [549](bug-549-restore-hides-overtaken-token.md): `restore` ended a token as overtaken, and did not say so.
 - [550](bug-550-prompt-from-the-background.md): after `&` and `fg`, Enter did not end a paste.
@@ -457,8 +457,8 @@ All are mended unless they say otherwise.
 - [610](bug-610-upgrade-forgot-the-other-device.md): an upgrade misjudged whether a wallet had met another device.
 - [611](bug-611-offer-counted-as-a-restore.md): an offer counted as a restore, and a request was paid twice.
 - [612](bug-612-write-of-an-old-process-undone.md): an upgraded process undid the write of one of `c2d3a44`.
-- [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`. **Partly mended.**
-- [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid. **Partly mended.**
+- [613](bug-613-lost-redemption-of-the-last-release.md): a restore left out a lost redemption of `c2d3a44`.
+- [614](bug-614-backup-of-a-shop-said-spent.md): a shop's backup answered `spent` to a token that had paid.
 - [615](bug-615-own-notice-hid-a-restore.md): the reissue after a loss hid another device's restore.
 - [616](bug-616-restore-that-finds-nothing.md): after a restore that found nothing, both devices paid a request.
 - [620](bug-620-vouching-closed-the-mint.md): the fix of bug 206 closed the mint after faults within f.
@@ -466,11 +466,11 @@ All are mended unless they say otherwise.
 - [625](bug-625-any-call-counted-as-heard.md): any call of a guardian opened a restarted reserve for deposits.
 - [630](bug-630-paid-during-a-restore.md): a request that was paid during a restore was paid again.
 - [631](bug-631-busy-backup-of-a-shop.md): a shop's backup said `spent` if deliveries overlapped.
-- [640](bug-640-lock-ordered-after-a-takeover.md): a device that has not read a restore's notice can pay the same request. **Open.**
+- [640](bug-640-lock-ordered-after-a-takeover.md): a device that has not read a restore's notice can pay the same request.
 - [641](bug-641-paid-for-a-rest-that-came-twice.md): a sale read "Paid" while its first part could be taken back.
 - [642](bug-642-partly-spent-token-at-a-request.md): a partly spent token was not held against its request.
 - [643](bug-643-deposit-told-to-redeem-later.md): a deposit that had to wait was told to "redeem later".
-- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Open.**
+- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Partly mended.**
 - [660](bug-660-closed-mint-waits-for-a-paused-guardian.md): in a closed mint, each step of `recover` waited for a paused guardian.
 - [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts. **Open.**
 - [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.
@@ -505,7 +505,7 @@ All are mended unless they say otherwise.
 - [786](bug-786-lacking-a-link-hid-the-pins.md): an image that lacked an amendment ignored the guardians' pins.
 - [800](bug-800-restore-spent-another-redemption.md): a restore spent the notes of another lost redemption.
 - [801](bug-801-late-for-having-waited.md): a token that came in time was `late`.
-- [802](bug-802-notes-of-the-lost-time.md): the web wallet writes off a lost redemption's notes that came in the lost time. **Open.**
+- [802](bug-802-notes-of-the-lost-time.md): the web wallet writes off a lost redemption's notes that came in the lost time.
 - [803](bug-803-two-deposits-plan-one-move.md): of two deposits at once from several accounts, one got a false 602.
 - [804](bug-804-withheld-amendment.md): a gateway could hide an amendment from a wallet.
 - [805](bug-805-deposits-at-once-waste-fees.md): deposits at once wasted transfer fees.

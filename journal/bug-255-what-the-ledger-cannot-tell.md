@@ -1,6 +1,6 @@
 # Bug 255: What the ledger cannot tell the command-line wallet
 
-**Open.** Separate tests and a review of the wallets found these. [`known_bugs.rs`](../crates/wallet/tests/wallet/known_bugs.rs) shows each row. The first three are [the web wallet's too](bug-281-what-the-ledger-cannot-tell-a-wallet.md).
+Separate tests and a review of the wallets found these. `known_bugs.rs` shows each row. The first three are [the web wallet's too](bug-281-what-the-ledger-cannot-tell-a-wallet.md).
 
 | How it shows | Two histories that look the same | What would tell them apart |
 |---|---|---|
@@ -10,3 +10,5 @@
 | `account` leaves out what another device has redeemed. | The other device has redeemed, or has not. Only the records under its tags differ. | Asking for those tags, which links that device's past and next requests, unasked. `restore` does so on request. |
 
 In the last case the wallet no longer gives its sum as the whole. `account` reads the restore notices first, and then says "at least", with `is_partial` in JSON. While the mint is silent, that delays it by 5 s.
+
+**Since then** [a request is paid once](paying-once.md), an overtaken device tests which tokens were taken, and `account --all` finds the other payouts. What a copy counts is a limit of the design.

@@ -1,6 +1,6 @@
 # Bug 281: What the ledger cannot tell a web wallet
 
-**Open.** Separate tests and a review of the wallets found these. `web/test/known-bugs.test.ts` shows each. [Bug 255](bug-255-what-the-ledger-cannot-tell.md) is the command line's.
+Separate tests and a review of the wallets found these. `web/test/known-bugs.test.ts` shows each. [Bug 255](bug-255-what-the-ledger-cannot-tell.md) is the command line's.
 
 | How it shows | The cause | What we tried |
 |---|---|---|
@@ -14,3 +14,5 @@ Both attempts passed their tests, and a review then showed that each was worse t
 - A copy that has received or paid anything changes the sum. A token that was taken back can then be called collected, which is false, where the doubt is true.
 
 In the last case [no spent note is handed out online](bug-560-old-notes-unasked.md), and the first refusal corrects the balance.
+
+**Since then** [a request is paid once](paying-once.md), and an overtaken device tests which tokens were taken. What a copy counts is a limit of the design, whose default is in `web/test/limits.test.ts`.

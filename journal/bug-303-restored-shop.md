@@ -19,3 +19,5 @@ The other half of the reissue's salt stays random. Or else two exact copies woul
 The shop used to answer `late`, which is false in one of them. It now answers `pending` if the request is unmarked and all of the token is spent, or if the mint is silent. That costs one question, and the answer never changes, so the payer's wallet keeps asking.
 
 **Tests.** `web/test/asking.test.ts`, where the last case is expected to fail, and `web/browser-test/closed.test.ts`.
+
+**Since then** [the ledger takes one payment for a request](paying-once.md), so a restore cancels none. A token that an earlier release may have taken gets the final answer `unknown`.

@@ -39,4 +39,6 @@ But guardians see which requests carry a notice, and few do. So anyone who hands
 
 ## The tests
 
-[`copies.rs`](../crates/wallet/tests/wallet/copies.rs), and [`known_bugs.rs`](../crates/wallet/tests/wallet/known_bugs.rs) for what is open.
+[`copies.rs`](../crates/wallet/tests/wallet/copies.rs), and `known_bugs.rs` for what is open.
+
+**Since then** [a request fixes its payment's tag](paying-once.md), which mends the rest.

@@ -1,6 +1,6 @@
 # Bug 613: A restore left out a lost redemption of `c2d3a44`
 
-**Partly mended. Found by** a separate test of the wallets.
+**Found by** a separate test of the wallets.
 
 **How it showed.** `c2d3a44` began a redemption, and an accepted loss gave it up. It stayed pending in both wallets, and a restore there succeeded without its money.
 
@@ -16,3 +16,5 @@ The change cannot just be dropped, since the reissue after the loss has replaced
 **If no notes make that sum,** as when the change is spent, the smallest revived note that covers the rest is reissued as that rest and a surplus, which is dropped in the same write. To put the whole note in the balance and drop the surplus later was rejected: it could be spent in between. At a closed keyset no note can be cut, and the rest is lost.
 
 **Tests.** [`losses.rs`](../crates/wallet/tests/wallet/losses.rs) and `web/test/losses.test.ts`. The first, and `web/test/known-bugs.test.ts`, have what is open.
+
+**Since then** a restore cuts one note if no notes make the sum, and drops the part that is not the member's. That part also pays the fee for the cut.

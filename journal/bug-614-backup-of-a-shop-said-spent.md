@@ -17,3 +17,5 @@ But no shop can tell that it is no backup, so every shop looks. One late payer h
 Nor can it answer `pending` instead. Without that look it sees the same whether its original or a stranger has spent the token, so it could never call a whole token `spent`.
 
 **Test.** `web/test/paid-once.test.ts`, and `web/test/known-bugs.test.ts` for the free tag.
+
+**Since then** a shop reads [the request's own tag](paying-once.md) before it refuses, which mends the rest.

@@ -1,6 +1,6 @@
 # Bug 644: Three losses that leave no trace under the member's words
 
-**Open. Found by** a separate review of the documents, which admit each. No fix has been built.
+**Found by** a separate review of the documents, which admit each. No fix has been built.
 
 | What happens | Why the wallet cannot mend it |
 |---|---|
@@ -9,3 +9,5 @@
 | `977a911` restores the words. The old device shows its balance until a payment or `check --all`. | That release files no notice. Only a question about the wallet's own notes or tags would tell, and that [names the wallet](bug-30-linking.md) each time. |
 
 **Tests.** `web/test/known-bugs.test.ts`, which are expected to fail.
+
+**Since then** a shop gets [a cheque](paying-once.md), which it cannot deny. An open token and a restore by `977a911` are limits of the design. A final token is [still open](paying-once.md#not-built-a-final-token-that-the-words-restore).

@@ -1,6 +1,6 @@
 # Bug 802: The web wallet writes off a lost redemption's notes that came in the lost time
 
-**Open. Found by** a separate test of the wallets, in three runs of three.
+**Found by** a separate test of the wallets, in three runs of three.
 
 **How it shows.** `c2d3a44` receives a token and redeems it with other money. An accepted loss gives up both requests. A restore ends the redemption with error 736 and 46,272 of 120,000 as `lost`, though nobody has spent that. The command line gets all of it back.
 
@@ -18,3 +18,5 @@ The wallet no longer knows which notes the redemption handed in, so the amount w
 **A restore alone cannot find these notes.** Their signatures were in the wallet and the request in the ledger, and both are gone. The token's secrets are its payer's.
 
 **Test.** `web/test/known-bugs.test.ts`, which is expected to fail.
+
+**Since then** this is a limit of the design: only the payer's token still holds that value. The wallet keeps the void receipt as a claim on the operators, and says that a wallet with new words can take the token. The test is in `web/test/limits.test.ts`.

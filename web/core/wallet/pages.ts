@@ -1,4 +1,4 @@
-// `harbormint shop` makes its requests' salts in pages, and files one pointer for each. See `docs/shop.md`.
+// `harbormint shop` makes its requests' salts in pages, and files one pointer for each. See `docs/payments.md`.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { PAGE_SALTS_MAX } from "../limits.ts";
