@@ -88,7 +88,8 @@ test("other words leave no record of the empty wallet that they replace", async 
   const world = new Simulation(t);
   const [phone, store] = [await world.member(), storeIn(t)];
   const first = await world.run(Wallet.join(store, world.mint.invite, phone.options()));
-  for (const amount of [1n, 2n, 3n]) await world.run(first.faucet(amount));
+  for (const amount of [1n, 2n, 3n]) await world.run(first.deposit(amount));
+  assert.notDeepEqual(await store.look((get) => get(["operation/1"])), [undefined]);
   const options = { ...phone.options(), words: await phone.wallet.words(), replacesEmpty: true };
   await world.run(Wallet.join(store, world.mint.invite, options));
   assert.deepEqual(await store.look((get) => get(["operation/1"])), [undefined]);
