@@ -57,6 +57,8 @@ Every reissue now has a memo of 56 bytes in the ledger, where only those that re
 
 - A restore first asked for the record under every key in its memos. A review saw that this names each payee whom the member has locked to. A key that is a tag now has a mark beside it.
 - A payee that found a lock under the tag took it on any device. A payer could have shown that lock offline to one device, and a token with its root to another.
+- A payee believed the memo under the tag. But a memo is only XORed, so a payer that had seen one could file another, and have the payee say that the request was paid. A claim must now rebuild from the payee's words.
+- A payer read a shop's tag before each cheque, which tied its network address to the order. It now does so only after `late`.
 - An image whose own note was spent fell back to reissuing the token first, and then skipped the claim, since it doubted all its notes. The claim now uses a note that the token has just brought.
 - A token used to count for the request on the screen, so that an old request of 7 could not pass for one of 700. But a sale was then filed under another, and its own payment was called a second one.
   It now counts for its own request, the screen says that the other is unpaid, and `missing` is all of that one.

@@ -5,7 +5,12 @@ import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
 import { verifyProof } from "../core/index.ts";
 import { NOTICES_WAIT_MS } from "../core/limits.ts";
+import { RootText, tagSecretOf } from "../core/protocol/fixed-tags.ts";
+import { tokenId } from "../core/protocol/payments.ts";
+import { publicKey } from "../core/protocol/signing.ts";
 import { TokenText } from "../core/protocol/text.ts";
+import { memoOf } from "../core/wallet/memos.ts";
+import { Secrets } from "../core/wallet/secrets.ts";
 import { json } from "./memory-mint.ts";
 import { SILENCE, Simulation, SOUND, without, type Call, type Network } from "./simulation.ts";
 
@@ -312,4 +317,44 @@ test("a shop's backup calls a sale paid, whatever its original has refused", asy
   }
   const { answer } = await world.run(backup.wallet.takeDelivery(sales.at(-1)));
   assert.equal(answer.status, "paid");
+});
+
+test("a payer asks about a shop's tag only once it is too late, and then knows its original's cheque", async (t) => {
+  const { world, ada, shop, request, viaShop } = await shopping(t);
+  const [twin, calls] = [await world.copyOf(ada), [] as string[]];
+  ada.network = (call) => (calls.push(call.url), viaShop(call));
+  assert.equal((await world.run(ada.wallet.pay(request))).progress, "done");
+  assert.doesNotMatch(calls.join(), /find|recall/);
+  twin.network = viaShop;
+  await world.run(twin.wallet.faucet(500n).then(() => twin.wallet.deposit(500n)));
+  await assert.rejects(world.run(twin.wallet.pay(request)), { code: 731 });
+  assert.equal(await shop.spendable(), 100n);
+});
+
+for (const stamp of ["this token's", "another"])
+  test(`a payer that files a memo with ${stamp} stamp under the tag has not paid by that`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, stall] = [await world.member(1000n), await world.member(100n)];
+    const request = stall.wallet.request({ amount: 16n });
+    const { token, notes } = await world.run(ada.wallet.pay(request, undefined, false));
+    const secrets = new Secrets(await stall.wallet.words(), world.mint.federation.id);
+    const key = publicKey(tagSecretOf(RootText.parse(token!).root));
+    const salt = secrets.stamp(key, tokenId(stamp === "another" ? [] : notes));
+    world.mint.records.set(key, [...world.mint.records.values()][0]!);
+    world.mint.memos.set(key, memoOf(secrets, salt, { salt, key }));
+    assert.equal((await world.run(stall.wallet.receive(token!))).status, "done");
+    assert.equal(await stall.spendable(), 116n);
+  });
+
+test("the claim of an empty payee is known by its output, also at a fee", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  const [twin, request] = [await world.copyOf(ada), stall.wallet.request({ amount: 19n })];
+  await world.run(twin.wallet.faucet(500n).then(() => twin.wallet.deposit(500n)));
+  const tokens = [];
+  for (const { wallet } of [ada, twin])
+    tokens.push((await world.run(wallet.pay(request, undefined, false))).token!);
+  const quote = await stall.wallet.quoteToken(tokens[0]!);
+  assert((await world.run(stall.wallet.receive(tokens[0]!))).fee <= quote.fee);
+  assert.equal((await world.run(stall.wallet.receive(tokens[1]!))).problem?.code, 731);
 });

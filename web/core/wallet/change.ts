@@ -34,6 +34,12 @@ export function costToRenew({ denomination }: Coin, fee: bigint): bigint {
   );
 }
 
+/** The smallest that buys another, if any does. A claim with no output cannot be told from a forged one. */
+export function noteToClaimWith<T extends Coin>(notes: T[], fee: bigint): T | undefined {
+  const sorted = ascending(notes);
+  return sorted.find(({ denomination }) => value(denomination) > fee) ?? sorted[0];
+}
+
 /** The notes that come nearest to `amount` from below. They are exact if any choice is. */
 export function upTo<T extends Coin>(notes: T[], amount: bigint): T[] {
   return ascending(notes)

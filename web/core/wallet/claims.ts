@@ -12,11 +12,11 @@ import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Record } from "../protocol/statements.ts";
-import { ascending, costToRenew } from "./change.ts";
+import { ascending, costToRenew, noteToClaimWith } from "./change.ts";
 import type { Context } from "./context.ts";
 import { nextDraft, renewal, type Draft } from "./drafts.ts";
 import { conclude, fail, someSpent } from "./endings.ts";
-import { bodyUnder, lockUnder, recordAfter } from "./fixed-records.ts";
+import { bodyUnder, isOwnClaim, lockUnder, recordAfter } from "./fixed-records.ts";
 import { release } from "./offers.ts";
 import { isAllOrNothing, moveTo, type Operation } from "./operation.ts";
 import { isOverdrawn } from "./overdrafts.ts";
@@ -70,14 +70,19 @@ export function isRenewing({ claim, padding }: Operation): boolean {
 }
 
 /** Records that the claim's request is accepted. Returns those of its new notes that the claim has no use for. */
-export function advanceClaim(operation: Operation, { fixed }: Draft, notes: Held[]): Held[] {
+export function advanceClaim(
+  { mint }: Context,
+  operation: Operation,
+  { fixed }: Draft,
+  notes: Held[],
+): Held[] {
   const wasRenewing = isRenewing(operation);
   delete operation.padding;
   if (fixed || (!wasRenewing && notes.length === 0)) delete operation.claim;
   else if (wasRenewing) operation.claim!.stage = "pointed";
   else {
     // Unlike the wallet's other notes, this one cannot have been spent by another device.
-    operation.padding = ascending(notes).slice(0, 1);
+    operation.padding = [noteToClaimWith(notes, mint.noteFee)!];
     operation.claim!.stage = "stamped";
   }
   return without(notes, operation.padding ?? []);
@@ -97,18 +102,21 @@ export function renewalRefused(context: Context, conflict: number): Consequence 
   };
 }
 
-/** The note that a claim would renew. */
-export function smallestNote(purse: Purse): Held | undefined {
-  if (purse.isKeysetClosed || !mayPay(purse)) return undefined;
+/** Those that a claim may renew, the smallest first. */
+export function soundNotes(purse: Purse): Held[] {
+  if (purse.isKeysetClosed || !mayPay(purse)) return [];
   const isSound = (it: Held) => !it.isExposed && !it.isShared && !isOverdrawn(purse, it);
-  return ascending(purse.notes).find(isSound);
+  return ascending(purse.notes).filter(isSound);
 }
 
 function renews(context: Context, purse: Purse, operation: Operation): boolean {
-  const note = operation.padding?.[0] ?? smallestNote(purse);
+  const isPointer = operation.claim!.stage === "new";
+  const sound = soundNotes(purse);
+  const note =
+    operation.padding?.[0] ?? (isPointer ? sound[0] : noteToClaimWith(sound, context.mint.noteFee));
   const isDear = note && costToRenew(note, context.mint.noteFee) > operation.claim!.feeMax;
   // A pointer can be left to the token's own request, but nothing can stand in for the last.
-  if (!note || (isDear && operation.claim!.stage === "new")) return false;
+  if (!note || (isDear && isPointer)) return false;
   operation.padding = withdraw(purse, [note]);
   operation.draft = renewal(context, purse, operation);
   return true;
@@ -126,7 +134,8 @@ async function meetRecord(
   record: Record,
 ): Promise<Consequence> {
   const [{ secrets, mint }, { tag, lock, mayTakeLock }] = [context, operation.claim!];
-  const body = await bodyUnder(context, tag, record);
+  const isOwn = isAllOrNothing(operation) || (await isOwnClaim(context, tag, record));
+  const body = isOwn ? await bodyUnder(context, tag, record) : undefined;
   if (body?.salt === secrets.stamp(tag, operation.tokenId!)) return takenByCopy;
   if (body || isAllOrNothing(operation)) return leaveToken;
   const found = await lockUnder(context, lock!, tag, record);

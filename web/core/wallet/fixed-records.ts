@@ -5,11 +5,12 @@ import { tagSecretOf } from "../protocol/fixed-tags.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Terms } from "../protocol/payments.ts";
+import { requestId } from "../protocol/request.ts";
 import { publicKey } from "../protocol/signing.ts";
 import type { Record } from "../protocol/statements.ts";
 import type { Context } from "./context.ts";
 import { bodyIn, type Body } from "./memos.ts";
-import type { Fixed } from "./outputs.ts";
+import { Outputs, type Fixed } from "./outputs.ts";
 import { coins } from "./plan.ts";
 import { collect, recorded, type Locked } from "./search.ts";
 import type { Secrets } from "./secrets.ts";
@@ -35,7 +36,7 @@ export async function recordAfter(
   return gateways.recordOf(tag);
 }
 
-/** The stamp, if these words have claimed the tag for an open token. */
+/** The stamp, if the record's memo says that these words have claimed the tag for an open token. */
 export async function bodyUnder(
   { gateways, secrets }: Context,
   tag: Hex,
@@ -43,6 +44,18 @@ export async function bodyUnder(
 ): Promise<Body | undefined> {
   const body = bodyIn(secrets, (await gateways.memos([tag], acceptance.position))[0]);
   return body?.key === tag ? body : undefined;
+}
+
+/**
+ * In person the payer can sign for the tag too, and can copy or alter a memo. But only these words give outputs
+ * that rebuild from the claimed seeds, or the account of a payout.
+ */
+export async function isOwnClaim(context: Context, tag: Hex, record: Record): Promise<boolean> {
+  const { acceptance, denominations, inputsDigest } = record;
+  if (denominations.length === 0)
+    return acceptance.payout?.account === publicKey(context.secrets.payout(inputsDigest));
+  const { summary } = await Outputs.of(context, { ...recorded(tag, record), fixed: { tag } });
+  return requestId(context.mint.id, summary) === acceptance.id;
 }
 
 /** The record's lock, if it follows from this root. One that is claimed has no notes, unless they are asked for. */

@@ -5,8 +5,8 @@ import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
-import { costToRenew, fewest, type Coin } from "./change.ts";
-import { smallestNote } from "./claims.ts";
+import { costToRenew, fewest, noteToClaimWith, type Coin } from "./change.ts";
+import { soundNotes } from "./claims.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
 import { usable, type Need, type Purpose } from "./needs.ts";
@@ -106,10 +106,12 @@ export function quoteToken(
 
 /** A claim renews the wallet's smallest note, which may be one that this token brings. */
 export function feeToClaim(notes: Coin[], purse: Purse, noteFee: bigint): bigint {
-  const [denomination] = fewest(worth(notes), noteFee);
-  const costs = [smallestNote(purse) ?? [], coins(denomination === undefined ? [] : [denomination])]
-    .flat()
-    .map((note) => costToRenew(note, noteFee));
+  const outputs = [fewest(worth(notes), noteFee), outputsFor(worth(notes), noteFee, purse.notes)];
+  const choices = [
+    soundNotes(purse)[0],
+    ...outputs.map((it) => noteToClaimWith(coins(it), noteFee)),
+  ];
+  const costs = choices.map((note) => (note ? costToRenew(note, noteFee) : 0n));
   return costs.reduce((most, it) => (it > most ? it : most), 0n);
 }
 

@@ -96,11 +96,12 @@ export async function beginAnswer(
   const { amount, payee } = request.terms;
   const { tag } = placeOfPayment(context.secrets, request.terms);
   let record: Record | null | undefined;
-  // The ledger would refuse a second payment, but only after the fee for its pointer.
   const look = async ({ gateways }: Context) => ([record] = await gateways.records([tag]));
-  const isEarlierShop = purposeOf(request, "send") === "delivery";
-  const isOnline = await catchUpBriefly(context, isEarlierShop ? undefined : look);
-  if (record) await runner.update(await findPayment(context, request, record));
+  const list = async () => record && runner.update(await findPayment(context, request, record));
+  // The ledger would refuse a second payment, but only after the fee for its pointer. A question about a
+  // shop's tag would tie the member's network address to that order.
+  const isOnline = await catchUpBriefly(context, request.terms.deliverTo ? undefined : look);
+  await list();
   const order = { amount, request, isOnline, ...limits };
   await context.store.look((purse) => refuseUnlessDue(purse, request));
   if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")
@@ -108,10 +109,16 @@ export async function beginAnswer(
   if (isLocked) throw new Problem(Code.noAnswer, "The mint cannot lock it now. Nothing was paid.");
   const payment = await beginSend(context, runner, order);
   // It is written down, so nothing may throw. `resume` delivers it later, with more patience.
-  const patienceMs = context.gateways.connection.patienceMs / IMPATIENCE;
-  const signed = payment.cheque ? await runner.finish(payment).catch(() => payment) : payment;
-  if (signed.isUndelivered) await carry(context, runner, signed, patienceMs).catch(() => {});
-  return signed;
+  const deliver = async () => {
+    const patienceMs = context.gateways.connection.patienceMs / IMPATIENCE;
+    const signed = payment.cheque ? await runner.finish(payment) : payment;
+    if (signed.isUndelivered) await carry(context, runner, signed, patienceMs);
+    if (!payment.cheque || (await runner.finish(payment)).refusal !== "late") return;
+    // Another device with these words may be the one that has paid.
+    await look(context).then(list);
+  };
+  await deliver().catch(() => {});
+  return payment;
 }
 
 /** What a shop gets is not locked yet, so that it can be taken back whatever the shop does. */

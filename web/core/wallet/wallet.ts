@@ -343,8 +343,10 @@ export class Wallet {
     const payment = await this.finish(
       await beginAnswer(this.#context, this.#runner, opened, { signal, feeMax }, isLocked),
     );
-    if (payment.problem?.code !== Code.alreadyPaid) return payment;
-    throw new AlreadyPaid((await this.#look((it) => paymentFor(it, opened.terms)))!);
+    if (payment.progress !== "failed") return payment;
+    const first = await this.#look((it) => paymentFor(it, opened.terms)).catch(() => {});
+    if (first) throw new AlreadyPaid(first);
+    return payment;
   }
 
   /** Makes a payment request, with no network. Without `deliverTo`, this object waits for it, and stores it. */
