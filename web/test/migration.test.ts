@@ -71,8 +71,9 @@ test("a purse of a later version is refused, and left as it is", async (t) => {
   assert.deepEqual(await phone.purse(), before);
 });
 
-test("the flags of version 3 become its ownership", async (t) => {
-  const phone = await new Simulation(t).member(100n);
+test("the flags of version 3 become its ownership, and one that had to restore still must", async (t) => {
+  const world = new Simulation(t);
+  const [phone, stall] = [await world.member(100n), await world.member()];
   const flags = { doubt: { id: "00", cause: "restore" }, hasMetOther: true, takeover: "done" };
   await phone.disk.write(
     (purse) => ({ ...purse!, ...flags, version: 1, ownership: undefined }) as never,
@@ -81,4 +82,8 @@ test("the flags of version 3 become its ownership", async (t) => {
   const purse = await phone.purse();
   assert.deepEqual(purse.ownership, { state: "overtaken", id: "00" });
   assert(Object.keys(flags).every((name) => !(name in purse)));
+  const request = stall.wallet.request({ amount: 5n });
+  await assert.rejects(phone.wallet.pay(request), { code: 727 });
+  await world.run(phone.wallet.restore());
+  assert.equal((await world.run(phone.wallet.pay(request))).progress, "done");
 });

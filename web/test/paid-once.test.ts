@@ -3,10 +3,12 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
-import { verifyProof } from "../core/index.ts";
+import { verifyProof, worth } from "../core/index.ts";
 import { NOTICES_WAIT_MS } from "../core/limits.ts";
+import { decode } from "../core/protocol/borsh.ts";
 import { RootText, tagSecretOf } from "../core/protocol/fixed-tags.ts";
 import { tokenId } from "../core/protocol/payments.ts";
+import { Request } from "../core/protocol/request.ts";
 import { publicKey } from "../core/protocol/signing.ts";
 import { TokenText } from "../core/protocol/text.ts";
 import { memoOf } from "../core/wallet/memos.ts";
@@ -357,4 +359,26 @@ test("the claim of an empty payee is known by its output, also at a fee", async 
   const quote = await stall.wallet.quoteToken(tokens[0]!);
   assert((await world.run(stall.wallet.receive(tokens[0]!))).fee <= quote.fee);
   assert.equal((await world.run(stall.wallet.receive(tokens[1]!))).problem?.code, 731);
+});
+
+test("nor has one that turns the payee's claim into a payout to itself", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member(100n)];
+  const request = stall.wallet.request({ amount: 17n });
+  const { token } = await world.run(ada.wallet.pay(request, undefined, false));
+  const tag = publicKey(tagSecretOf(RootText.parse(token!).root));
+  stall.network = async (call) => {
+    const claim = call.url.endsWith("/submit") && decode(Request, call.body as Uint8Array);
+    if (claim && claim.terms.tag === tag && !world.mint.records.has(tag)) {
+      const outputs = claim.terms.outputs.slice(0, 1);
+      const payout = { account: "77".repeat(32), amount: 17n - worth(outputs) };
+      world.mint.answer(
+        call.url,
+        Request.write({ ...claim, terms: { ...claim.terms, outputs, payout } }),
+      );
+    }
+    return SOUND(call);
+  };
+  const { status, problem } = await world.run(stall.wallet.receive(token!));
+  assert.deepEqual([status, problem?.code], ["failed", 201]);
 });

@@ -44,6 +44,11 @@ export async function openRequest(context: Context, text: string): Promise<Payme
 export function refuseUnlessDue(purse: Purse, { terms }: PaymentRequest): void {
   const first = paymentFor(purse, terms);
   if (first) throw new AlreadyPaid(first);
+  if (purse.mayLackLocks && !terms.deliverTo)
+    throw new Problem(
+      Code.mustRestore,
+      "Another device with your 12 words may have paid this request. Nothing was paid now. Pay it from there, or restore this wallet first.",
+    );
   if (isExpired(terms))
     throw new Problem(
       Code.expired,

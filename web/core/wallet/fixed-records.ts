@@ -47,13 +47,13 @@ export async function bodyUnder(
 }
 
 /**
- * In person the payer can sign for the tag too, and can copy or alter a memo. But only these words give outputs
- * that rebuild from the claimed seeds, or the account of a payout.
+ * In person the payer can sign for the tag too, and can copy or alter a memo. So all of its value must go to these
+ * words: to outputs that rebuild from the claimed seeds, or to their payout account.
  */
 export async function isOwnClaim(context: Context, tag: Hex, record: Record): Promise<boolean> {
   const { acceptance, denominations, inputsDigest } = record;
-  if (denominations.length === 0)
-    return acceptance.payout?.account === publicKey(context.secrets.payout(inputsDigest));
+  const [{ payout }, own] = [acceptance, publicKey(context.secrets.payout(inputsDigest))];
+  if (payout ? payout.account !== own : denominations.length === 0) return false;
   const { summary } = await Outputs.of(context, { ...recorded(tag, record), fixed: { tag } });
   return requestId(context.mint.id, summary) === acceptance.id;
 }

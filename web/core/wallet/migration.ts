@@ -9,7 +9,7 @@ import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
 import { type Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
 import { beginSearch, makeOffer, openRestore } from "./offers.ts";
-import { cashedOut, mayBeDoneElsewhere, paidOut } from "./operation.ts";
+import { cashedOut, isSearch, mayBeDoneElsewhere, paidOut } from "./operation.ts";
 import type { Line, Operation } from "./operation.ts";
 import { operationsBetween, VERSION, type WholePurse } from "./past.ts";
 import { without } from "./plan.ts";
@@ -41,6 +41,7 @@ export function upgrade(purse: Purse, version: number | undefined): void {
   if (version === 2) operationsBetween(purse, 0);
   freeOffer(purse);
   const flags: Partial<Flags> = purse as object;
+  if (!purse.ownership && (flags.hasMetOther ?? showsOtherDevice(purse))) purse.mayLackLocks = true;
   if (flags.doubt) {
     const { cause, ...rest } = flags.doubt;
     purse.ownership = { state: STATE_OF[cause], ...rest };
@@ -68,6 +69,27 @@ function freeOffer(purse: Purse): void {
   restore.notes = notes.filter(isOwn);
   makeOffer(purse, restore, without(notes, restore.notes), { payees, feeMax: undefined });
   if (search) beginSearch(purse, restore, search);
+}
+
+/** What `hasMetOther` would be, had the release kept it: whether there is a sign of one since the last restore. */
+function showsOtherDevice(purse: Purse): boolean {
+  if (openRestore(purse)?.found?.length) return true;
+  const history = operationsBetween(purse, 0);
+  let [start, isRestored] = [0, false];
+  for (const it of history) {
+    if (isSearch(it)) isRestored = hasTakenOver(it);
+    // A search writes off spent notes before it begins to look for deposits.
+    if (isRestored && (isSearch(it) || it.kind === "findDeposits")) start = it.number + 1;
+  }
+  const { operationsOvertaken } = purse.notices;
+  return (
+    (operationsOvertaken > 0 && operationsOvertaken >= start) ||
+    history.slice(start).some(({ kind }) => kind === "overtaken")
+  );
+}
+
+function hasTakenOver({ search, status, hasLapsed }: Operation): boolean {
+  return !search && status !== "offered" && !hasLapsed;
 }
 
 /** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */
@@ -122,6 +144,7 @@ function fromUnversioned(old: Unversioned): WholePurse {
     notes: old.notes.map(({ position: _position, ...note }) => note),
     operations,
   };
+  if (showsOtherDevice(purse)) purse.mayLackLocks = true;
   // A restore that filed no notice may have taken what these requests bring.
   if (operations.some(({ draft }) => draft)) purse.notices.operationsOvertaken = operations.length;
   if (old.isSeekingDeposits)

@@ -47,6 +47,8 @@ export interface Purse extends Counters {
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
   restoreFeeLeft?: bigint;
   ownership: Ownership;
+  /** Before its migration it met another device, whose locks are under no request's tag. A restore finds them. */
+  mayLackLocks?: boolean;
   /** What can be spent, besides the pile. Every other note belongs to an operation. */
   notes: Held[];
   pile?: Pile;
