@@ -19,4 +19,4 @@ It keeps how far it has come as `takeover`. The flag for having met another devi
 So a wallet that was restored before its upgrade cannot pay its first request past gateways that are down, as it could before, unless it is given `--direct`. A separate test showed that. The fix stays, since paying twice is worse, and the search would show the guardians the member's address and past.
 The database's version is 9.
 
-**Tests.** [`takeovers.rs`](../crates/wallet/tests/wallet/takeovers.rs) and `web/test/takeovers.test.ts`.
+**Tests.** `takeovers.rs` and `web/test/takeovers.test.ts`.

@@ -14,6 +14,6 @@ The command line now reads them right before a request's lock, by any route that
 
 **Cost.** One more round trip for each such lock of the command line. Guardians that get the lock directly also see at which page of the list the wallet stood. Two devices that pay at once may both get error 727, after the fee of their change, until one is restored.
 
-**Tests.** [`takeovers.rs`](../crates/wallet/tests/wallet/takeovers.rs) and `web/test/takeovers.test.ts` have what is mended. The Rust test of two devices that pay at once passed without the fix too, so a further one holds the first lock back. The rest is in `known_bugs.rs` and `web/test/known-bugs.test.ts`, which are expected to fail.
+**Tests.** `takeovers.rs` and `web/test/takeovers.test.ts` have what is mended. The Rust test of two devices that pay at once passed without the fix too, so a further one holds the first lock back. The rest is in `known_bugs.rs` and `web/test/known-bugs.test.ts`, which are expected to fail.
 
 **Since then** [a request fixes its payment's tag](paying-once.md), which mends this.

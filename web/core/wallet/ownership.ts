@@ -1,4 +1,4 @@
-// Whether this device may pay from its notes. See "Other devices" in `docs/wallet.md`.
+// Whether this device may pay from its notes. See "Ownership" in `docs/wallet.md`.
 
 import { random32, type Hex } from "../protocol/borsh.ts";
 
