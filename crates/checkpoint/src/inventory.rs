@@ -21,16 +21,13 @@ pub struct Inventory {
     pub ledger: LedgerHead,
     /// A block that its run file says it has answered from, or 0. It may have lost that block since.
     pub answered_height: u64,
-    /// Whether it has seen the frozen rows, and has passed each with no conflict.
+    /// Whether it has seen the frozen rows, and its ledger contains the block of each.
     pub holds_rows: bool,
     /// The receipt that it has halted for.
     pub halted_for: Option<ShownReceipt>,
     /// What its data folder is. A [`SignedInventory`] has this after the signature.
     #[borsh(skip)]
     pub provenance: Provenance,
-    /// The heights of the frozen rows whose blocks it has jumped over. They too follow the signature.
-    #[borsh(skip)]
-    pub unchecked_rows: Vec<u64>,
 }
 
 /// Whether a data folder holds every block that its guardian has answered from in this era.
@@ -41,7 +38,7 @@ pub enum Provenance {
     Original,
     /// It is a copy, of any age.
     Copy,
-    /// It has no anchor, as when it began empty.
+    /// It began empty, and has not passed the gate since.
     Blank,
 }
 
@@ -50,22 +47,9 @@ pub enum Provenance {
 pub struct SignedInventory {
     inventory: Inventory,
     signature: Signature,
+    /// Earlier releases do not say.
     #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
-    postscript: Postscript,
-}
-
-/// What earlier releases do not say.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Postscript {
     provenance: Provenance,
-    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
-    unchecked_rows: Vec<u64>,
-}
-
-impl Postscript {
-    fn of(inventory: &Inventory) -> Self {
-        Self { provenance: inventory.provenance, unchecked_rows: inventory.unchecked_rows.clone() }
-    }
 }
 
 impl SignedInventory {
@@ -77,7 +61,7 @@ impl SignedInventory {
         inventory: Inventory,
     ) -> Self {
         let signature = identity.sign(&message(federation, nonce, &inventory));
-        Self { postscript: Postscript::of(&inventory), inventory, signature }
+        Self { provenance: inventory.provenance, inventory, signature }
     }
 
     /// The inventory, if `guardian` signed it in answer to `nonce`.
@@ -87,9 +71,8 @@ impl SignedInventory {
         guardian: GuardianId,
         nonce: Nonce,
     ) -> Option<Inventory> {
-        let Self { inventory, signature, postscript: Postscript { provenance, unchecked_rows } } =
-            self;
-        let inventory = Inventory { provenance, unchecked_rows, ..inventory };
+        let Self { inventory, signature, provenance } = self;
+        let inventory = Inventory { provenance, ..inventory };
         let signer = federation.guardian(guardian)?.identity;
         signer.verify(&message(federation, nonce, &inventory), &signature).then_some(inventory)
     }
@@ -97,8 +80,8 @@ impl SignedInventory {
 
 fn message(federation: &Federation, nonce: Nonce, inventory: &Inventory) -> [u8; 32] {
     let said = (federation.id(), nonce, inventory);
-    match Postscript::of(inventory) {
-        none if none == Postscript::default() => hash("harbormint/1/inventory", &said).0,
+    match inventory.provenance {
+        Provenance::Original => hash("harbormint/1/inventory", &said).0,
         other => hash("harbormint/1/inventory", &(said, other)).0,
     }
 }

@@ -24,53 +24,47 @@ pub struct Anchoring<T> {
 enum Identity {
     Anchor(Anchor),
     Simulated(u64),
-    /// The folder has had no anchor yet.
+    /// An earlier release has opened the folder, and given it no anchor.
     Unanchored,
     /// The folder has come without its record.
     Lost,
 }
 
-/// What the anchor says of a data folder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin<T> {
-    /// It has never had one, and was first opened with this note.
-    Unanchored(T),
-    /// These very files were anchored, with this note.
-    Original(T),
-    /// Other files were, or nobody can tell any more.
-    Copy,
-}
-
 impl<T: Clone + BorshSerialize + BorshDeserialize> Anchoring<T> {
-    /// Reads what the folder says of its anchor. If it is opened for the first time, it keeps `note`.
-    pub async fn open(disk: &impl Storage, folder: &Folder, note: T) -> Result<Self, Error> {
+    /// Reads what the folder says of its anchor. If it has never had one, it gets one, with `note`.
+    pub async fn open(
+        disk: &(impl Storage + Spawner),
+        folder: &Folder,
+        note: T,
+    ) -> Result<Self, Error> {
         let quarantine = folder.quarantine();
         let mut register = Register::open(disk, &quarantine, Partition::STATE, "anchor").await?;
         // A backup may leave out any subfolder. One without this partition counts as a lost disk.
         let mut has_record =
             Register::<()>::open(disk, &quarantine, Partition::STANDING, "recorded").await?;
-        if matches!(register.get(), Ok(None)) {
-            let is_first = has_record.get() == Ok(None);
-            let identity = if is_first { Identity::Unanchored } else { Identity::Lost };
-            register.set(disk, (identity, note)).await?;
+        if matches!(register.get(), Ok(None)) && has_record.get() != Ok(None) {
+            register.set(disk, (Identity::Lost, note.clone())).await?;
+        }
+        let mut anchoring = Self { folder: folder.clone(), register };
+        if matches!(anchoring.register.get(), Ok(None | Some((Identity::Unanchored, _)))) {
+            anchoring.renew(disk, note).await?;
         }
         if has_record.get() != Ok(Some(&())) {
             has_record.set(disk, ()).await?;
         }
-        Ok(Self { folder: folder.clone(), register })
+        Ok(anchoring)
     }
 
-    /// Whether the folder is the one that was last anchored.
-    pub fn origin(&self) -> Result<Origin<T>, Error> {
-        let Ok(Some((identity, note))) = self.register.get() else { return Ok(Origin::Copy) };
+    /// The note, if these very files were anchored with it. `None` if other files were, or nobody can tell.
+    pub fn note(&self) -> Result<Option<T>, Error> {
+        let Ok(Some((identity, note))) = self.register.get() else { return Ok(None) };
         let is_original = match (identity, self.folder.path()) {
-            (Identity::Unanchored, _) => return Ok(Origin::Unanchored(note.clone())),
             (Identity::Anchor(anchor), Some(root)) => {
                 anchor.is_in(&root.join(FOLDER)).map_err(|it| Error::unreadable(FOLDER, it))?
             }
             _ => *identity == Identity::Simulated(self.folder.simulated_id),
         };
-        Ok(if is_original { Origin::Original(note.clone()) } else { Origin::Copy })
+        Ok(is_original.then(|| note.clone()))
     }
 
     /// Once this returns the folder is the original, and no earlier backup passes for it, also if

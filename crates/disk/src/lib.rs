@@ -19,7 +19,7 @@ mod quarantine;
 mod register;
 pub mod whole;
 
-pub use anchoring::{Anchoring, Origin};
+pub use anchoring::Anchoring;
 pub use error::Error;
 pub use folder::{Folder, SECTOR_BYTES};
 pub use partition::Partition;

@@ -29,7 +29,7 @@ impl Partition<'static> {
     pub const CHECKPOINTS: Self = Self { name: "checkpoints", version: 3 };
     /// The spent set and the records.
     pub const SEGMENTS: Self = Self { name: "segments", version: 2 };
-    /// The digest of each block that has been applied.
+    /// Where an earlier release kept the digest of each block. A start deletes it.
     pub const LINEAGE: Self = Self { name: "lineage", version: 1 };
     /// Proofs against cheats.
     pub const PROOFS: Self = Self { name: "proofs", version: 1 };

@@ -126,7 +126,7 @@ impl Stretches {
 
 /// Guardians move the pin unasked. If the witnesses heard of that, backups that opened by mistake
 /// would shut the true folders out before any member had come.
-fn only_moves_the_pin(mut payload: &[u8]) -> bool {
+pub(crate) fn only_moves_the_pin(mut payload: &[u8]) -> bool {
     u32::deserialize(&mut payload).is_ok_and(|entries| {
         (0..entries).all(|_| {
             let entry = Entry::deserialize(&mut payload);

@@ -58,7 +58,7 @@ pub enum Error {
     LostByOthers(u64),
     #[error("{0}. It names the era: keep this data folder, and start with an empty one")]
     EraLost(harbormint_disk::Error),
-    #[error("an era has ended or begun, and the guardian must be started again")]
+    #[error("its era or its row has changed, and the guardian must be started again")]
     Handover,
     #[error("the disk is nearly full")]
     NoSpace,

@@ -61,5 +61,9 @@ pub(crate) async fn occupy(
         return Err(Error::AnothersFolder(partition.path(other)));
     }
     folder.quarantine().open_or_replace(disk, partition, &name).await?;
-    Ok(folder.prepare(disk).await?)
+    folder.prepare(disk).await?;
+    for name in Partition::LINEAGE.names(disk).await? {
+        Partition::LINEAGE.remove(disk, &name).await?;
+    }
+    Ok(())
 }

@@ -69,14 +69,14 @@ pub use evidence_pool::Conviction;
 pub use folder::initialize_folder;
 pub use harbormint_checkpoint::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 pub use harbormint_disk::Folder;
-pub use lifecycle::{
-    gate::{Wait, Witness},
-    run_file::RunFile,
-};
+pub use harbormint_recovery::freshness::{Wait, Witness};
+pub use lifecycle::run_file::RunFile;
 pub use memory::Memory;
 pub use misconduct::Misconduct;
 pub use pin::Pause;
-pub use process::{Config, confirm_copy, dashboard, initialize, initialize_from, secrets, serve};
+pub use process::{
+    Config, Confirmation, confirm_copy, dashboard, initialize, initialize_from, secrets, serve,
+};
 pub use readiness::{Census, Obstacle, Outage, Readiness};
 pub use run::{Runtime, Setup, run, run_on};
 pub use serve::workers::WorkerList;

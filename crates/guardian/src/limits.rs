@@ -80,15 +80,8 @@ pub const DEPOSIT_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How soon a guardian that starts asks the reserve again, if no answer came.
 pub const RESERVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// How long the reserve may take to store a row, before the guardian answers without it.
-pub const ROW_PATIENCE: Duration = Duration::from_millis(500);
-/// How soon a row is put again that was not stored, or not in time.
-pub const ROW_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The least time between two anchors that no answer waits for. Each costs five fsyncs.
 pub const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
-/// How often an unchanged row is put again, in case the reserve has gone back to a backup. A
-/// guardian that waits reads the rows as often.
-pub const ROW_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Between comparisons of the ledger with the reserve's latest payouts.
 pub const COMPARE_INTERVAL: Duration = Duration::from_secs(30);
 /// How often the reserve is asked what the operators have decided.
@@ -272,12 +265,6 @@ pub const ENTRY_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How often a guardian tells its peers where it stands.
 pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
-/// Between questions about the lineage, and between answers. The news leave room for no more.
-pub const LINEAGE_INTERVAL: Duration = Duration::from_secs(1);
-/// How many blocks such an answer names, in 9 kB. A file of the lineage holds whole pages.
-pub const LINEAGE_PAGE_BLOCKS: u64 = 512;
-/// How many pages are searched for a gap in each interval.
-pub const LINEAGE_PAGES_SEARCHED: usize = 8;
 /// How often a guardian asks itself whether it is behind.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 /// While the mint is quiet, what polls for the effects of blocks waits this many times as long.

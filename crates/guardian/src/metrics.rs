@@ -43,6 +43,7 @@ pub(crate) struct Metrics {
     pub free_time_spent_ms: Gauge,
     pub live: Gauge,
     pub unsecured_blocks: Gauge,
+    pub row_delay_ms: Gauge,
     pub position: Gauge,
     pub index_bytes: Gauge,
     pub page_reads: Counter,
@@ -87,6 +88,8 @@ impl Metrics {
             free_time_waiting: context.gauge("free_time_waiting", "Work that waits for free time"),
             free_time_spent_ms: context
                 .gauge("free_time_spent_ms", "Free time given since the start"),
+            row_delay_ms: context
+                .gauge("row_delay_ms", "How long the reserve takes to store this guardian's row"),
             unsecured_blocks: context
                 .gauge("unsecured_blocks", "Blocks answered from since its row at the reserve"),
             live: context.gauge("live", "1 while this guardian votes and answers"),

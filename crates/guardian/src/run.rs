@@ -16,7 +16,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing, roster};
-use harbormint_protocol::{Chain, Federation, GuardianKeys};
+use harbormint_protocol::{Chain, Federation, GuardianKeys, Nonce};
 use harbormint_reserve::{Board, Reserve, RowKeeper};
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{
@@ -39,11 +39,12 @@ use crate::{
     connect,
     cpu_pool::CpuPool,
     era::{gossip::Gossip, handover::EraFile},
-    evidence_pool, folder,
-    follow::{self, Witnesses},
+    evidence_pool, folder, follow,
     guardian::Guardian,
     lag::Lag,
-    lifecycle::{gaps::Gaps, lineage::Lineage, rows, securing::Securing},
+    lifecycle::{
+        gate::Witnesses, history::History, roll_call::RollCall, rows::RowTask, securing::Securing,
+    },
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRY_BYTES, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         STRETCHES_AHEAD_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
@@ -256,19 +257,19 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
-    let lineage = Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?);
-    let gaps = Gaps::new(lineage.clone(), federation.clone());
     let checkpoints = CheckpointStore {
         kept,
         files: files.clone(),
         ordering: ordering.clone(),
         offers,
-        lineage,
         quarantine: quarantine.clone(),
     };
     let checkpoints = Arc::new(AsyncMutex::new(checkpoints));
     guardian.resume_halt(&quarantine).await?;
-    let rng = context.child("nonces");
+    let mut rng = context.child("nonces");
+    let mut nonce = Nonce([0; 32]);
+    rng.fill_bytes(&mut nonce.0);
+    let roll_call = Arc::new(RollCall::new(guardian.clone(), ordering.clone(), nonce));
     let (show_eras, shown_eras) = mpsc::channel(1);
     let answered_height = era_file.answered_height;
     let eras = era_file.follow(guardian.clone(), reserve.clone(), ordering.status(), shown_eras);
@@ -279,7 +280,8 @@ pub async fn run_on<E: Runtime>(
         gathered: guardian.eras.clone(),
         told: 0,
     };
-    let inquiries = lost_history::peers::run(rng, gossip, gaps, roster.clone(), channels.receipts);
+    let inquiries =
+        lost_history::peers::run(rng, gossip, roll_call.clone(), roster.clone(), channels.receipts);
     let (desk, certifier) =
         certifier::open(guardian.clone(), roster, checkpoints.clone(), channels.checkpoints).await;
     let catch_up =
@@ -297,15 +299,29 @@ pub async fn run_on<E: Runtime>(
     let securing = Securing::open(
         context.child("securing"),
         &setup.folder,
-        (era, setup.run_file.read(era)?.map_or(0, |block| block.height)),
+        (era, answered_height),
         &ordering,
         guardian.metrics.clone(),
     );
     let securing = Arc::new(securing.await?);
-    let witnesses =
-        Witnesses { securing: securing.clone(), run_file: setup.run_file, answered_height, rows };
-    let rows =
-        rows::run(guardian.clone(), reserve.clone(), ordering.clone(), securing.clone(), hear_rows);
+    let (history, run_file) =
+        (Arc::new(History::new(guardian.clone(), ordering.clone())), setup.run_file);
+    let row_task = RowTask {
+        guardian: guardian.clone(),
+        reserve: reserve.clone(),
+        ordering: ordering.clone(),
+        history: history.clone(),
+        securing: securing.clone(),
+        run_file: run_file.clone(),
+    };
+    let witnesses = Witnesses {
+        history,
+        roll_call,
+        securing: securing.clone(),
+        run_file,
+        answered_height,
+        rows,
+    };
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
@@ -314,7 +330,7 @@ pub async fn run_on<E: Runtime>(
         // It sets the ledger's pace, so it waits for no other task, and keeps its caches.
         context.child("follow").dedicated().spawn(|_| own_failure(follow)),
         spawn(&context, "announce", announce::run(guardian.clone(), decided)),
-        spawn(&context, "rows", rows),
+        spawn(&context, "rows", row_task.run(hear_rows)),
         spawn(&context, "anchor", securing.keep_anchoring()),
         spawn(&context, "eras", eras),
         spawn(&context, "certifier", certifier),

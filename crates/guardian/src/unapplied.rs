@@ -1,8 +1,13 @@
 //! The batches of our own lane that are not yet applied. Their age shows that *others* are overloaded.
 
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_utils::sync::Mutex;
+use harbormint_recovery::recording::ROW_TIMEOUT;
 
 use crate::limits::{UNAPPLIED_AGE_MAX, UNAPPLIED_BYTES_FREE};
 
@@ -15,6 +20,8 @@ struct Batches {
     since: BTreeMap<u64, SystemTime>,
     bytes: usize,
     appended: u64,
+    /// How much of their age is the reserve's doing.
+    row_delay: Duration,
 }
 
 /// Counts a batch until it is dropped, which is when the batch is applied or lost.
@@ -34,11 +41,22 @@ impl Unapplied {
         Counted { all: self.clone(), number, bytes }
     }
 
+    /// Notes how long the reserve takes over a row. Blocks wait for that side by side, so it is no
+    /// queue, and turning requests away would not shorten it. After a longer delay they wait no more.
+    pub fn allow_for_rows(&self, delay: Duration) {
+        let is_waited_for = delay <= 4 * ROW_TIMEOUT;
+        self.0.lock().row_delay = if is_waited_for { delay } else { Duration::ZERO };
+    }
+
     /// Whether a new request would only join a queue. A bound in bytes alone would be a bound on the rate.
     pub fn is_late(&self, now: SystemTime) -> bool {
         let batches = self.0.lock();
         batches.bytes >= UNAPPLIED_BYTES_FREE
-            && batches.since.values().next().is_some_and(|it| *it + UNAPPLIED_AGE_MAX < now)
+            && batches
+                .since
+                .values()
+                .next()
+                .is_some_and(|it| *it + batches.row_delay + UNAPPLIED_AGE_MAX < now)
     }
 }
 
@@ -61,6 +79,10 @@ mod tests {
         let old = lane.add(1, start);
         assert!(!lane.is_late(later));
         let _large = lane.add(10 * UNAPPLIED_BYTES_FREE, later);
+        assert!(lane.is_late(later));
+        lane.allow_for_rows(2 * ROW_TIMEOUT);
+        assert!(!lane.is_late(later));
+        lane.allow_for_rows(Duration::from_mins(1));
         assert!(lane.is_late(later));
         drop(old);
         assert!(!lane.is_late(later));

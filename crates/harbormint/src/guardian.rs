@@ -3,13 +3,13 @@
 use anyhow::Result;
 use clap::Args;
 use harbormint::{VERSION, allocator};
-use harbormint_guardian::{Config, Memory, confirm_copy, serve};
+use harbormint_guardian::{Config, Confirmation, Memory, serve};
 
 /// Run one guardian.
 #[derive(Args)]
 pub struct Command {
-    /// Say that the data folder is a copy of the one that this guardian last ran on, and exit.
-    /// Never say so of a backup: its spent notes could be spent again.
+    /// Say that the data folder is the one that this guardian last ran on, or a copy made since, and exit.
+    /// Never say so of a backup or a disk image: its spent notes could be spent again.
     #[arg(long)]
     confirm_copy: bool,
 
@@ -20,8 +20,19 @@ pub struct Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         if self.confirm_copy {
-            confirm_copy(&self.config.data)?;
-            println!("The copy is confirmed. Now start the guardian, without this option.");
+            let Confirmation { is_running, is_in_run_file } = self.config.confirm()?;
+            if is_running {
+                println!(
+                    "The guardian is running. If it says that its folder is a copy, stop it and confirm again."
+                );
+            } else {
+                println!("The copy is confirmed. Now start the guardian, without this option.");
+            }
+            if is_in_run_file {
+                println!(
+                    "Until this machine reboots, it opens without the reserve and the other guardians."
+                );
+            }
             return Ok(());
         }
         let memory = Memory::of(self.config.memory_mb)?;

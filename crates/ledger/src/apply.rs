@@ -49,7 +49,7 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
             VerifiedEntry::Adoption(step) => {
                 keys.extend(step.adoption().map(|(_, pin)| pin.ledger_key()))
             }
-            VerifiedEntry::Paid(_) | VerifiedEntry::Amendment(_) => {}
+            VerifiedEntry::Paid(_) | VerifiedEntry::Amendment(_) | VerifiedEntry::BlockKeys => {}
             VerifiedEntry::Request(verified) => {
                 keys.push(verified.tag_key());
                 keys.extend(verified.input_keys());
@@ -94,6 +94,7 @@ impl Books {
                 VerifiedEntry::Amendment(step) => {
                     self.amend(federation, (*lane, step), era, &mut applied.inserts)
                 }
+                VerifiedEntry::BlockKeys => self.block_keys.begin(),
                 VerifiedEntry::Excerpt(excerpt) => {
                     let paid = self.pinned.heed(*lane, excerpt, &read_set);
                     paid.iter().for_each(|id| self.settle(*id, era));

@@ -10,6 +10,7 @@
 mod accepted;
 mod amendments;
 mod apply;
+mod block_keys;
 mod books;
 mod list;
 mod pinned;
@@ -22,6 +23,7 @@ mod unpaid;
 pub use accepted::Accepted;
 pub use amendments::Amendments;
 pub use apply::{Applied, Decision, Ordered, keys};
+pub use block_keys::{BlockKeys, block_key};
 pub use books::{Books, Imbalance, version_0::BooksV0};
 pub use list::{Credit, Credited, Item, List, RestoreNotices};
 pub use pinned::Pinned;

@@ -26,6 +26,8 @@ pub enum Section {
     Amendments = 3,
     /// The guardians' steps in rotations of keys.
     Rotations = 5,
+    /// The first block that has a key in the ledger.
+    BlockKeys = 6,
 }
 
 const VERSION: u8 = 1;

@@ -9,7 +9,7 @@ use harbormint_protocol::{Era, Federation};
 use harbormint_transport::keys::{self, PeerKey};
 
 use crate::{
-    Anchor, Cut,
+    Anchor, BlockRef, Cut,
     limits::{GUARDIANS_MAX, certificate_bytes_max},
     simplex::{finalization_of, sign_finalization},
 };
@@ -49,6 +49,11 @@ impl FinalBlock {
     /// The block's height.
     pub fn height(&self) -> u64 {
         self.cut.height
+    }
+
+    /// Names the block.
+    pub fn block(&self) -> BlockRef {
+        BlockRef { height: self.cut.height, digest: self.cut.digest() }
     }
 
     /// Where the chain stands after the block.

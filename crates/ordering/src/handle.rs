@@ -6,8 +6,8 @@ use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
-    Anchor, AppendError, Error, Evidence, FinalBlock, limits::PAYLOAD_BYTES_MAX,
-    replica::Undelivered,
+    Anchor, AppendError, Digest, Error, Evidence, FinalBlock, FinalizeVote, LastVotes,
+    limits::PAYLOAD_BYTES_MAX, replica::Undelivered, simplex::VoteHook,
 };
 
 /// Feeds and steers ordering. `C` is the validator's [`Checked`](crate::Validator::Checked).
@@ -21,6 +21,15 @@ pub struct Handle<C> {
     pub(crate) first_height: u64,
     pub(crate) recalled_height: u64,
     pub(crate) recalled_proof: Option<Arc<FinalBlock>>,
+    pub(crate) recalled_votes: Arc<RecalledVotes>,
+    pub(crate) vote_hook: VoteHook,
+}
+
+/// This guardian's votes, as its journal had them at the start.
+pub(crate) struct RecalledVotes {
+    pub last: LastVotes,
+    /// The view and block of each vote to finalize.
+    pub finalized: Vec<(u64, Digest)>,
 }
 
 impl<C> Handle<C> {
@@ -41,6 +50,30 @@ impl<C> Handle<C> {
     /// empty batch that leads to [`Status::fresh_height`].
     pub fn open(&self) {
         self.wishes.send_if_modified(|wishes| !std::mem::replace(&mut wishes.is_open, true));
+    }
+
+    /// Has `hook` called with each vote, once the journal has it. The vote leaves only if that
+    /// returns true. The first hook stays.
+    pub fn before_each_vote(&self, hook: impl Fn(LastVotes) -> bool + Send + Sync + 'static) {
+        self.vote_hook.get_or_init(|| Box::new(hook));
+    }
+
+    /// Stops the engine for the rest of this run. Ordering signs no more votes or milestones, and
+    /// follows no finalization but those given to [`Self::reach`]. It still serves its blocks.
+    pub fn halt(&self) {
+        self.wishes.send_if_modified(|wishes| !std::mem::replace(&mut wishes.is_halted, true));
+    }
+
+    /// Whether `votes` can no longer be contradicted: the journal had them at the start, or their
+    /// views are final.
+    pub fn accounts_for(&self, votes: LastVotes) -> bool {
+        let decided = LastVotes::up_to(self.status.borrow().finalized_view);
+        self.recalled_votes.last.merge(decided).includes(votes)
+    }
+
+    /// Whether the journal had this very vote at the start.
+    pub fn recalls(&self, vote: FinalizeVote) -> bool {
+        self.recalled_votes.finalized.contains(&(vote.view, vote.block.digest))
     }
 
     /// Says that the federation has never had a ledger, so that an empty disk has lost nothing.
@@ -135,6 +168,13 @@ pub struct Status {
     ///
     /// It is above every block that was final before, whatever has happened to this guardian's disk.
     pub fresh_height: Option<u64>,
+    /// Whether, before we voted, such a block was delivered and so many views passed that every vote
+    /// from before this start is in a view that is over.
+    pub has_outlived_votes: bool,
+    /// Our last vote to finalize a block that [matters](crate::Validator::matters). It is fsynced.
+    pub vote: Option<FinalizeVote>,
+    /// The view of the newest finalization that we know of.
+    pub finalized_view: u64,
     /// The sequence number of this guardian's oldest batch that is not ordered, if there is one.
     /// When a peer's batch is overdue we make one, so that a halt shows here at every guardian.
     pub awaited: Option<u64>,
@@ -243,6 +283,7 @@ pub(crate) struct Wishes {
     pub ready: bool,
     pub jump: Option<Anchor>,
     pub is_open: bool,
+    pub is_halted: bool,
     pub is_new: bool,
     pub reach: Option<Arc<FinalBlock>>,
 }

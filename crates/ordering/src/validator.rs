@@ -1,4 +1,4 @@
-//! The one question that ordering asks about a batch.
+//! What ordering asks about a batch.
 
 use std::time::Duration;
 
@@ -27,6 +27,11 @@ pub trait Validator: Clone + Send + Sync + 'static {
         payload: Bytes,
         attesters: Attesters,
     ) -> impl Future<Output = Option<Self::Checked>> + Send + 'static;
+
+    /// Whether a vote for a block with this valid payload is to show in [`Status::vote`](crate::Status::vote).
+    fn matters(&self, _payload: &[u8]) -> bool {
+        true
+    }
 }
 
 /// The guardians that have called a batch valid, its author first.

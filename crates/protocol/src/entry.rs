@@ -25,6 +25,8 @@ pub enum Entry {
     /// A member's request, with the hints that the lane's author computed in verifying it. They save
     /// other verifiers time, and have no bearing on whether it is valid.
     Hinted(#[borsh(deserialize_with = "read_shared")] Arc<Request>, Arc<[Hint]>) = 8,
+    /// From its block on, the ledger files a key for each block. Only the first changes anything.
+    BlockKeys = 10,
 }
 
 /// Borsh would allocate twice.
@@ -60,6 +62,8 @@ pub enum VerifiedEntry {
     Excerpt(Arc<Excerpt>),
     /// See [`Entry::Adoption`].
     Adoption(Arc<AdoptionStep>),
+    /// See [`Entry::BlockKeys`].
+    BlockKeys,
 }
 
 impl VerifiedEntry {

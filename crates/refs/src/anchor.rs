@@ -5,6 +5,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];
 
+/// Names a block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockRef {
+    /// Its height.
+    pub height: u64,
+    /// Its digest.
+    pub digest: Digest,
+}
+
 /// All that is needed to follow on from a block. It is the same at every guardian.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Anchor {
@@ -21,6 +30,11 @@ impl Anchor {
     pub fn origin(seed: [u8; 32], height: u64, guardians: usize) -> Self {
         let tips = vec![Tip::default(); guardians];
         Self { height, digest: hash("harbormint ordering origin", &(seed, height, &tips)), tips }
+    }
+
+    /// Names the block.
+    pub fn block(&self) -> BlockRef {
+        BlockRef { height: self.height, digest: self.digest }
     }
 
     /// The block's height. The next block has one more.

@@ -29,6 +29,8 @@ pub(crate) struct Book {
     /// Tells the approvals of this start from those of every other.
     pub run: u32,
     pub approvals: BTreeMap<FederationId, Approvals<Approval>>,
+    /// How many rows of guardians this run has written.
+    pub rows_written: u64,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -59,7 +61,15 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, terms, run, approvals: BTreeMap::new(), mints };
+        let mut book = Self {
+            identity,
+            tables,
+            terms,
+            run,
+            approvals: BTreeMap::new(),
+            rows_written: 0,
+            mints,
+        };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         book.load_amendments().map_err(io::Error::other)?;
         Ok(book)

@@ -4,6 +4,7 @@
 //! original still runs. Only the keeper knows whether there is a newer folder.
 
 use std::{
+    cell::Cell,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -64,18 +65,34 @@ fn flag_checksum(is_copy: bool) -> u32 {
 }
 
 /// The subfolder that holds the anchor.
-pub(crate) struct Anchorage(PathBuf);
+///
+/// Every answer of a mint waits for its rows, and a new anchor takes three syncs. So a commit of rows
+/// alone only renames an empty *tally*, with no sync, to the number of commits. A backup that is
+/// written over the folder leaves that name in place, and a power cut can only make it lower.
+pub(crate) struct Anchorage {
+    folder: PathBuf,
+    anchored_commits: Cell<u64>,
+    tallied_commits: Cell<Option<u64>>,
+}
+
+const TALLY_PREFIX: &str = "commits-";
 
 impl Anchorage {
     /// Marks `book` as a copy unless its anchor is in `folder`.
     pub fn open(folder: &Path, book: &mut Book) -> io::Result<Self> {
-        let anchorage = Self(folder.join("anchor"));
-        fs::create_dir_all(&anchorage.0)?;
+        let anchorage = Self {
+            folder: folder.join("anchor"),
+            anchored_commits: Cell::default(),
+            tallied_commits: Cell::default(),
+        };
+        fs::create_dir_all(&anchorage.folder)?;
         File::open(folder)?.sync_all()?;
         let recorded = book.tables.read("SELECT anchor FROM folder", (), |row| row.get(0));
         let is_there =
-            |it: Vec<u8>| decode::<Anchor>(&it).map_or(Ok(false), |it| it.is_in(&anchorage.0));
+            |it: Vec<u8>| decode::<Anchor>(&it).map_or(Ok(false), |it| it.is_in(&anchorage.folder));
         let is_original = recorded.map_err(io::Error::other)?.map_or(Ok(true), is_there)?;
+        let (tallies, commits) = (anchorage.tallies()?, book.commits().map_err(io::Error::other)?);
+        let is_original = is_original && tallies.iter().all(|tally| *tally <= commits);
         anchorage.transact(book, |book| {
             // This is always a change, since a run that was killed may have left an earlier anchor.
             let query =
@@ -84,27 +101,61 @@ impl Anchorage {
             book.tables.write_flag(query, [flag_checksum(false)])?;
             if is_original { Ok(()) } else { book.become_copy() }
         })?;
+        tallies.into_iter().try_for_each(|tally| fs::remove_file(anchorage.tally(tally)))?;
         Ok(anchorage)
     }
 
-    /// [`Book::transact`]. After any change, the anchor that an earlier backup names is gone.
+    /// How many commits there were after the last that changed more than rows.
+    pub fn anchored_commits(&self) -> u64 {
+        self.anchored_commits.get()
+    }
+
+    fn tally(&self, commits: u64) -> PathBuf {
+        self.folder.join(format!("{TALLY_PREFIX}{commits}"))
+    }
+
+    fn tallies(&self) -> io::Result<Vec<u64>> {
+        let names = fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name()));
+        let names = names.collect::<io::Result<Vec<_>>>()?;
+        Ok(names
+            .iter()
+            .filter_map(|it| it.to_str()?.strip_prefix(TALLY_PREFIX)?.parse().ok())
+            .collect())
+    }
+
+    fn raise_tally(&self, commits: u64) -> io::Result<()> {
+        match self.tallied_commits.replace(Some(commits)) {
+            Some(last) => fs::rename(self.tally(last), self.tally(commits)),
+            None => File::create(self.tally(commits)).map(drop),
+        }
+    }
+
+    /// [`Book::transact`]. After any change, no earlier backup passes for this folder.
     pub fn transact<T>(
         &self,
         book: &mut Book,
         calls: impl FnOnce(&mut Book) -> Result<T>,
     ) -> io::Result<T> {
+        let changes_beside_rows = |book: &Book| book.tables.0.total_changes() - book.rows_written;
+        let rows_before = book.rows_written;
         let done = book.transact(|book| {
-            let changes = book.tables.0.total_changes();
+            let changes = changes_beside_rows(book);
             let answers = calls(book)?;
-            let renew = || Anchor::create(&self.0, "../lock");
-            let anchor = (book.tables.0.total_changes() > changes).then(renew).transpose();
+            let renew = || Anchor::create(&self.folder, "../lock");
+            let anchor = (changes_beside_rows(book) > changes).then(renew).transpose();
             if let Ok(Some(anchor)) = &anchor {
                 book.tables.write("UPDATE folder SET anchor = ?", [encode(anchor)])?;
             }
             Ok((answers, anchor))
         });
         let (answers, anchor) = done.map_err(io::Error::other)?;
-        anchor?.map_or(Ok(()), |it| it.remove_others(&self.0))?;
+        let commits = || book.commits().map_err(io::Error::other);
+        if let Some(anchor) = anchor? {
+            anchor.remove_others(&self.folder)?;
+            self.anchored_commits.set(commits()?);
+        } else if book.rows_written > rows_before {
+            self.raise_tally(commits()?)?;
+        }
         Ok(answers)
     }
 }

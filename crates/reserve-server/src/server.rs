@@ -221,7 +221,7 @@ fn keep(
         let began = Instant::now();
         let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
         let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
-        watermark.raise(book.commits().map_err(io::Error::other)?)?;
+        watermark.raise(anchorage.anchored_commits())?;
         metrics.count_commit(began.elapsed());
         tells.into_iter().for_each(|tell| tell());
     }

@@ -4,9 +4,9 @@ mod common;
 
 use std::{ops::Range, path::Path};
 
-use axum::{Router, http::Uri, routing::get};
+use axum::Router;
 use common::{Cast, listen, run};
-use harbormint_ordering::{Cut, FinalBlock};
+use harbormint_ordering::{Cut, FinalBlock, FinalizeVote};
 use harbormint_protocol::{
     Approval, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position, Restart, decode,
     encode,
@@ -40,45 +40,86 @@ fn change(folder: &Path, statements: &str) {
 const NO_ROWS: Rows =
     Rows { era: Era::FIRST, is_frozen: false, has_opened: false, rows: Vec::new(), is_copy: false };
 
+/// Guardian 0's row with a vote for the next block, in place of any of `earlier`.
+fn successor(cast: &Cast, height: u64, earlier: &[&Row]) -> Row {
+    let vote = FinalizeVote { view: 70, block: block(cast, Era::FIRST, height + 1, 0).block() };
+    let replaces = earlier.iter().map(|row| row.id()).collect();
+    let said = (block(cast, Era::FIRST, height, 0), Some(vote), replaces);
+    Row::sign_successor(
+        &cast.dealt.guardians[0].identity,
+        cast.dealt.federation.id(),
+        GuardianId(0),
+        said,
+    )
+}
+
 #[test]
-fn each_guardians_highest_row_outlasts_a_restart() {
+fn a_row_replaces_only_one_that_it_names_and_outlasts_a_restart() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let first = row(&cast, 0, 5, 0);
+    let overtaken = successor(&cast, 6, &[&first]);
+    let last = successor(&cast, 7, &[&first, &overtaken]);
+    let resumed = successor(&cast, 9, &[&first]);
     run(&cast, folder.path(), async |reserve, _| {
         assert_eq!(reserve.rows().await, Ok(NO_ROWS));
-        for (guardian, height, branch) in [(3, 5, 0), (3, 9, 0), (3, 7, 0), (3, 9, 1), (1, 2, 0)] {
-            reserve.put_row(row(&cast, guardian, height, branch)).await.unwrap();
+        for row in [&first, &last, &last, &row(&cast, 1, 2, 0)] {
+            reserve.put_row(row.clone()).await.unwrap();
         }
     });
     run(&cast, folder.path(), async |reserve, _| {
-        let rows = vec![row(&cast, 1, 2, 0), row(&cast, 3, 9, 0)];
+        for row in [&first, &overtaken, &resumed, &row(&cast, 0, 9, 0)] {
+            assert_eq!(reserve.put_row(row.clone()).await, Err(Rejection::OtherRow.into()));
+        }
+        let renamed = Row { replaces: vec![last.id()], ..overtaken.clone() };
+        for forged in [renamed, Row { vote: None, ..last.clone() }] {
+            assert_eq!(reserve.put_row(forged).await, Err(Rejection::BadSignature.into()));
+        }
+        let rows = vec![last.clone(), row(&cast, 1, 2, 0)];
         assert_eq!(reserve.rows().await, Ok(Rows { has_opened: true, rows, ..NO_ROWS }));
     });
 }
 
+/// Those end with their signature, or with a second one.
 #[test]
-fn only_its_guardian_says_that_a_row_is_anchored_and_only_a_higher_row_takes_that_back() {
+fn rows_of_earlier_releases_stay_valid_and_must_be_named() {
+    for second_signature in ["", " || hex(zeroblob(64))"] {
+        let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+        let old = row(&cast, 0, 5, 0);
+        run(&cast, folder.path(), async |reserve, _| reserve.put_row(old.clone()).await.unwrap());
+        let bytes = format!("unhex(hex(substr(row, 1, length(row) - 5)){second_signature})");
+        change(folder.path(), &format!("UPDATE guardian_rows SET row = {bytes}"));
+        run(&cast, folder.path(), async |reserve, _| {
+            assert_eq!(reserve.rows().await.unwrap().of(GuardianId(0)), Some(&old));
+            let put = reserve.put_row(successor(&cast, 6, &[])).await;
+            assert_eq!(put, Err(Rejection::OtherRow.into()));
+            reserve.put_row(successor(&cast, 6, &[&old])).await.unwrap();
+        });
+    }
+}
+
+/// A new anchor and the watermark would cost four syncs beside the database's one.
+#[test]
+fn a_commit_of_rows_alone_syncs_only_the_database() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-    let anchored = |branch, signer: usize| {
-        row(&cast, 0, 5, branch).with_anchor(&cast.dealt.guardians[signer].identity)
+    let synced_files = || {
+        let names = std::fs::read_dir(folder.path().join("anchor"))
+            .unwrap()
+            .map(|it| it.unwrap().file_name());
+        let anchors =
+            Vec::from_iter(names.filter(|it| it.to_string_lossy().starts_with("anchor-")));
+        (anchors, std::fs::read(folder.path().join("commits")).unwrap())
     };
-    let [plain, higher] = [5, 6].map(|height| row(&cast, 0, height, 0));
-    run(&cast, folder.path(), async |reserve, url| {
-        assert_eq!(reserve.put_row(anchored(0, 1)).await, Err(Rejection::BadSignature.into()));
-        for (put, kept) in [
-            (&plain, &plain),
-            (&anchored(1, 0), &plain),
-            (&anchored(0, 0), &anchored(0, 0)),
-            (&plain, &anchored(0, 0)),
-            (&higher, &higher),
-        ] {
-            reserve.put_row(put.clone()).await.unwrap();
-            assert_eq!(reserve.rows().await.unwrap().of(GuardianId(0)), Some(kept));
-            // An earlier release could not verify a longer statement.
-            let (mint, nonce) = (cast.dealt.federation.id(), Nonce([0; 32]));
-            let answer = reqwest::get(format!("{url}/mints/{mint}/rows?nonce={nonce}")).await;
-            let answer = answer.unwrap().text().await.unwrap();
-            assert!(answer.contains("signature") && !answer.contains("anchored"), "{answer}");
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.put_row(row(&cast, 0, 5, 0)).await.unwrap();
+        let before = synced_files();
+        for guardian in 1..7 {
+            reserve.put_row(row(&cast, guardian, 5, 0)).await.unwrap();
         }
+        assert_eq!(synced_files(), before);
+    });
+    run(&cast, folder.path(), async |reserve, _| {
+        let rows = reserve.rows().await.unwrap();
+        assert_eq!((rows.rows.len(), rows.is_copy), (7, false));
     });
 }
 
@@ -98,7 +139,7 @@ fn a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder()
             }
             commits = std::fs::read(folder.join("commits")).unwrap();
             connect().backup("main", &backup, None::<fn(_)>).unwrap();
-            reserve.put_row(row(&cast, 0, 9, 0)).await.unwrap();
+            reserve.put_row(successor(&cast, 9, &[&row(&cast, 0, 5, 0)])).await.unwrap();
         });
         connect().restore("main", &backup, None::<fn(_)>).unwrap();
         std::fs::write(folder.join("commits"), commits).unwrap();
@@ -106,7 +147,7 @@ fn a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder()
     }
 }
 
-/// W02 of the model: a cheat that could claim any height would keep every guardian waiting.
+/// A cheat that could claim any height would keep every guardian waiting.
 #[test]
 fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
@@ -131,22 +172,9 @@ fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature()
 #[test]
 fn an_unsigned_success_does_not_pass_for_a_stored_row() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
-    run(&cast, folder.path(), async |reserve, url| {
+    run(&cast, folder.path(), async |_, _| {
         let said = impostor(&cast, "null".into()).await.put_row(row(&cast, 0, 5, 0)).await;
         assert!(said.is_err(), "it was believed");
-
-        // It drops each row, and answers as a reserve of an earlier release does.
-        let (listener, proxy) = listen().await;
-        let pass_on = async move |uri: Uri| {
-            reqwest::get(format!("{url}{uri}")).await.unwrap().text().await.unwrap()
-        };
-        let routes = Router::new().fallback(get(pass_on).post(async || "null"));
-        tokio::spawn(axum::serve(listener, routes).into_future());
-        let proxy = HttpReserve::new(&cast.dealt.federation, Some(&proxy));
-        for (guardian, height, is_stored) in [(0, 4, false), (1, 5, false), (0, 5, true)] {
-            reserve.put_row(row(&cast, guardian, height, 0)).await.unwrap();
-            assert_eq!(proxy.put_row(row(&cast, 0, 5, 0)).await.is_ok(), is_stored);
-        }
     });
 }
 
@@ -157,9 +185,9 @@ fn a_rows_success_is_signed_only_for_a_nonce_and_its_recording_is_not_believed()
         let post = async |query: &str| {
             let url = format!("{url}/mints/{}/rows{query}", cast.dealt.federation.id());
             let call = reqwest::Client::new().post(url).json(&Hex(row(&cast, 0, 5, 0)));
-            call.send().await.unwrap().error_for_status().unwrap().text().await.unwrap()
+            call.send().await.unwrap().text().await.unwrap()
         };
-        assert_eq!(post("").await, "null");
+        assert!(!post("").await.contains("signature"));
         let recording = post(&format!("?nonce={}", Nonce([0; 32]))).await;
         assert!(recording.contains("signature"), "{recording}");
         assert!(impostor(&cast, recording).await.put_row(row(&cast, 0, 5, 0)).await.is_err());
@@ -174,7 +202,6 @@ async fn impostor(cast: &Cast, answer: String) -> HttpReserve {
     HttpReserve::new(&cast.dealt.federation, Some(&url))
 }
 
-/// W08 of the model.
 #[test]
 fn a_recorded_answer_is_not_believed() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
@@ -305,7 +332,7 @@ fn approvals_last_for_one_run_and_cannot_be_posted_again() {
     });
 }
 
-/// W14, W15 and V1 of the model.
+/// V1 of the model.
 #[test]
 fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());

@@ -131,6 +131,11 @@ impl HttpReserve {
         send(self.call(Method::POST, path).json(body)).await
     }
 
+    /// Calls that are under way keep theirs.
+    pub(crate) fn drop_connections(&self) {
+        self.last.lock().unwrap_or_else(PoisonError::into_inner).take();
+    }
+
     fn call(&self, method: Method, path: &str) -> RequestBuilder {
         let url = self.url.as_deref().map_or_else(|| self.federation.reserve_url(), String::from);
         let mut last = self.last.lock().unwrap_or_else(PoisonError::into_inner);

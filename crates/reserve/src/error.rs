@@ -82,6 +82,8 @@ pub enum Rejection {
     MintUnheard,
     #[error("this may have been made, but the mint's guardians have not confirmed it yet")]
     Unpinned,
+    #[error("the row does not name the one that the reserve has of its guardian")]
+    OtherRow,
 }
 
 impl Error {

@@ -31,6 +31,7 @@ pub(crate) fn with_requests<'a>(
             Entry::Amendment(step) => step.verify(federation),
             Entry::Excerpt(excerpt) => excerpt.verify(federation),
             Entry::Adoption(step) => step.verify(federation),
+            Entry::BlockKeys => true,
         };
         if is_signed {
             vouched(federation, std::slice::from_ref(entry)).remove(0)
@@ -57,6 +58,7 @@ pub fn vouched(
             Entry::Amendment(step) => VerifiedEntry::Amendment(step.clone()),
             Entry::Excerpt(excerpt) => VerifiedEntry::Excerpt(excerpt.clone()),
             Entry::Adoption(step) => VerifiedEntry::Adoption(step.clone()),
+            Entry::BlockKeys => VerifiedEntry::BlockKeys,
         })
     };
     entries.iter().map(take).collect()
@@ -84,6 +86,7 @@ mod tests {
             VerifiedEntry::Amendment(step) => Entry::Amendment(step),
             VerifiedEntry::Excerpt(excerpt) => Entry::Excerpt(excerpt),
             VerifiedEntry::Adoption(step) => Entry::Adoption(step),
+            VerifiedEntry::BlockKeys => Entry::BlockKeys,
             VerifiedEntry::Paid(requests) => {
                 Entry::Paid(Paid::sign(&DEALT.reserve, DEALT.federation.id(), requests.to_vec()))
             }

@@ -15,7 +15,7 @@ use harbormint_store::{Files, Manifest};
 use super::{Certified, Checkpoint, offers::Offers};
 use crate::{
     Error, Runtime, checked::Checked, era::epochs::is_void, guardian::Guardian,
-    lifecycle::lineage::Lineage, limits::CHECKPOINTS_KEPT, metrics::show,
+    limits::CHECKPOINTS_KEPT, metrics::show,
 };
 
 const PARTITION: Partition = Partition::CHECKPOINTS;
@@ -27,7 +27,6 @@ pub(crate) struct CheckpointStore<E: Runtime> {
     pub files: Files<E>,
     pub ordering: Handle<Checked>,
     pub offers: Arc<Mutex<Offers>>,
-    pub lineage: Arc<Lineage<E>>,
     pub quarantine: Quarantine,
 }
 
@@ -131,8 +130,6 @@ impl<E: Runtime> CheckpointStore<E> {
             self.files.set_aside_strays().await?;
         }
         if certified.checkpoint.epoch > self.epoch() {
-            // No later start replays the blocks before this checkpoint.
-            self.lineage.save(certified.checkpoint.anchor.height()).await?;
             write(&guardian.context, &certified).await?;
             tracing::debug!(epoch = certified.checkpoint.epoch, "kept a certified checkpoint");
             self.kept.push_back(certified);

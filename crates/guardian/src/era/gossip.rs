@@ -41,18 +41,22 @@ impl<E: Runtime> Gossip<E> {
     /// What to tell, and the peers that may need it: those that are connected, and not ready. After
     /// a seal, a peer that is still ready needs it most.
     pub fn tell(&mut self) -> Option<(EraNews, Part, Vec<usize>)> {
-        let Guardian { context, eras, .. } = &*self.guardian;
-        let may_need = |it: Heard| {
-            (eras.is_sealed() || !it.ready) && context.current() < it.at + NEWS_INTERVAL
-        };
-        let heard = self.ordering.heard().borrow().clone();
-        let peers = Vec::from_iter((0..heard.len()).filter(|it| heard[*it].is_some_and(may_need)));
+        let eras = &self.guardian.eras;
+        let peers = self.connected(|it| eras.is_sealed() || !it.ready);
         let highest = self.ordering.status().borrow().proof.clone();
         let mut parts = eras.parts();
         let eras = parts.nth(self.told.checked_rem(parts.len()).filter(|_| !peers.is_empty())?)?;
         let part = if parts.len() == 0 { Part::Last } else { Part::Earlier };
         self.told += 1;
         Some((EraNews { eras, highest }, part, peers))
+    }
+
+    /// The peers that have just reported, and whose reports `are_wanted`.
+    pub fn connected(&self, are_wanted: impl Fn(Heard) -> bool) -> Vec<usize> {
+        let (now, heard) =
+            (self.guardian.context.current(), self.ordering.heard().borrow().clone());
+        let counts = |it: Heard| now < it.at + NEWS_INTERVAL && are_wanted(it);
+        (0..heard.len()).filter(|it| heard[*it].is_some_and(counts)).collect()
     }
 
     pub async fn hear(&mut self, EraNews { eras, highest }: EraNews, part: Part) {

@@ -11,8 +11,8 @@ use harbormint_reserve::Board;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, RunFile, Runtime, checkpoint::store, guardian::Guardian, lifecycle::lineage,
-    limits::BOARD_INTERVAL, lost_history,
+    Error, RunFile, Runtime, checkpoint::store, guardian::Guardian, limits::BOARD_INTERVAL,
+    lost_history,
 };
 
 /// The era of a data folder.
@@ -52,14 +52,14 @@ impl EraFile {
         let mut register = Register::open(context, quarantine, Partition::STATE, "era").await?;
         let Saved { eras, answered_height, handover } =
             register.get().map_err(Error::EraLost)?.cloned().unwrap_or_default();
-        // The file would let a backup of this folder open in the era that has ended. One of a later
-        // era stays: it shows that this folder is itself a backup.
-        if run_file.contents()?.is_some_and(|(era, _)| eras.has_ended(era)) {
-            run_file.clear()?;
+        let note = run_file.read()?;
+        match note.and_then(|note| note.at_start(&eras)) {
+            now if now == note => {}
+            Some(now) => run_file.write(now)?,
+            None => run_file.clear()?,
         }
         if let Some(Handover { height, is_new_voter }) = handover {
             store::set_aside_void(context, quarantine, federation, &eras).await?;
-            lineage::forget_above(context, quarantine, height).await?;
             lost_history::end_halt_before(context, quarantine, eras.start()).await?;
             ordering::hand_over(context.child("handover"), quarantine, height, is_new_voter)
                 .await?;
@@ -72,7 +72,8 @@ impl EraFile {
                 "the data folder is in a new era"
             );
         }
-        let answered_height = run_file.contents()?.map_or(answered_height, |(_, it)| it.height);
+        let answered_height =
+            run_file.read()?.and_then(|it| it.answered_height()).unwrap_or(answered_height);
         Ok(Self { register, run_file: run_file.clone(), eras, answered_height })
     }
 
@@ -102,7 +103,8 @@ impl EraFile {
         let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
         let handover = end.map(|end| Handover { height: end.height, is_new_voter });
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
-        let answered_height = self.run_file.read(eras.current())?.map_or(0, |it| it.height);
+        let note = self.run_file.read()?.filter(|it| it.era == eras.current());
+        let answered_height = note.and_then(|it| it.answered_height()).unwrap_or(0);
         self.register.set(&guardian.context, Saved { eras, answered_height, handover }).await?;
         tracing::warn!(era, sealed, "the operators have ended or begun an era: starting again");
         Err(Error::Handover)

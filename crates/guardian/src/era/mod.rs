@@ -2,11 +2,11 @@
 //!
 //! | step | who | file |
 //! |---|---|---|
-//! | approve a seal | t operators | `survey.rs` |
+//! | approve a seal | t operators | [`Survey`] |
 //! | freeze the rows | the reserve | |
 //! | leave the era, and catch up with the longest ledger | each guardian | `handover.rs`, `gossip.rs` |
-//! | say what it holds | each guardian | `inventory.rs` |
-//! | approve a restart at that block | t operators | `survey.rs` |
+//! | say what it holds | each guardian | [`Inventory`] |
+//! | approve a restart at that block | t operators | [`Survey`] |
 //! | begin a new engine there | each guardian | `handover.rs` |
 //!
 //! A guardian's [`Eras`](harbormint_protocol::Eras) never change while it runs. When it learns of a
@@ -16,9 +16,8 @@
 pub(crate) mod epochs;
 pub(crate) mod gossip;
 pub(crate) mod handover;
-mod survey;
 #[cfg(test)]
 mod tests;
 
 pub use harbormint_checkpoint::{Inventory, Provenance, SignedInventory};
-pub use survey::{Choices, Objection, Survey};
+pub use harbormint_recovery::restart::{Choices, Objection, Survey};

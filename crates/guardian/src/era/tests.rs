@@ -56,7 +56,7 @@ fn tell(n: usize, restarts: u64) {
 }
 
 /// The bytes of a signed inventory, once this release has read it back whole.
-fn inventory(provenance: Provenance, unchecked_rows: Vec<u64>) -> Vec<u8> {
+fn inventory(provenance: Provenance) -> Vec<u8> {
     let (block, nonce, federation) = (Digest([0; 32]), Nonce([0; 32]), &DEALT.federation);
     let it = Inventory {
         era: Era::FIRST,
@@ -68,7 +68,6 @@ fn inventory(provenance: Provenance, unchecked_rows: Vec<u64>) -> Vec<u8> {
         holds_rows: true,
         halted_for: None,
         provenance,
-        unchecked_rows,
     };
     let signed = SignedInventory::new(&DEALT.guardians[0].identity, federation, nonce, it.clone());
     let read = decode::<SignedInventory>(&encode(&signed)).unwrap();
@@ -78,16 +77,15 @@ fn inventory(provenance: Provenance, unchecked_rows: Vec<u64>) -> Vec<u8> {
 
 #[test]
 fn an_inventory_grows_only_by_what_an_earlier_release_could_not_say() {
-    let plain = inventory(Provenance::Original, Vec::new());
+    let plain = inventory(Provenance::Original);
     assert!(decode::<(Inventory, Signature)>(&plain).is_ok());
-    assert_eq!(inventory(Provenance::Copy, Vec::new()).len(), plain.len() + 1);
-    assert_eq!(inventory(Provenance::Original, vec![5]).len(), plain.len() + 13);
+    assert_eq!(inventory(Provenance::Copy).len(), plain.len() + 1);
 }
 
 /// `c2d3a44` reads an inventory and its signature, and nothing more.
 #[test]
 fn the_last_releases_recover_reads_the_inventory_of_an_emptied_folder() {
-    let bytes = inventory(Provenance::Blank, Vec::new());
+    let bytes = inventory(Provenance::Blank);
     harbormint_known_bug::fails(477, "it takes that for no answer", || {
         assert!(decode::<(Inventory, Signature)>(&bytes).is_ok(), "it takes that for no answer");
     });

@@ -1,236 +1,208 @@
-//! The gate that every start must pass before the guardian signs a vote or an answer.
+//! Holds the witnesses against the data folder until one opens the gate, and then keeps them informed.
 //!
-//! No timeout opens it, and nothing in the data folder says that it was passed before.
+//! The rules are [`harbormint_recovery::freshness`].
 
-use std::fmt;
+use std::{sync::Arc, time::SystemTime};
 
-use harbormint_disk::Origin;
-use harbormint_ordering::FinalBlock;
-use harbormint_protocol::{Era, Eras, GuardianId};
-use harbormint_reserve::Rows;
-use serde::{Deserialize, Serialize};
-
-use super::{
-    lineage::{BlockId, Fit, Lineage},
-    securing::{Anchored, OwnRow, provenance},
+use harbormint_ordering::{BlockRef, Handle, Role};
+use harbormint_protocol::Digest;
+use harbormint_recovery::{
+    folder::{Folder, Run, RunNote},
+    freshness::{self, Observations, Peer, Wait, Witness},
+    permissions::{Comparison, Permissions},
 };
-use crate::{Error, era::Provenance};
+use harbormint_reserve::Rows;
+use tokio::sync::watch;
 
-/// Who vouches that a data folder is current, or shows that it is not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Witness {
-    /// A block that was made after this start, and became final without this guardian's vote.
-    FreshBlock,
-    /// The file in the machine's memory that names the last block which it answered from.
-    RunFile,
-    /// The reserve, which has a row with a final block for each guardian.
-    Reserve,
+use super::{history::History, roll_call::RollCall, securing::Securing};
+use crate::{
+    Error, RunFile, Runtime, checked::Checked, era::Inventory, guardian::Guardian,
+    limits::STALL_PATIENCE,
+};
+
+/// What is known of this guardian's past outside its data folder.
+pub(crate) struct Witnesses<E: Runtime> {
+    pub history: Arc<History<E>>,
+    pub roll_call: Arc<RollCall<E>>,
+    pub securing: Arc<Securing<E>>,
+    pub run_file: RunFile,
+    /// What that said at the start, or before a seal emptied it.
+    pub answered_height: u64,
+    /// The valid rows, as the reserve last showed them since the start.
+    pub rows: watch::Receiver<Option<Arc<Rows>>>,
 }
 
-/// What keeps a guardian at the gate. A fresh block would end any but the last two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "for", rename_all = "snake_case")]
-pub enum Wait {
-    /// The reserve has not answered.
-    Reserve,
-    /// The ledger has not reached a block that is final.
-    Block {
-        /// That block's.
-        height: u64,
-        /// Who knows of it.
-        witness: Witness,
-    },
-    /// The ledger has another block in the place of one that is final.
-    OtherHistory {
-        /// That block's.
-        height: u64,
-        /// Who knows of it.
-        witness: Witness,
-    },
-    /// The data folder is a copy, and may lack blocks that the original has answered from.
-    Copy,
-    /// The reserve runs from a copy of its folder, whose rows may lack final blocks.
-    ReserveCopy,
-    /// The ledger is empty, and the reserve says that the mint has been open.
-    Ledger,
-    /// The reserve says that the ledger's era has been sealed, or is of another.
-    Era,
-    /// The run file is of an era that the data folder has not come to.
-    LaterEra,
-    /// The guardian has left its era. Only the operators' restart ends this.
-    Restart,
+pub(crate) struct Gate<E: Runtime> {
+    guardian: Arc<Guardian<E>>,
+    ordering: Handle<Checked>,
+    witnesses: Witnesses<E>,
+    /// Once open, the gate stays open for this run.
+    pub verdict: Result<Witness, Wait>,
+    holds_frozen_rows: bool,
+    /// The newest view that is final, and since when it has been.
+    newest_view: (u64, SystemTime),
 }
 
-/// What the witnesses have said since the start.
-pub(crate) struct Testimony<'a> {
-    pub me: GuardianId,
-    pub eras: &'a Eras,
-    pub has_applied_fresh_block: bool,
-    pub run_file: Option<(Era, BlockId)>,
-    pub origin: Origin<Anchored>,
-    /// Only the valid ones, once the reserve has answered.
-    pub rows: Option<&'a Rows>,
-}
+impl<E: Runtime> Gate<E> {
+    pub fn new(
+        guardian: Arc<Guardian<E>>,
+        ordering: Handle<Checked>,
+        witnesses: Witnesses<E>,
+    ) -> Self {
+        let run_file = witnesses.run_file.clone();
+        ordering.before_each_vote(move |vote| run_file.note_vote(vote));
+        let (verdict, newest_view) = (Permissions::AT_START.gate, (0, guardian.context.current()));
+        Self { guardian, ordering, witnesses, verdict, holds_frozen_rows: false, newest_view }
+    }
 
-impl Testimony<'_> {
-    /// Whether the gate opens for the ledger whose blocks are `lineage`.
-    pub async fn judge(
-        &self,
-        lineage: &Lineage<impl commonware_runtime::Storage>,
-    ) -> Result<Result<Witness, Wait>, Error> {
-        let opener = match (self.run_file, self.rows) {
-            _ if self.eras.is_sealed() => return Ok(Err(Wait::Restart)),
-            (Some((era, _)), _) if era != self.eras.current() => return Ok(Err(Wait::LaterEra)),
-            _ if self.has_applied_fresh_block => return Ok(Ok(Witness::FreshBlock)),
-            (None, None) => return Ok(Err(Wait::Reserve)),
-            (_, Some(rows)) if rows.era != self.eras.current() || rows.is_frozen => {
-                return Ok(Err(Wait::Era));
+    /// Asks the witnesses, until one has opened the gate. No later block than `last_change` matters.
+    pub async fn try_to_open(&mut self, last_change: BlockRef) -> Result<(), Error> {
+        // Nothing is signed during the probe anyway, and the reserve may answer meanwhile.
+        if self.verdict.is_ok() || self.ordering.status().borrow().role == Role::Probing {
+            return Ok(());
+        }
+        // Once the reserve has helped to open the gate, answering must not need it a second time.
+        let has_payouts = self.guardian.lost_history.comparison() > Comparison::Asking;
+        let rows = self.witnesses.rows.borrow().clone().filter(|_| has_payouts);
+        let note = self.witnesses.run_file.read()?;
+        let Some(seen) = self.observe(note, rows.as_deref()).await else { return Ok(()) };
+        if seen.mint_never_opened() {
+            self.ordering.begin_anew();
+        }
+        let era = self.guardian.eras.current();
+        self.holds_frozen_rows = rows.as_ref().is_some_and(|it| it.is_frozen && it.era == era)
+            && seen.rows.as_ref().is_some_and(|it| it.are_contained(seen.n))
+            && seen.era_start.is_none_or(|it| it.fit.is_held());
+        let verdict = seen.judge();
+        match verdict {
+            Ok(witness) => self.open(witness, note, last_change).await?,
+            Err(Wait::Halt) => {}
+            Err(_) => self.fetch_highest(rows.as_deref()),
+        }
+        self.verdict = verdict;
+        Ok(())
+    }
+
+    /// `None` while a damaged segment is fetched again.
+    async fn observe(
+        &mut self,
+        note: Option<RunNote>,
+        rows: Option<&Rows>,
+    ) -> Option<Observations> {
+        let Guardian { context, eras, federation, lost_history, .. } = &*self.guardian;
+        let Witnesses { history, roll_call, .. } = &self.witnesses;
+        let (status, now) = (self.ordering.status().borrow().clone(), context.current());
+        if status.finalized_view > self.newest_view.0 {
+            self.newest_view = (status.finalized_view, now);
+        }
+        let run_file = match note {
+            None => freshness::RunFile::Empty,
+            Some(RunNote { run: Run::Confirmed, .. }) => freshness::RunFile::Confirmed,
+            Some(RunNote { run: Run::Open(votes), era, block }) if era == eras.current() => {
+                let has_votes = self.ordering.accounts_for(votes);
+                freshness::RunFile::Open { block: history.sight(block).await?, has_votes }
             }
-            (None, Some(rows)) if rows.has_opened && lineage.height() == 0 => {
-                return Ok(Err(Wait::Ledger));
-            }
-            (None, Some(_)) => Witness::Reserve,
-            (Some(_), _) => Witness::RunFile,
+            Some(_) => freshness::RunFile::LaterEra,
         };
-        // One witness is enough, but each that has spoken must agree. The rows trail the answers, and
-        // a run file may be left over from before the guardian ran on another machine.
-        let rows = self.secured().into_iter().map(|it| (Witness::Reserve, it));
-        let mut verdict = Ok(opener);
-        let mut furthest = 0;
-        for (witness, block) in
-            self.run_file.map(|(_, it)| (Witness::RunFile, it)).into_iter().chain(rows)
+        let mut peers = Vec::new();
+        for (is_open, highest) in roll_call.heard().peers.into_values() {
+            peers.push(Peer { is_open, fit: history.sight(highest).await?.fit });
+        }
+        let era_start = match eras.restarts().last() {
+            Some(it) => {
+                Some(history.sight(BlockRef { height: it.height, digest: it.block.0 }).await?)
+            }
+            None => None,
+        };
+        let height = history.last().height;
+        Some(Observations {
+            n: federation.n(),
+            is_sealed: eras.is_sealed(),
+            is_halted: lost_history.halt().is_some(),
+            folder: self.folder(),
+            is_empty: height == 0,
+            has_lost_votes: status.role == Role::Recovering,
+            has_outlived_votes: status.has_outlived_votes
+                && status.fresh_height.is_some_and(|it| it <= height),
+            is_stalled: now >= self.newest_view.1 + STALL_PATIENCE,
+            era_start,
+            run_file,
+            rows: match rows {
+                Some(rows) => Some(history.sight_rows(rows).await?),
+                None => None,
+            },
+            peers,
+        })
+    }
+
+    /// After a power cut, only a row or one peer may know that a block is final.
+    fn fetch_highest(&self, rows: Option<&Rows>) {
+        let shown = self.witnesses.roll_call.heard().proof;
+        let blocks = rows.iter().flat_map(|it| &it.rows).map(|row| &row.block);
+        let highest = blocks.chain(shown.as_deref()).max_by_key(|block| block.height());
+        if let Some(block) = highest.filter(|it| it.height() > self.witnesses.history.last().height)
         {
-            let height = block.height;
-            match lineage.fit(block).await? {
-                Fit::Conflicting => return Ok(Err(Wait::OtherHistory { height, witness })),
-                Fit::Ahead if height > furthest => {
-                    (furthest, verdict) = (height, Err(Wait::Block { height, witness }));
-                }
-                Fit::Ahead | Fit::Contained | Fit::Unknown => {}
-            }
+            self.ordering.reach(block);
         }
-        // Both may be stale, since a guardian that cannot reach the reserve goes on.
-        // A row may be ahead of what a kill left in the log, and a run file never is.
-        let own_row = self.own_row().filter(|it| opener == Witness::Reserve || it.is_anchored);
-        let folder = provenance(self.origin, (self.eras.current(), lineage.height()), own_row);
-        let has_row = own_row.is_some_and(|it| it.height > 0);
-        Ok(match verdict {
-            Ok(_) if folder == Provenance::Copy => Err(Wait::Copy),
-            // The guardian has answered from another folder, maybe beyond its row.
-            Ok(Witness::Reserve) if folder == Provenance::Blank && has_row => Err(Wait::Copy),
-            Ok(Witness::Reserve) if self.rows.is_some_and(|it| it.is_copy) => {
-                Err(Wait::ReserveCopy)
-            }
-            verdict => verdict,
+    }
+
+    /// Makes this folder the original, and this machine its witness, before the first vote.
+    async fn open(
+        &self,
+        witness: Witness,
+        note: Option<RunNote>,
+        last_change: BlockRef,
+    ) -> Result<(), Error> {
+        let height = self.witnesses.history.last().height;
+        self.witnesses.securing.anchor_at(height).await?;
+        let fresh =
+            RunNote { era: self.guardian.eras.current(), block: last_change, run: Run::default() };
+        let kept = note.filter(|_| witness == Witness::RunFile);
+        self.witnesses.run_file.write(kept.unwrap_or(fresh))?;
+        tracing::info!(height, "{witness} has opened the gate");
+        Ok(())
+    }
+
+    /// No answer may rest on `block` before this has returned.
+    pub async fn tell_witnesses(&self, block: BlockRef) -> Result<(), Error> {
+        self.witnesses.run_file.update(|note| note.block = block)?;
+        self.witnesses.securing.secure(block.height).await
+    }
+
+    /// Stops voting for good. The votes so far are of a history that is known to be wrong, so they
+    /// must not keep the true folder waiting when it is put back.
+    pub fn halt(&self) -> Result<(), Error> {
+        self.ordering.halt();
+        let run_file = &self.witnesses.run_file;
+        if let Some(note @ RunNote { run: Run::Open(_), .. }) = run_file.read()? {
+            run_file.write(RunNote { run: Run::default(), ..note })?;
+        }
+        Ok(())
+    }
+
+    /// `None` until every block that an earlier run may have answered from is applied again.
+    pub async fn inventory(&self) -> Option<Inventory> {
+        let Guardian { eras, monitor, .. } = &*self.guardian;
+        let last = self.witnesses.history.last();
+        (last.height >= self.ordering.recalled_height()).then_some(())?;
+        Some(Inventory {
+            era: eras.current(),
+            is_sealed: eras.is_sealed(),
+            height: last.height,
+            block: Digest(last.digest),
+            ledger: monitor.read(|status| status.mark),
+            answered_height: self.witnesses.answered_height,
+            holds_rows: self.holds_frozen_rows,
+            halted_for: self.guardian.receipt_still_lost().await,
+            provenance: self.folder().provenance(),
         })
     }
 
-    /// Whether the reserve has shown its frozen rows, and the ledger has passed each with no conflict.
-    pub async fn holds_frozen_rows(
-        &self,
-        lineage: &Lineage<impl commonware_runtime::Storage>,
-    ) -> Result<bool, Error> {
-        let mut holds = self.rows.is_some_and(|it| it.is_frozen && it.era == self.eras.current());
-        for block in self.secured() {
-            holds = holds && matches!(lineage.fit(block).await?, Fit::Contained | Fit::Unknown);
+    fn folder(&self) -> Folder {
+        if self.verdict.is_ok() {
+            return Folder::Original;
         }
-        Ok(holds)
-    }
-
-    /// The heights of the frozen rows that the ledger has passed, and cannot compare with its own blocks.
-    pub async fn unchecked_rows(
-        &self,
-        lineage: &Lineage<impl commonware_runtime::Storage>,
-    ) -> Result<Vec<u64>, Error> {
-        let mut heights = Vec::new();
-        for block in self.blocks().filter(|_| self.rows.is_some_and(|it| it.is_frozen)) {
-            if lineage.fit(BlockId::of(&block.anchor())).await? == Fit::Unknown {
-                heights.push(block.height());
-            }
-        }
-        Ok(heights)
-    }
-
-    /// The highest block in the rows. After a power cut, nobody else may know that it is final.
-    pub fn highest_row(&self) -> Option<&FinalBlock> {
-        self.blocks().max_by_key(|block| block.height())
-    }
-
-    /// Whether an empty data folder is a first one, since there has never been a ledger to lose.
-    pub fn mint_never_opened(&self) -> bool {
-        self.run_file.is_none() && self.rows.is_some_and(|it| !it.has_opened && it.rows.is_empty())
-    }
-
-    fn own_row(&self) -> Option<OwnRow> {
-        self.rows.map(|rows| OwnRow::among(rows, self.me))
-    }
-
-    /// The blocks of the rows, and the one at which the era began.
-    fn secured(&self) -> Vec<BlockId> {
-        let first =
-            self.eras.restarts().last().map(|it| BlockId { height: it.height, digest: it.block.0 });
-        self.blocks().map(|it| BlockId::of(&it.anchor())).chain(first).collect()
-    }
-
-    fn blocks(&self) -> impl Iterator<Item = &FinalBlock> {
-        self.rows.map_or(&[][..], |it| &it.rows).iter().map(|row| &row.block)
+        let Witnesses { securing, history, .. } = &self.witnesses;
+        Folder::of(securing.first_note, self.guardian.eras.current(), history.last().height)
     }
 }
-
-impl fmt::Display for Witness {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::FreshBlock => "a new block",
-            Self::RunFile => "its run file",
-            Self::Reserve => "the reserve",
-        })
-    }
-}
-
-impl fmt::Display for Wait {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Reserve => write!(
-                f,
-                "the reserve must confirm that its data folder is current, unless the other \
-                 guardians order a block without it"
-            ),
-            Self::Block { height, witness } => {
-                write!(f, "{witness} knows of block {height}, which its ledger has not reached")
-            }
-            Self::OtherHistory { height, witness } => {
-                write!(f, "{witness} knows of another block {height} than its ledger has")
-            }
-            Self::Copy => write!(
-                f,
-                "its data folder is a copy, which may lack the last receipts. It opens once the \
-                 other guardians order a block without it, or its operator confirms the copy"
-            ),
-            Self::ReserveCopy => write!(
-                f,
-                "the reserve runs from a copy, and cannot confirm that its data folder is current. \
-                 The keeper must start the reserve's newest folder, or confirm that this is it"
-            ),
-            Self::Ledger => write!(f, "its ledger is empty, and the mint has been open before"),
-            Self::Restart => {
-                return write!(
-                    f,
-                    "its era is sealed, until `harbormint recover` restarts the mint"
-                );
-            }
-            Self::LaterEra => write!(f, "its run file is of an era that its data folder lacks"),
-            Self::Era => {
-                write!(f, "the reserve says that the era of its data folder is not the open one")
-            }
-        }?;
-        write!(
-            f,
-            ". If this lasts, run `harbormint recover`, and see \"A guardian waits\" in the guide \
-             for operators"
-        )
-    }
-}
-
-#[cfg(test)]
-mod tests;

@@ -1,129 +1,213 @@
 //! Reads the reserve's rows while the guardian waits at the gate, and then keeps its own up to date.
+//!
+//! [`Recorder`] decides what is sent, and when.
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
 use commonware_macros::select;
-use futures::future::try_join;
-use harbormint_ordering::{FinalBlock, Handle, Status};
-use harbormint_reserve::{Row, RowKeeper, Rows};
+use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
+use harbormint_ordering::{BlockRef, FinalBlock, Handle};
+use harbormint_recovery::{
+    folder::{Run, RunNote},
+    freshness::{Wait, Witness},
+    recording::{Call, Put, ROW_REPEAT_INTERVAL, Recorder},
+};
+use harbormint_reserve::{Error as ReserveError, Rejection, Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
-use super::securing::{OwnRow, Securing};
+use super::{history::History, securing::Securing};
 use crate::{
-    Error, Runtime,
-    checked::Checked,
-    guardian::Guardian,
-    limits::{RESERVE_RETRY_INTERVAL, ROW_PATIENCE, ROW_REPEAT_INTERVAL, ROW_RETRY_INTERVAL},
+    Error, RunFile, Runtime, checked::Checked, guardian::Guardian, limits::RESERVE_RETRY_INTERVAL,
     metrics::Stage,
 };
 
-pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
-    reserve: impl RowKeeper,
-    ordering: Handle<Checked>,
-    securing: Arc<Securing<E>>,
-    heard: watch::Sender<Option<Arc<Rows>>>,
-) -> Result<Infallible, Error> {
-    // A call for the rows that hangs must not hold back the first row.
-    let read = read(&guardian, &reserve, &securing, &heard);
-    Ok(try_join(read, write(&guardian, &reserve, ordering, &securing)).await?.1)
+pub(crate) struct RowTask<E: Runtime, R> {
+    pub guardian: Arc<Guardian<E>>,
+    pub reserve: R,
+    pub ordering: Handle<Checked>,
+    pub history: Arc<History<E>>,
+    pub securing: Arc<Securing<E>>,
+    pub run_file: RunFile,
 }
 
-async fn read<E: Runtime>(
-    guardian: &Guardian<E>,
-    reserve: &impl RowKeeper,
-    securing: &Securing<E>,
-    heard: &watch::Sender<Option<Arc<Rows>>>,
-) -> Result<(), Error> {
-    let mut last_failure = None;
-    while guardian.monitor.lifecycle().gate.is_err() {
-        match guardian.ask_reserve(reserve.rows()).await {
-            Ok(mut rows) => {
-                // The era takes no more answers, and the operators choose what the next begins
-                // with. So no folder is more current than the one that they have started.
-                if rows.is_frozen && rows.era == guardian.eras.current() {
-                    securing.anchor_for_next_era(OwnRow::among(&rows, guardian.me)).await?;
+/// How a call with a row has ended.
+enum Outcome {
+    Stored,
+    /// The row names none that the reserve has, which are these.
+    Rejected(Rows),
+    Failed,
+}
+
+impl<E: Runtime, R: RowKeeper> RowTask<E, R> {
+    pub async fn run(self, heard: watch::Sender<Option<Arc<Rows>>>) -> Result<Infallible, Error> {
+        // A call for the rows that hangs must not hold back the first row.
+        Ok(try_join(self.read(&heard), self.write(&heard)).await?.1)
+    }
+
+    async fn read(&self, heard: &watch::Sender<Option<Arc<Rows>>>) -> Result<(), Error> {
+        let Guardian { context, eras, monitor, .. } = &*self.guardian;
+        let mut last_failure = None;
+        while monitor.lifecycle().gate.is_err() {
+            match self.valid_rows().await {
+                Ok(rows) => {
+                    if rows.is_frozen && rows.era == eras.current() {
+                        self.prepare_for_next_era().await?;
+                    }
+                    heard.send_replace(Some(Arc::new(rows)));
+                    context.sleep(ROW_REPEAT_INTERVAL).await;
                 }
-                let federation = guardian.federation.clone();
-                let valid = guardian.pool.run(Stage::Background, move |_| {
-                    rows.rows.retain(|it| it.block.era == rows.era && it.block.verify(&federation));
-                    rows
-                });
-                heard.send_replace(Some(Arc::new(valid.await)));
-                guardian.context.sleep(ROW_REPEAT_INTERVAL).await;
+                Err(error) => {
+                    if last_failure.replace(error.clone()).as_ref() != Some(&error) {
+                        tracing::info!("cannot read the rows at the reserve: {error}");
+                    }
+                    context.sleep(RESERVE_RETRY_INTERVAL).await;
+                }
             }
-            Err(error) => {
-                if last_failure.replace(error.clone()).as_ref() != Some(&error) {
-                    tracing::info!("cannot read the rows at the reserve: {error}");
+        }
+        Ok(())
+    }
+
+    /// The reserve has just said that this era is sealed, and that no other has begun.
+    async fn prepare_for_next_era(&self) -> Result<(), Error> {
+        let eras = &self.guardian.eras;
+        self.securing.anchor_for_next_era().await?;
+        if eras.is_sealed() && self.run_file.read()?.is_none() {
+            let block = BlockRef::default();
+            self.run_file.write(RunNote { era: eras.current(), block, run: Run::Sealed })?;
+        }
+        Ok(())
+    }
+
+    async fn valid_rows(&self) -> Result<Rows, ReserveError> {
+        let mut rows = self.guardian.ask_reserve(self.reserve.rows()).await?;
+        let federation = self.guardian.federation.clone();
+        let verify = move |_: &mut _| {
+            rows.rows.retain(|it| it.block.era == rows.era && it.verify(&federation));
+            rows
+        };
+        Ok(self.guardian.pool.run(Stage::Background, verify).await)
+    }
+
+    async fn write(&self, heard: &watch::Sender<Option<Arc<Rows>>>) -> Result<Infallible, Error> {
+        let Guardian { context, federation, keys, me, monitor, .. } = &*self.guardian;
+        let mut ordering = self.ordering.status();
+        let mut certificate = match self.ordering.recalled_proof() {
+            Some(proof) => proof,
+            None => {
+                let first = ordering.wait_for(|it| it.proof.is_some()).await;
+                first.ok().and_then(|it| it.proof.clone()).ok_or(Error::Stopped)?
+            }
+        };
+        let mut recorder = Recorder::new(certificate.height());
+        self.securing.until(|it| it.wanted.is_some()).await;
+        let at_the_gate = heard.borrow().clone();
+        if let Some(rows) = at_the_gate
+            && self.judge_own(&rows, true).await == Some(Ok(()))
+        {
+            recorder.adopt(rows.of(*me).map(Row::id));
+        }
+
+        let (mut last_row, mut calls) = (None, FuturesUnordered::new());
+        let mut is_report_due = false;
+        loop {
+            let (now, lifecycle) = (context.current(), monitor.lifecycle());
+            let (status, progress) =
+                (ordering.borrow_and_update().clone(), self.securing.progress());
+            let newest = status.proof.unwrap_or_else(|| certificate.clone());
+            status.vote.into_iter().for_each(|vote| recorder.voted(vote));
+            recorder.finalized(status.finalized_view, newest.height());
+            recorder.want(progress.wanted.unwrap_or_default());
+
+            let is_needed = lifecycle.may_answer() || progress.wanted > recorder.covered_height();
+            let is_active = is_needed && lifecycle.halt.is_none();
+            if let Some(put) = is_active.then(|| recorder.poll(now, is_report_due)).flatten() {
+                is_report_due = false;
+                if let Put::New { tip, replaces } = put {
+                    if tip.certified_height != certificate.height() {
+                        certificate = newest;
+                    }
+                    let said = (FinalBlock::clone(&certificate), tip.vote, replaces);
+                    let row = Row::sign_successor(&keys.identity, federation.id(), *me, said);
+                    recorder.signed(row.id(), tip, now);
+                    last_row = Some(row);
                 }
-                guardian.context.sleep(RESERVE_RETRY_INTERVAL).await;
+                if recorder.take_reconnect() {
+                    self.reserve.reconnect();
+                }
+                calls.push(self.put(recorder.call(now), last_row.clone().expect("one is signed")));
+            }
+            self.securing.note_rows(&recorder, now);
+            self.guardian.unapplied.allow_for_rows(recorder.delay(now));
+
+            let next_ended = async {
+                match calls.next().await {
+                    Some(ended) => ended,
+                    None => std::future::pending().await,
+                }
+            };
+            select! {
+                ended = next_ended => self.conclude(&mut recorder, ended).await?,
+                () = self.guardian.cursor_changed() => is_report_due = true,
+                _ = self.securing.until(|it| it.wanted != progress.wanted) => {},
+                changed = ordering.changed() => changed.map_err(|_| Error::Stopped)?,
+                () = context.sleep_until(recorder.deadline(now)) => {},
             }
         }
     }
-    Ok(())
-}
 
-/// Keeps a certificate at the reserve that covers the block which the guardian is to answer from.
-///
-/// It is the oldest that does. Backups that opened by mistake, and were halted before they changed
-/// the ledger, then leave no row that the true folders would conflict with.
-async fn write<E: Runtime>(
-    guardian: &Guardian<E>,
-    reserve: &impl RowKeeper,
-    handle: Handle<Checked>,
-    securing: &Securing<E>,
-) -> Result<Infallible, Error> {
-    let Guardian { context, federation, keys, me, monitor, .. } = guardian;
-    let mut ordering = handle.status();
-    let mut cover = match handle.recalled_proof() {
-        Some(proof) => proof,
-        None => proof_from(&mut ordering, 0).await?,
-    };
-    let mut repeat_at = context.current();
-    loop {
-        let due = async {
-            let wanted = securing.until(|it| it.wanted > it.stored).await.wanted;
-            match wanted.filter(|wanted| *wanted > cover.height()) {
-                Some(wanted) => proof_from(&mut ordering, wanted).await,
-                None => Ok(cover.clone()),
+    async fn put(&self, call: Call, row: Row) -> (Call, Outcome) {
+        let row = Row { cursor: self.guardian.cursor_report(), ..row };
+        let outcome = match self.guardian.ask_reserve(self.reserve.put_row(row)).await {
+            Ok(()) => Outcome::Stored,
+            Err(ReserveError::Rejected(Rejection::OtherRow)) => {
+                self.valid_rows().await.map_or(Outcome::Failed, Outcome::Rejected)
+            }
+            Err(_) => Outcome::Failed,
+        };
+        (call, outcome)
+    }
+
+    async fn conclude(
+        &self,
+        recorder: &mut Recorder,
+        (call, outcome): (Call, Outcome),
+    ) -> Result<(), Error> {
+        let now = self.guardian.context.current();
+        let rows = match outcome {
+            Outcome::Stored => {
+                recorder.stored(call, now);
+                return Ok(());
+            }
+            Outcome::Rejected(rows) if rows.era == self.guardian.eras.current() => rows,
+            Outcome::Rejected(_) | Outcome::Failed => {
+                recorder.failed(call, now);
+                return Ok(());
             }
         };
-        select! {
-            due = due => cover = due?,
-            () = guardian.cursor_changed() => if !monitor.lifecycle().may_answer() {
-                continue;
-            },
-            () = context.sleep_until(repeat_at) => if !monitor.lifecycle().may_answer() {
-                repeat_at = context.current() + ROW_REPEAT_INTERVAL;
-                continue;
-            },
+        let found = rows.of(self.guardian.me).map(Row::id);
+        if !recorder.rejected(call, found) {
+            return Ok(());
         }
-        let began = context.current();
-        let row = Row::sign(&keys.identity, federation.id(), *me, FinalBlock::clone(&cover));
-        let row = Row { cursor: guardian.cursor_report(), ..row.with_anchor(&keys.identity) };
-        let mut call = pin!(async { guardian.ask_reserve(reserve.put_row(row)).await.ok() });
-        let (answer, is_prompt) = select! {
-            answer = &mut call => (answer, true),
-            () = context.sleep(ROW_PATIENCE) => {
-                securing.note_lateness();
-                (call.await, false)
-            },
-        };
-        if answer.is_some() {
-            securing.note_row(cover.height(), is_prompt);
-            repeat_at = began + if is_prompt { ROW_REPEAT_INTERVAL } else { ROW_RETRY_INTERVAL };
-        } else {
-            securing.note_lateness();
-            context.sleep_until(began + ROW_RETRY_INTERVAL).await;
+        match self.judge_own(&rows, !recorder.has_named_a_row()).await {
+            Some(Ok(())) => recorder.adopt(found),
+            None => recorder.failed(call, now),
+            Some(Err(wait)) => {
+                tracing::error!(
+                    "its row at the reserve is not this run's, so it starts again: {wait}"
+                );
+                // It has vouched for a folder that is behind.
+                self.run_file.clear()?;
+                return Err(Error::Handover);
+            }
         }
+        Ok(())
     }
-}
 
-/// The highest certificate in the log, once that is at least at `height`.
-async fn proof_from(
-    ordering: &mut watch::Receiver<Status>,
-    height: u64,
-) -> Result<Arc<FinalBlock>, Error> {
-    let has_it = |it: &Status| it.proof.as_ref().is_some_and(|it| it.height() >= height);
-    ordering.wait_for(has_it).await.ok().and_then(|it| it.proof.clone()).ok_or(Error::Stopped)
+    /// Whether the folder holds this guardian's row. `None` while a damaged segment is fetched again.
+    async fn judge_own(&self, rows: &Rows, is_first: bool) -> Option<Result<(), Wait>> {
+        let Guardian { federation, monitor, .. } = &*self.guardian;
+        let rows = self.history.sight_rows(rows).await?;
+        let is_outlived = is_first && monitor.lifecycle().gate == Ok(Witness::FreshBlock);
+        Some(rows.own_is_held(federation.n(), is_outlived))
+    }
 }

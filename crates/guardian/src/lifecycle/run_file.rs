@@ -1,7 +1,7 @@
-//! The run file: the last block behind this guardian's answers, kept in its machine's memory.
+//! The run file: this guardian's last answer and last votes, kept in its machine's memory.
 //!
-//! It outlasts a kill or an upgrade, and no backup has it. So a guardian whose ledger contains that
-//! block can start without the reserve. A reboot takes the file, which costs only that shortcut.
+//! It outlasts a kill or an upgrade, and no backup has it. So a guardian whose folder has what the
+//! file names can start without anybody else. A reboot takes the file.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -12,30 +12,31 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
-use harbormint_protocol::{Era, FederationId, GuardianId, decode, encode};
+use harbormint_ordering::LastVotes;
+use harbormint_protocol::{FederationId, GuardianId, decode, encode};
+use harbormint_recovery::folder::{Run, RunNote};
 
-use super::lineage::BlockId;
 use crate::Error;
 
-/// An era, a height and a digest. One write of so little is never cut short by a kill.
-const FILE_BYTES: usize = 32 + 8 + 32;
+/// The longest note. One write of so little is never cut short by a kill.
+const FILE_BYTES: usize = 32 + 8 + 32 + 1 + 3 * 8;
 /// What Linux's `statfs` calls a tmpfs.
 const TMPFS_MAGIC: i64 = 0x0102_1994;
 
-/// Where a guardian notes the last block that it has answered from. Clones share the contents.
+/// Where a guardian notes its last answer and votes. Clones share the contents.
 ///
 /// The default is in this process's memory, and lasts for as long as any clone.
 #[derive(Clone)]
-pub struct RunFile(Arc<Medium>);
+pub struct RunFile(Arc<Mutex<Medium>>);
 
 enum Medium {
     Tmpfs(File),
-    Process(Mutex<Vec<u8>>),
+    Process(Vec<u8>),
 }
 
 impl Default for RunFile {
     fn default() -> Self {
-        Self(Arc::new(Medium::Process(Mutex::default())))
+        Self(Arc::new(Mutex::new(Medium::Process(Vec::new()))))
     }
 }
 
@@ -61,43 +62,82 @@ impl RunFile {
         let path = folder.join(format!("{federation}-{guardian}"));
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self(Arc::new(Medium::Tmpfs(file))))
+        Ok(Self(Arc::new(Mutex::new(Medium::Tmpfs(file)))))
     }
 
     /// Empties it, as a reboot does.
     pub fn clear(&self) -> Result<(), Error> {
-        match &*self.0 {
+        match &mut *self.0.lock() {
             Medium::Tmpfs(file) => file.set_len(0).map_err(Error::RunFile)?,
-            Medium::Process(bytes) => bytes.lock().clear(),
+            Medium::Process(bytes) => bytes.clear(),
         }
         Ok(())
     }
 
-    /// The block that it names, if that is of `era`.
-    pub(crate) fn read(&self, era: Era) -> Result<Option<BlockId>, Error> {
-        Ok(self.contents()?.and_then(|(its_era, block)| (its_era == era).then_some(block)))
+    /// Takes the operator's word that the data folder has not gone back. Returns false, and changes
+    /// nothing, if the file knows how far the guardian has come.
+    pub fn confirm(&self) -> Result<bool, Error> {
+        let medium = &mut *self.0.lock();
+        if medium.read()?.is_some_and(|note| note.run != Run::Confirmed) {
+            return Ok(false);
+        }
+        medium.write(RunNote::CONFIRMED).map(|()| true)
     }
 
-    /// The block that it names, and that block's era.
-    pub(crate) fn contents(&self) -> Result<Option<(Era, BlockId)>, Error> {
-        let bytes = match &*self.0 {
-            Medium::Tmpfs(file) => {
-                let mut bytes = vec![0; FILE_BYTES];
-                let len = file.read_at(&mut bytes, 0).map_err(Error::RunFile)?;
-                bytes.truncate(len);
-                bytes
-            }
-            Medium::Process(bytes) => bytes.lock().clone(),
-        };
-        Ok(decode(&bytes).ok())
+    pub(crate) fn read(&self) -> Result<Option<RunNote>, Error> {
+        self.0.lock().read()
     }
 
     /// A failure must stop the guardian: a file that trails its answers would vouch for a backup.
-    pub(crate) fn write(&self, era: Era, block: BlockId) -> Result<(), Error> {
-        let contents = encode(&(era, block));
-        match &*self.0 {
-            Medium::Tmpfs(file) => file.write_all_at(&contents, 0).map_err(Error::RunFile)?,
-            Medium::Process(bytes) => *bytes.lock() = contents,
+    pub(crate) fn write(&self, note: RunNote) -> Result<(), Error> {
+        self.0.lock().write(note)
+    }
+
+    /// Changes the note of a guardian that has passed the gate. Fails if it has since returned there.
+    pub(crate) fn update(&self, change: impl FnOnce(&mut RunNote)) -> Result<(), Error> {
+        let medium = &mut *self.0.lock();
+        let mut note = medium.read()?.ok_or(Error::Handover)?;
+        change(&mut note);
+        medium.write(note)
+    }
+
+    /// Returns whether the vote may leave.
+    pub(crate) fn note_vote(&self, vote: LastVotes) -> bool {
+        let add = |note: &mut RunNote| {
+            if let Run::Open(votes) = &mut note.run {
+                *votes = votes.merge(vote);
+            }
+        };
+        self.update(add)
+            .inspect_err(|error| tracing::error!("a vote is held back: {error}"))
+            .is_ok()
+    }
+}
+
+impl Medium {
+    fn read(&self) -> Result<Option<RunNote>, Error> {
+        let mut buffer = [0; FILE_BYTES];
+        let bytes = match self {
+            Self::Tmpfs(file) => {
+                let len = file.read_at(&mut buffer, 0).map_err(Error::RunFile)?;
+                &buffer[..len]
+            }
+            Self::Process(bytes) => bytes,
+        };
+        Ok(decode(bytes).ok())
+    }
+
+    /// A kill before a shorter note is cut to length leaves the old `run`, which was true a moment ago.
+    fn write(&mut self, note: RunNote) -> Result<(), Error> {
+        let contents = encode(&note);
+        match self {
+            Self::Tmpfs(file) => {
+                file.write_all_at(&contents, 0).map_err(Error::RunFile)?;
+                if contents.len() < FILE_BYTES {
+                    file.set_len(contents.len() as u64).map_err(Error::RunFile)?;
+                }
+            }
+            Self::Process(bytes) => *bytes = contents,
         }
         Ok(())
     }
@@ -107,6 +147,8 @@ impl RunFile {
 mod tests {
     use std::{fs::Permissions, os::unix::fs::PermissionsExt};
 
+    use harbormint_ordering::BlockRef;
+
     use super::*;
 
     fn open(folder: &Path, data: &Path, guardian: u8) -> io::Result<RunFile> {
@@ -114,16 +156,24 @@ mod tests {
     }
 
     #[test]
-    fn a_later_run_of_the_same_guardian_and_era_finds_the_last_block() {
+    fn a_later_run_of_the_same_guardian_finds_the_last_block_and_votes() {
         let memory = tempfile::tempdir_in("/dev/shm").unwrap();
         let open = |guardian| open(&memory.path().join("run"), "data".as_ref(), guardian).unwrap();
-        let [first, last] = [1, 2].map(|height| BlockId { height, digest: [height as u8; 32] });
-        open(0).write(Era::FIRST, first).and(open(0).write(Era::FIRST, last)).unwrap();
-        assert_eq!(open(0).read(Era::FIRST).unwrap(), Some(last));
-        assert_eq!(open(0).read(Era([1; 32])).unwrap(), None);
-        assert_eq!(open(1).read(Era::FIRST).unwrap(), None);
+        let (block, none) = (BlockRef { height: 2, digest: [2; 32] }, LastVotes::default());
+        assert!(!open(0).note_vote(none) && open(0).confirm().unwrap());
+        assert_eq!(open(0).read().unwrap(), Some(RunNote::CONFIRMED));
+
+        open(0).write(RunNote { run: Run::default(), ..RunNote::CONFIRMED }).unwrap();
+        open(0).update(|note| note.block = block).unwrap();
+        for vote in [LastVotes { notarize: 9, ..none }, LastVotes::up_to(7)] {
+            assert!(open(0).note_vote(vote));
+        }
+        assert!(!open(0).confirm().unwrap());
+        let run = Run::Open(LastVotes { notarize: 9, ..LastVotes::up_to(7) });
+        assert_eq!(open(0).read().unwrap(), Some(RunNote { block, run, ..RunNote::CONFIRMED }));
+        assert_eq!(open(1).read().unwrap(), None);
         open(0).clear().unwrap();
-        assert_eq!(open(0).read(Era::FIRST).unwrap(), None);
+        assert_eq!(open(0).read().unwrap(), None);
     }
 
     #[test]

@@ -6,13 +6,10 @@
 //!
 //! A receipt for a position that this ledger has passed is looked up, or else searched for
 //! (`search.rs`), and is proof if it is not there. One for a later position may only mean that this
-//! guardian is behind. It is proof once a quorum has said that it is behind too (`inquiry.rs`, asked
-//! in `peers.rs`).
+//! guardian is behind. It is proof once a quorum has said that it is behind too (`peers.rs`).
 //!
-//! A halted guardian serves no client and orders no payout. It goes on following the others, so
-//! that the halt ends if the receipt turns up in its ledger. Otherwise a signed restart ends it.
+//! A halted guardian neither votes nor answers. Only another data folder or a signed restart ends that.
 
-mod inquiry;
 pub(crate) mod peers;
 pub(crate) mod reserve;
 pub(crate) mod roll_call;
@@ -24,6 +21,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_ledger::receipt_key;
 use harbormint_protocol::{Position, ShownReceipt, decode, encode};
+use harbormint_recovery::permissions::Comparison;
 use tokio::sync::Notify;
 
 use crate::{
@@ -50,7 +48,7 @@ struct Known {
     proof: Option<Arc<ShownReceipt>>,
     /// The furthest true receipt that was ahead of the ledger, until a quorum is asked about it.
     ahead: Option<Arc<ShownReceipt>>,
-    comparison: reserve::Comparison,
+    comparison: Comparison,
 }
 
 /// What is left to do about a receipt that has been shown.
@@ -75,7 +73,7 @@ impl LostHistory {
     }
 
     /// How far the ledger has been held against the reserve's latest payouts.
-    pub fn comparison(&self) -> reserve::Comparison {
+    pub fn comparison(&self) -> Comparison {
         self.known.lock().comparison
     }
 
@@ -199,12 +197,10 @@ impl<E: Runtime> Guardian<E> {
         Ok(())
     }
 
-    async fn end_halt(&self) -> Result<(), Error> {
-        PARTITION.remove(&self.context, FILE).await?;
-        tracing::warn!("the halt is over: the ledger holds the request that it had lost");
-        show(&self.metrics.halted, 0);
-        self.lost_history.known.lock().proof = None;
-        Ok(())
+    /// The receipt that it has halted for, unless it has since fetched a ledger that holds the request.
+    pub(crate) async fn receipt_still_lost(&self) -> Option<ShownReceipt> {
+        let proof = self.lost_history.proof()?;
+        (self.holds(&proof).await != Some(true)).then(|| ShownReceipt::clone(&proof))
     }
 
     fn position(&self) -> Position {

@@ -1,5 +1,5 @@
 //! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
-//! The dashboard's roll call, the news of eras and the talk about gaps in the lineage go the same way.
+//! The roll calls of the gate and of the dashboard, and the news of eras, go the same way.
 //!
 //! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
 
@@ -10,22 +10,21 @@ use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
 use commonware_utils::NZU32;
-use futures::{FutureExt, future::try_join};
 use harbormint_protocol::{Nonce, Position, ShownReceipt, decode, encode};
+use harbormint_recovery::inquiry::Inquiry;
 use harbormint_transport::{keys::PeerKey, policer::Tariff};
 use rand_core::Rng;
 
-use super::{inquiry::Inquiry, roll_call::RollCall};
+use super::roll_call::RollCall;
 use crate::{
     Error, Runtime,
     era::gossip::{EraNews, Gossip, Part},
     guardian::Guardian,
-    lifecycle::gaps::{Gaps, Talk},
+    lifecycle::roll_call as gate,
     limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
 };
 
-/// What a peer may send on the channel. An honest one sends five messages in each interval,
-/// and two a second about the lineage.
+/// What a peer may send on the channel. An honest one sends at most six messages in each interval.
 pub(crate) const TARIFF: Tariff = Tariff {
     quota: Quota::per_second(NZU32!(24)).allow_burst(NZU32!(8)),
     message_bytes_max: SHOWN_BYTES_MAX,
@@ -44,13 +43,15 @@ enum Message {
     Proof(Arc<ShownReceipt>),
     Era(EraNews),
     EarlierEras(EraNews),
-    Lineage(Talk),
+    /// I wait at the gate: which is your highest final block?
+    Call(Nonce),
+    Present(gate::Answer),
 }
 
 struct Inquirer<E: Runtime, S> {
     guardian: Arc<Guardian<E>>,
     gossip: Gossip<E>,
-    gaps: Arc<Gaps<E>>,
+    roll_call: Arc<gate::RollCall<E>>,
     roster: Vec<PeerKey>,
     sender: S,
     /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
@@ -61,20 +62,15 @@ struct Inquirer<E: Runtime, S> {
 pub(crate) async fn run<E: Runtime>(
     rng: E,
     gossip: Gossip<E>,
-    gaps: Gaps<E>,
+    roll_call: Arc<gate::RollCall<E>>,
     roster: Vec<PeerKey>,
     (sender, receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
 ) -> Result<Infallible, Error> {
     let guardian = gossip.guardian.clone();
     let is_saved = guardian.lost_history.proof().is_some();
-    let (gaps, peers, mut talker) = (Arc::new(gaps), roster.clone(), sender.clone());
-    let filling = gaps.run(&guardian, |peer, talk| {
-        let to = peer.map_or(Recipients::All, |peer| Recipients::One(peers[peer].clone()));
-        talker.send(to, encode(&Message::Lineage(talk)), false);
-    });
-    let (guardian, gaps) = (guardian.clone(), gaps.clone());
-    let inquirer = Inquirer { guardian, gossip, gaps, roster, sender, inquiry: None, is_saved };
-    Ok(try_join(converse(inquirer, rng, receiver), filling.map(Ok)).await?.0)
+    let inquirer =
+        Inquirer { guardian, gossip, roll_call, roster, sender, inquiry: None, is_saved };
+    converse(inquirer, rng, receiver).await
 }
 
 async fn converse<E: Runtime>(
@@ -88,7 +84,7 @@ async fn converse<E: Runtime>(
         select! {
             () = &mut tick => {
                 match guardian.lost_history.proof() {
-                    Some(proof) => inquirer.uphold(proof).await?,
+                    Some(proof) => inquirer.send(Recipients::All, &Message::Proof(proof)),
                     None => inquirer.inquire(&mut rng).await,
                 }
                 inquirer.call_the_roll();
@@ -110,17 +106,6 @@ async fn converse<E: Runtime>(
 }
 
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
-    /// Only looking the request up ends a halt. A ledger that has merely passed its position may have
-    /// done so with another history. A search would also find a replay by the member who showed it.
-    async fn uphold(&mut self, proof: Arc<ShownReceipt>) -> Result<(), Error> {
-        if self.guardian.holds(&proof).await == Some(true) {
-            self.is_saved = false;
-            return self.guardian.end_halt().await;
-        }
-        self.send(Recipients::All, &Message::Proof(proof));
-        Ok(())
-    }
-
     async fn inquire(&mut self, rng: &mut impl Rng) {
         let position = self.guardian.position();
         if let Some((reached, _)) = self.inquiry.take_if(|(shown, _)| shown.position() <= position)
@@ -142,6 +127,12 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
         let nonce = self.guardian.monitor.roll_call.lock().as_mut().and_then(RollCall::tick);
         if let Some(nonce) = nonce {
             self.ask(nonce);
+        }
+        if let Some(nonce) = self.roll_call.question() {
+            // Questions would pile up in a link that is cut, and hold up its votes afterwards.
+            let peers =
+                self.gossip.connected(|_| true).into_iter().map(|it| self.roster[it].clone());
+            self.send(Recipients::Some(peers.collect()), &Message::Call(nonce));
         }
     }
 
@@ -172,9 +163,14 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
                     self.count(peer, nonce, position);
                 }
             }
-            Message::Lineage(talk) => {
+            Message::Call(nonce) => {
+                if let Some(answer) = self.roll_call.answer(nonce) {
+                    self.send(Recipients::One(peer), &Message::Present(answer));
+                }
+            }
+            Message::Present(answer) => {
                 if let Ok(peer) = self.roster.binary_search(&peer) {
-                    self.gaps.hear(peer, talk);
+                    self.roll_call.hear(peer, answer).await;
                 }
             }
             Message::Era(news) => self.gossip.hear(news, Part::Last).await,

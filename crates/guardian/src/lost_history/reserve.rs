@@ -5,6 +5,7 @@
 
 use std::{cmp::Reverse, convert::Infallible, sync::Arc};
 
+use harbormint_recovery::permissions::Comparison;
 use harbormint_reserve::{Reserve, limits::SHOWN_PAYOUTS_MAX};
 
 use crate::{
@@ -12,17 +13,6 @@ use crate::{
     guardian::Guardian,
     limits::{COMPARE_INTERVAL, RESERVE_RETRY_INTERVAL},
 };
-
-/// How far the first comparison since the start has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Comparison {
-    /// The reserve has not answered.
-    #[default]
-    Asking,
-    /// It has, and the rest needs only the ledger.
-    Examining,
-    Done,
-}
 
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,

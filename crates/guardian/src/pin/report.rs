@@ -53,6 +53,11 @@ impl<E: Runtime> Guardian<E> {
         Some(CursorReport::sign(&self.keys.identity, mint, self.me, cursor))
     }
 
+    /// The guardian has begun to answer, so its next row can carry a report.
+    pub fn cursor_became_known(&self) {
+        self.pin.is_report_due.notify_one();
+    }
+
     /// Returns if the pin or the reserve's run has changed since it last returned. It is for one task.
     pub async fn cursor_changed(&self) {
         self.pin.is_report_due.notified().await;

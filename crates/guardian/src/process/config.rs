@@ -11,7 +11,7 @@ use std::{
 
 use harbormint_crypto::{bls, ed25519::PublicKey, tweak::BaseKey};
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Federation, FederationId, GuardianId};
+use harbormint_protocol::{Federation, FederationId, GuardianId, GuardianKeys};
 use harbormint_reserve::HttpReserve;
 use harbormint_store::transfer::DONATE_BYTES_PER_S;
 use harbormint_transport::{address::every_interface, descriptors_max, http};
@@ -134,14 +134,7 @@ impl Config {
                  `ulimit -Hn` or LimitNOFILE"
             )));
         }
-        let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
-        let (founded, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
-        let federation = match &self.federation {
-            Some(path) => read_federation(path, founded.id())?,
-            None => founded,
-        };
-        let federation = Arc::new(federation);
-        let me = keys.owner(&federation).ok_or(Error::ForeignKeys)?;
+        let (federation, keys, me) = self.identify()?;
         let guardians = &federation.charter().guardians;
         let public = &guardians[me.index()];
 
@@ -172,7 +165,7 @@ impl Config {
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
             peers,
             folder: Folder::at(&self.data),
-            run_file: self.run_file((federation.id(), me))?,
+            run_file: self.run_file((federation.id(), me))?.unwrap_or_default(),
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref())
                 .following(&federation)
                 .of_guardian(me, &keys.identity),
@@ -195,9 +188,24 @@ impl Config {
         Ok((setup, listen_http))
     }
 
-    fn run_file(&self, owner: (FederationId, GuardianId)) -> Result<RunFile, Error> {
+    pub(super) fn identify(&self) -> Result<(Arc<Federation>, GuardianKeys, GuardianId), Error> {
+        let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
+        let (founded, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
+        let federation = match &self.federation {
+            Some(path) => read_federation(path, founded.id())?,
+            None => founded,
+        };
+        let me = keys.owner(&federation).ok_or(Error::ForeignKeys)?;
+        Ok((Arc::new(federation), keys, me))
+    }
+
+    /// `None` if no folder for it was named, and the usual one will not do.
+    pub(super) fn run_file(
+        &self,
+        owner: (FederationId, GuardianId),
+    ) -> Result<Option<RunFile>, Error> {
         let folder = self.run.clone().unwrap_or_else(user_folder);
-        RunFile::open(&folder, &self.data, owner).or_else(|error| {
+        RunFile::open(&folder, &self.data, owner).map(Some).or_else(|error| {
             let why = format!("cannot keep the run file in {}: {error}", folder.display());
             if self.run.is_some() {
                 return Err(Error::Config(why));
@@ -205,7 +213,7 @@ impl Config {
             tracing::warn!(
                 "{why}. Every start counts as a reboot until `run` names another folder"
             );
-            Ok(RunFile::default())
+            Ok(None)
         })
     }
 

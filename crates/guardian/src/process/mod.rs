@@ -33,7 +33,7 @@ use tokio::{
 };
 
 pub use config::Config;
-pub use confirm::confirm_copy;
+pub use confirm::{Confirmation, confirm_copy};
 use dashboard::Headroom;
 use space::Space;
 

@@ -183,7 +183,8 @@ async fn survey(
     let (federation, eras) = (&operator.federation, &minutes.eras);
     let rows = operator.reserve.rows().await.context(NO_RESERVE)?;
     let deadline = Instant::now() + LAG_PATIENCE;
-    let sum_up = |inventories| Survey::new(federation, eras.clone(), &rows, inventories);
+    let sum_up =
+        |inventories| Survey::new(federation, eras.clone(), &rows.tips(federation), inventories);
     let (answers, survey) = loop {
         let is_last = Instant::now() >= deadline;
         let answers = inventories(federation, TIMEOUT, |all| is_enough(&sum_up(all))).await?;

@@ -120,16 +120,17 @@ fn a_payout_at_the_reserve_halts_all_until_the_right_disks_are_back() {
         start_guardians(local);
         wait_until_halted(local, 2);
 
-        // The right ledger ends it, also where the proof is still in the folder.
+        // Only another folder ends it. No ledger does while the proof is in the folder.
         stop(local);
         let proof = local.layout().root().join("proof");
         fs::rename(halt_folder(local, guardian(0)), &proof).unwrap();
         restore(local, "right");
         fs::rename(&proof, halt_folder(local, guardian(0))).unwrap();
-        local.start_all().unwrap();
-        assert!(log(local, guardian(0)).contains("the halt is over"));
+        start_guardians(local);
+        [Node::Reserve, GATEWAY].into_iter().for_each(|node| local.start(node).unwrap());
         assert_eq!(member.are_spent(&notes).await, [true, false]);
         member.reissue(&notes[1..]).await;
+        assert!(matches!(local.status(guardian(0)).unwrap().phase, Phase::Halted { .. }));
     });
 }
 
@@ -163,23 +164,22 @@ fn four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back() {
     });
 }
 
-/// Guardians 0 to 4 go back to backups, halt, and vote on into a later term than the true history's.
+/// Guardians 0 to 4 go back to backups, vote on into a later term than the true history's, and halt.
 /// Then 5 and 6 run beside them, on their true folders. Leaves all stopped, and returns two notes,
 /// of which the true history has redeemed the first.
 async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
     let notes = member.deposit(&[3, 4]).await;
     back_up(local, "old");
     local.start_all().unwrap();
-    // From the lane of 5 or 6, the restored five would order it again, and that ends their halt.
-    (5..7).for_each(|number| local.kill(guardian(number)).unwrap());
     redeem(local, member, &notes[..1]).await;
-    local.start_all().unwrap();
+    lose_gateway(local);
     back_up(local, "right");
     let true_term = latest_term(local);
 
+    local.kill(Node::Reserve).unwrap();
     put_back(local, 0..5, "old");
     (0..5).for_each(|number| local.start(guardian(number)).unwrap());
-    wait_until(|| (0..5).all(|number| log(local, guardian(number)).contains("the halt is saved")));
+    (0..5).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
     let began = Instant::now();
     while latest_term(local) <= true_term {
         assert!(began.elapsed() < PATIENCE, "no term has ended");
@@ -192,6 +192,16 @@ async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNo
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 
+    [Node::Reserve, GATEWAY].into_iter().for_each(|node| local.start(node).unwrap());
+    wait_until(|| (0..5).all(|number| log(local, guardian(number)).contains("the halt is saved")));
+    let marks = |local: &Local| {
+        Vec::from_iter(
+            (0..5).map(|it| local.status(guardian(it)).map(|it| (it.phase, it.mark)).ok()),
+        )
+    };
+    wait_until(|| marks(local).iter().all(|it| matches!(it, Some((Phase::Halted { .. }, _)))));
+    let halted = marks(local);
+
     // What the two hear meanwhile must not matter to the way back. Nor must it if any gives up.
     (5..7).for_each(|number| local.start(guardian(number)).unwrap());
     while (5..7).any(|number| local.status(guardian(number)).is_err())
@@ -201,6 +211,7 @@ async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNo
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(marks(local), halted, "they have ordered the lost request again");
     local.guardians().for_each(|node| _ = local.kill(node));
     notes
 }
@@ -384,6 +395,8 @@ fn images_that_have_only_moved_the_pin_do_not_shut_the_true_folders_out() {
 
         stop(local);
         crate::gate::load(local, 0..4, "right");
+        // Their run files name the images' votes.
+        crate::gate::reboot(local, 0..4);
         local.start_all().unwrap();
         assert_eq!(member.are_spent(&notes).await, [true]);
     });
@@ -734,7 +747,7 @@ fn start_guardians(local: &mut Local) {
     local.guardians().for_each(|node| local.start(node).unwrap());
 }
 
-fn wait_until_halted(local: &Local, position: u64) {
+pub fn wait_until_halted(local: &Local, position: u64) {
     let halted = Phase::Halted { receipt_position: Position(position) };
     for node in local.guardians() {
         wait_until(|| local.status(node).is_ok_and(|status| status.phase == halted));

@@ -1,18 +1,20 @@
 //! Guardians go back to backups at the worst moments: right after a receipt, while the reserve is
 //! down, or together with it. No client remembers the receipt, and every machine has rebooted.
 
-use std::{fs, ops::Range, process::Command};
+use std::{fs, ops::Range};
 
 use harbormint_guardian::{Phase, Wait};
 use harbormint_protocol::{Nonce, OwnedNote};
-use harbormint_reserve::RowKeeper;
+use harbormint_reserve::{Row, RowKeeper};
 use harbormint_testkit::local::{Local, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     backups::{change_reserve, copy, empty, log, lose_gateway},
-    gate::{TEMPTATION, assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
-    harness::{Member, PROGRAM, guardian, with_federation},
+    gate::{
+        TEMPTATION, assert_closed, confirm, load, reboot, save, secure, start, stop, wait_at_gate,
+    },
+    harness::{Member, guardian, with_federation},
     restart::{recover, restart},
     shell::wait_until,
 };
@@ -30,7 +32,8 @@ fn no_receipt_is_given_before_its_row_unless_the_reserve_is_late() {
             let before = local.settled_status().unwrap().height;
             notes = member.reissue(&notes).await;
             let rows = member.reserve.rows().await.unwrap().rows;
-            let stored = rows.iter().filter(|row| row.block.height() > before).count();
+            let height = |row: &Row| row.vote.map_or(row.block.height(), |vote| vote.block.height);
+            let stored = rows.iter().filter(|row| height(row) > before).count();
             assert!(stored + count_late(local) >= 3, "{stored} rows cover the receipt");
         }
         // A row may follow its receipt too closely to be missed. None can now.
@@ -242,6 +245,7 @@ fn a_mint_that_has_moved_to_new_disks_opens_once_a_quorum_is_confirmed() {
 
         // The fourth is an original now, too.
         power_off(local);
+        confirm(local, 1..3);
         start(local, 1..4);
         member.reissue(&notes).await;
     });
@@ -349,58 +353,25 @@ fn backups_without_the_record_of_their_anchor_stay_closed() {
 }
 
 #[test]
-fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
+fn folders_of_a_release_without_anchors_open_on_their_run_files_or_else_on_a_word() {
     with_federation(4, async |local, member| {
-        secure(local, &member).await;
-        local.kill(Node::Reserve).unwrap();
+        let notes = back_up_without_anchors(local, &member).await;
+        start(local, ALL);
+        let notes = member.reissue(&notes).await;
+
         power_off(local);
         forget_anchors(local);
-        start(local, ALL);
-        wait_at_gate(local, ALL, |wait| wait == Wait::Reserve);
+        local.start(Node::Reserve).unwrap();
+        assert!(!opens(local), "a roll call has opened them");
         stop(local, ALL);
-        copy_all(local, "", "old");
-        serve_and_upgrade_again(local, &member).await;
+        confirm(local, 0..3);
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
     });
 }
 
-#[test]
-fn true_folders_open_at_an_upgrade_that_was_first_tried_while_they_were_empty() {
-    with_federation(4, async |local, member| {
-        secure(local, &member).await;
-        local.kill(Node::Reserve).unwrap();
-        power_off(local);
-        move_all(local, "", "true");
-        start(local, ALL);
-        let is_held = |node| local.status(node).is_ok_and(|it| is_held_back(it.phase));
-        wait_until(|| local.guardians().all(is_held));
-        stop(local, ALL);
-        move_all(local, "", "old");
-        move_all(local, "true", "");
-        serve_and_upgrade_again(local, &member).await;
-    });
-}
-
-/// The earlier release leaves the record of the first try as it is in the folders named "old".
-async fn serve_and_upgrade_again(local: &mut Local, member: &Member) {
-    local.start_all().unwrap();
-    secure(local, member).await;
-    local.settled_status().unwrap();
-    power_off(local);
-    for data in local.guardians().map(|node| local.layout().data(node)) {
-        ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
-        fs::rename(data.with_extension("old").join("state"), data.join("state")).unwrap();
-    }
-    forget_anchors_in_rows(local);
-    assert!(opens(local), "the true folders count as copies");
-}
-
-fn forget_anchors_in_rows(local: &mut Local) {
-    change_reserve(local, "UPDATE guardian_rows SET row = substr(row, 1, length(row) - 64)");
-}
-
-/// Makes each folder and row what a release without anchors would have left.
-fn forget_anchors(local: &mut Local) {
-    forget_anchors_in_rows(local);
+/// Makes each folder what a release without anchors would have left.
+fn forget_anchors(local: &Local) {
     for data in local.guardians().map(|node| local.layout().data(node)) {
         ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
         let standing = fs::read_dir(data.join("ordering-standing")).unwrap().flatten();
@@ -451,7 +422,7 @@ fn backups_of_a_release_without_anchors_stay_closed_though_the_reserve_has_misse
             member.reissue(&spent).await;
         }
     });
-    harbormint_known_bug::fails(432, "spent twice", || assert!(!is_lost, "it is spent twice"));
+    assert!(!is_lost, "it is spent twice");
 }
 
 /// Starts all guardians. Returns whether they open, or else wait as copies.
@@ -509,14 +480,6 @@ async fn assert_copies_wait(local: &mut Local, member: &Member, spent: &[OwnedNo
     assert_closed(local, member, ALL, spent).await;
     let pin = local.get(guardian(0), &format!("/pin/{}", Nonce([0; 32])));
     assert!(format!("{:#}", pin.unwrap_err()).contains("503"), "it has signed its pin");
-}
-
-fn confirm(local: &Local, numbers: Range<u8>) {
-    for data in numbers.map(|number| local.layout().data(guardian(number))) {
-        let mut confirm = Command::new(PROGRAM);
-        confirm.args(["guardian", "--confirm-copy", "--keys=unused", "--data"]).arg(data);
-        assert!(confirm.output().unwrap().status.success());
-    }
 }
 
 /// Seals the first era, and sees that operator 0 may not restart it without accepting a loss.

@@ -3,14 +3,14 @@
 use std::fs;
 
 use harbormint_client::Mint;
-use harbormint_guardian::secrets::read_keys;
+use harbormint_guardian::{Wait, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    backups::image,
+    backups::{image, log},
     copies::power_off,
-    gate::{load, save, start, stop},
+    gate::{assert_closed, load, save, start, stop, wait_at_gate},
     harness::{Member, guardian, persist, with_federation},
     restart::restart,
     shell::{Shell, wait_until},
@@ -44,8 +44,7 @@ fn an_era_is_false_until_a_restart_begins_it_although_no_head_has_its_stamp_yet(
 
 /// The reserve and all but guardian 3 go back to images from before a restart.
 #[test]
-fn what_was_said_in_a_true_era_convicts_nobody_after_most_have_gone_back() {
-    let mut culprit = None;
+fn nobody_says_that_an_old_era_is_open_while_one_disk_is_of_the_next() {
     with_federation(4, async |local, member| {
         let (notes, reserve) = (member.deposit(&[3]).await, local.layout().data(Node::Reserve));
         local.kill(Node::Reserve).unwrap();
@@ -67,11 +66,14 @@ fn what_was_said_in_a_true_era_convicts_nobody_after_most_have_gone_back() {
         fs::rename(reserve.with_extension("old"), reserve).unwrap();
         local.start(Node::Reserve).unwrap();
         start(local, 0..3);
-        (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
-        culprit = ask_about(&member, said).await.culprit(&member.federation);
-    });
-    harbormint_known_bug::fails(585, "is convicted", || {
-        assert_eq!(culprit, None, "it is convicted")
+        wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
+        assert_closed(local, &member, 0..3, &notes).await;
+
+        // Its answer to the roll call does not count, and it tells them of its era.
+        start(local, 3..4);
+        wait_until(|| {
+            (0..3).all(|it| log(local, guardian(it)).matches("is in a new era").count() == 2)
+        });
     });
 }
 

@@ -1,9 +1,8 @@
 //! Guardians go back to backups, lose their disks or reboot, and meet the gate at their next start.
 //!
 //! The backups are disk images, which no anchor gives away. `copies.rs` has those made of files.
-//! A W-number names the wrong variant of the rules, in the model of a start, that a story refutes.
 
-use std::{fs, ops::Range, path::Path, time::Duration};
+use std::{fs, ops::Range, path::Path, process::Command, time::Duration};
 
 use harbormint_client::{Answer, Mint};
 use harbormint_guardian::{Phase, Wait, Witness};
@@ -100,7 +99,7 @@ fn with_the_reserve_down_one_guardian_may_reboot_and_then_all_may_be_killed() {
     });
 }
 
-/// W01 and W03. Guardian 2 is open, and has missed the spend. Only the dead guardian's row has it.
+/// Guardian 2 is open, and has missed the spend. Only the dead guardian's row has it.
 #[test]
 fn one_row_holds_back_two_backups_that_an_open_guardian_would_make_a_quorum() {
     with_federation(4, async |local, member| {
@@ -124,7 +123,7 @@ fn one_row_holds_back_two_backups_that_an_open_guardian_would_make_a_quorum() {
     });
 }
 
-/// W02 and W10. One row claims a great height, and a guardian that is needed has missed a block.
+/// One row claims a great height, and a guardian that is needed has missed a block.
 #[test]
 fn a_waiting_guardian_fetches_what_the_valid_rows_name_and_ignores_the_others() {
     with_federation(4, async |local, member| {
@@ -142,13 +141,13 @@ fn a_waiting_guardian_fetches_what_the_valid_rows_name_and_ignores_the_others() 
         let rows = member.reserve.rows().await.unwrap().rows;
         assert!(rows.iter().any(|row| row.block.height() > 1 << 60));
 
+        confirm(local, 1..3);
         start(local, 0..3);
         assert_eq!(member.are_spent(&spent).await, [true]);
         member.reissue(&notes).await;
     });
 }
 
-/// W04.
 #[test]
 fn peers_show_a_backup_that_it_is_old_though_the_reserve_lets_it_pass() {
     with_federation(4, async |local, member| {
@@ -163,7 +162,7 @@ fn peers_show_a_backup_that_it_is_old_though_the_reserve_lets_it_pass() {
     });
 }
 
-/// W05. No row has the spend, and the reserve would let the backups pass.
+/// No row has the spend, and the reserve would let the backups pass.
 #[test]
 fn the_run_files_know_of_the_very_last_answer_and_overrule_the_reserve() {
     with_federation(4, async |local, member| {
@@ -187,7 +186,6 @@ fn the_run_files_know_of_the_very_last_answer_and_overrule_the_reserve() {
     });
 }
 
-/// W06.
 #[test]
 fn backups_that_have_waited_do_not_vouch_for_themselves_at_the_next_start() {
     with_federation(4, async |local, member| {
@@ -208,7 +206,7 @@ fn backups_that_have_waited_do_not_vouch_for_themselves_at_the_next_start() {
     });
 }
 
-/// W07. The last two rounds are of a mint whose reserve has just been upgraded, and has no rows.
+/// The last two rounds are of a mint whose reserve has just been upgraded, and has no rows.
 #[test]
 fn a_mint_that_has_been_open_starts_neither_from_empty_folders_nor_from_first_ones() {
     with_federation(4, async |local, member| {
@@ -251,7 +249,7 @@ fn a_mint_that_has_never_been_open_starts_from_empty_folders() {
     local.start_all().unwrap();
 }
 
-/// W09. Guardian 3 dies early, so its row names a block that the others prune.
+/// Guardian 3 dies early, so its row names a block that the others prune.
 #[test]
 fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
     let rules = EpochRules { blocks_max: 2, ..EpochRules::default() };
@@ -283,6 +281,7 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
         wait_at_gate(local, 0..3, |wait| matches!(wait, Wait::OtherHistory { .. }));
         stop(local, 0..3);
         load(local, 0..3, "true");
+        confirm(local, 0..2);
         start(local, 0..3);
         (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
     });
@@ -290,46 +289,22 @@ fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
 
 #[test]
 fn the_rows_of_one_history_hold_back_guardians_that_have_jumped_over_them_in_another() {
-    assert_the_other_history_waits(Gaps::Filled);
-}
-
-#[test]
-fn the_rows_of_one_history_hold_back_guardians_that_have_not_yet_filled_their_gaps() {
-    harbormint_known_bug::fails(206, "the other history has opened", || {
-        assert_the_other_history_waits(Gaps::Left);
+    after_jumps_over_another_history(async |local, member, notes| {
+        wait_at_gate(local, 0..3, |wait| matches!(wait, Wait::OtherHistory { .. }));
+        assert_closed(local, member, 0..3, notes).await;
     });
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Gaps {
-    Filled,
-    Left,
-}
-
-fn assert_the_other_history_waits(gaps: Gaps) {
-    let mut has_opened = false;
-    after_jumps_over_another_history(gaps, async |local, member, notes| {
-        let phase = || local.status(guardian(0)).map(|it| it.phase);
-        wait_until(|| match phase() {
-            Ok(Phase::Waiting(Wait::Reserve | Wait::Ledger | Wait::Block { .. })) => false,
-            other => matches!(other, Ok(Phase::Waiting(_) | Phase::Live)),
-        });
-        has_opened = !matches!(phase().unwrap(), Phase::Waiting(_));
-        if !has_opened {
-            assert_closed(local, member, 0..3, notes).await;
-        }
-    });
-    assert!(!has_opened, "the other history has opened");
 }
 
 #[test]
 fn a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_over() {
-    after_jumps_over_another_history(Gaps::Left, async |local, _, _| {
+    after_jumps_over_another_history(async |local, _, _| {
         (0..3).for_each(|operator| wait_until(|| recover(local, operator, "seal 0").is_ok()));
+        wait_at_gate(local, 0..3, |wait| wait == Wait::Restart);
+        sleep(TEMPTATION).await;
         for operator in 0..3 {
             wait_until(|| {
-                let said = recover(local, operator, "restart 0 --without 3");
-                said.expect_err("it is approved").contains("has jumped over")
+                let said = recover(local, operator, "restart 0 --without 3 --accept-risk");
+                said.expect_err("it is approved").contains("the history has forked")
             });
         }
     });
@@ -337,10 +312,7 @@ fn a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_ov
 
 /// The reserve is down all through the longer history, so it has rows of the shorter one only.
 /// `then` finds guardians 0 to 2 started on the longer one, and is given notes of the shorter.
-fn after_jumps_over_another_history(
-    gaps: Gaps,
-    then: impl AsyncFnOnce(&mut Local, &Member, &[OwnedNote]),
-) {
+fn after_jumps_over_another_history(then: impl AsyncFnOnce(&mut Local, &Member, &[OwnedNote])) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let found = Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = TWO_BLOCKS);
@@ -353,18 +325,9 @@ fn after_jumps_over_another_history(
         save(local, 0..4, "old");
         start(local, 0..4);
         spend_and_prune(local, &member, &contested).await;
-        for number in 0..3 {
-            replace_disk(local, number);
-            let has_searched =
-                |log: String| log.rfind("has been searched") > log.rfind("opened the gate");
-            wait_until(|| gaps == Gaps::Left || has_searched(log(local, guardian(number))));
-        }
+        (0..3).for_each(|number| replace_disk(local, number));
         cut_the_power(local);
     });
-    // A power cut just after the jumps would race with the filling.
-    for number in (0..3).filter(|_| gaps == Gaps::Left) {
-        fs::remove_dir_all(local.layout().data(guardian(number)).join("lineage")).unwrap();
-    }
     save(local, 0..4, "other");
     load(local, 0..4, "old");
     with_new_member(local, async |local, member| {
@@ -389,6 +352,8 @@ fn a_power_cut_heals_after_disks_were_replaced_in_turn_while_the_reserve_was_dow
             jump_and_cut_the_power(local, &member, &spent, 0..replaced).await;
             local.start(Node::Reserve).unwrap();
             start(local, 0..running);
+            // One stays down, so the roll call takes more than f words.
+            confirm(local, 0..if running < 4 { 2 } else { 0 });
             (0..running).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
         });
     }
@@ -430,7 +395,6 @@ fn cut_the_power(local: &mut Local) {
     lose_gateway(local);
 }
 
-/// W11.
 #[test]
 fn a_stand_in_that_waits_and_follows_does_not_condemn_the_true_folder() {
     with_federation(4, async |local, member| {
@@ -539,6 +503,16 @@ pub fn stop(local: &mut Local, numbers: Range<u8>) {
         if local.pid(node).is_some() {
             local.kill(node).unwrap();
         }
+    }
+}
+
+/// These guardians' operators give their word for the data folders.
+pub fn confirm(local: &mut Local, numbers: Range<u8>) {
+    for node in numbers.map(guardian) {
+        let mut confirm = Command::new(PROGRAM);
+        let output =
+            confirm.args(&*local.command_line(node)).arg("--confirm-copy").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
 }
 

@@ -1,120 +1,187 @@
-//! The open bugs that come of disk images, which no guardian can tell from its own disk.
+//! Disk images and snapshots, which no guardian can tell from its own disk.
 
 use std::{fs, ops::Range};
 
-use harbormint_guardian::{Phase, Wait};
-use harbormint_testkit::local::Node;
+use harbormint_guardian::{Phase, Wait, Witness};
+use harbormint_protocol::{GuardianId, OwnedNote, Query};
+use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    backups::{change_reserve, log},
+    backups::{change_reserve, image, log, wait_until_halted},
     copies::power_off,
-    gate::{TEMPTATION, load, save, secure, start, stop},
-    harness::{guardian, with_federation},
+    gate::{assert_closed, confirm, load, reboot, save, secure, start, stop, wait_at_gate},
+    harness::{Member, guardian, with_federation},
     shell::wait_until,
 };
 
 const ALL: Range<u8> = 0..4;
 
-/// Such images are, bit for bit, the disks after a power cut that came just before the receipt.
+/// No row has the receipt, and only guardian 3 keeps its disk.
 #[test]
-fn disk_images_from_before_an_outage_of_the_reserve_stay_closed() {
-    harbormint_known_bug::fails(203, "the images have opened", || {
-        with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
-            local.settled_status().unwrap();
-            local.kill(Node::Reserve).unwrap();
-            stop(local, ALL);
-            save(local, ALL, "old");
-            start(local, ALL);
-            member.reissue(&spent).await;
-            power_off(local);
-            load(local, ALL, "old");
-            local.start_all().unwrap();
-            assert_eq!(member.are_spent(&spent).await, [true], "the images have opened");
-        });
+fn one_true_disk_keeps_images_closed_and_the_true_folders_are_not_spoiled() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        save(local, 0..3, "old");
+        local.start_all().unwrap();
+        member.reissue(&spent).await;
+        local.settled_status().unwrap();
+        power_off(local);
+        save(local, 0..3, "true");
+        load(local, 0..3, "old");
+        change_reserve(local, "DELETE FROM guardian_rows");
+
+        start(local, 0..3);
+        wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
+        assert_closed(local, &member, 0..3, &spent).await;
+        start(local, 3..4);
+        assert_closed(local, &member, 0..3, &spent).await;
+
+        power_off(local);
+        load(local, 0..3, "true");
+        local.start_all().unwrap();
+        for node in local.guardians() {
+            assert!(!local.status(node).unwrap().lost_disk, "{node} took its true folder for old");
+        }
+        assert_eq!(member.are_spent(&spent).await, [true]);
     });
 }
 
-/// A snapshot with memory brings its run file back too. The receipt here has its row.
+/// Such images are, bit for bit, the disks after a power cut that came just before the receipt.
 #[test]
-fn snapshots_with_memory_stay_closed_while_the_reserve_is_down() {
-    harbormint_known_bug::fails(661, "the snapshots have opened", || {
-        with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
+fn images_of_every_disk_that_knew_of_a_receipt_open_and_halt_once_it_is_shown() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        local.kill(Node::Reserve).unwrap();
+        stop(local, ALL);
+        save(local, ALL, "old");
+        start(local, ALL);
+        let receipt = member.accepted(&member.replacing(&spent).spend(&spent)).await.receipt;
+        power_off(local);
+        load(local, ALL, "old");
+        local.start_all().unwrap();
+
+        let position = receipt.fact.position.0;
+        member.line(GuardianId(0)).await.tell(Query::Show(Box::new(receipt.into()))).await;
+        wait_until_halted(local, position);
+    });
+}
+
+/// The backups have every answer. Only the run files know that the guardians have voted since.
+#[test]
+fn images_that_lack_only_votes_stay_closed_on_machines_that_have_not_rebooted() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        secure(local, &member).await;
+        // A start orders any second copy of a request that waits in a lane.
+        for _ in 0..2 {
             local.settled_status().unwrap();
             stop(local, ALL);
             save(local, ALL, "old");
-            let memories = Vec::from_iter(local.guardians().flat_map(|it| local.run_folder(it)));
-            memories.iter().for_each(|it| fs::rename(it, it.with_extension("old")).unwrap());
             local.start_all().unwrap();
-            member.reissue(&spent).await;
-            secure(local, &member).await;
-            power_off(local);
-            local.kill(Node::Reserve).unwrap();
-            load(local, ALL, "old");
-            memories.iter().for_each(|it| fs::rename(it.with_extension("old"), it).unwrap());
-            start(local, ALL);
-            let phase = || local.status(guardian(0)).map(|it| it.phase);
-            wait_until(|| match phase() {
-                Ok(Phase::Waiting(Wait::Reserve | Wait::Block { .. })) => false,
-                other => matches!(other, Ok(Phase::Waiting(_) | Phase::Live)),
-            });
-            assert!(matches!(phase(), Ok(Phase::Waiting(_))), "the snapshots have opened");
-        });
+        }
+        stop(local, ALL);
+        load(local, ALL, "old");
+        start(local, ALL);
+        wait_at_gate(local, ALL, |wait| wait == Wait::Vote { witness: Witness::RunFile });
+        assert_closed(local, &member, ALL, &notes).await;
     });
+}
+
+#[test]
+fn snapshots_with_memory_stay_closed_while_the_reserve_answers() {
+    with_federation(4, async |local, member| {
+        let spent = go_back_with_memory(local, &member).await;
+        start(local, ALL);
+        assert_closed(local, &member, ALL, &spent).await;
+    });
+}
+
+/// While the reserve is down, they are what guardians that were killed would be.
+#[test]
+fn snapshots_with_memory_return_to_the_gate_once_the_reserve_is_back() {
+    with_federation(4, async |local, member| {
+        let spent = go_back_with_memory(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        start(local, ALL);
+        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+
+        local.start(Node::Reserve).unwrap();
+        assert_closed(local, &member, ALL, &spent).await;
+        assert!(local.guardians().all(|node| log(local, node).contains("is not this run's")));
+    });
+}
+
+/// Leaves the guardians stopped, with folders and run files from before the spend of the notes returned.
+async fn go_back_with_memory(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let spent = member.deposit(&[3]).await;
+    local.settled_status().unwrap();
+    stop(local, ALL);
+    save(local, ALL, "old");
+    let memories = Vec::from_iter(local.guardians().flat_map(|it| local.run_folder(it)));
+    memories.iter().for_each(|it| image(it.clone(), it.with_extension("old")));
+    local.start_all().unwrap();
+    // The rows get further than the blocks that the snapshots order at their start.
+    let mut notes = spent.clone();
+    for _ in 0..12 {
+        notes = member.reissue(&notes).await;
+    }
+    secure(local, member).await;
+    power_off(local);
+    load(local, ALL, "old");
+    memories.iter().for_each(|it| fs::rename(it.with_extension("old"), it).unwrap());
+    spent
 }
 
 /// These disks could as well be images that lack a secured receipt.
 #[test]
-fn a_power_cut_heals_while_the_reserve_is_down() {
-    harbormint_known_bug::fails(204, "it waits for the reserve", || {
-        with_federation(4, async |local, member| {
-            member.deposit(&[3]).await;
-            local.kill(Node::Reserve).unwrap();
-            power_off(local);
-            start(local, ALL);
-            let phase = || local.status(guardian(0)).map(|it| it.phase);
-            wait_until(|| matches!(phase(), Ok(Phase::Waiting(_) | Phase::Live)));
-            tokio::time::sleep(TEMPTATION).await;
-            assert!(matches!(phase(), Ok(Phase::Live)), "it waits for the reserve");
-        });
+fn after_a_power_cut_with_the_reserve_down_the_mint_waits_until_operators_give_their_word() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        local.kill(Node::Reserve).unwrap();
+        power_off(local);
+        start(local, ALL);
+        wait_at_gate(local, ALL, |wait| wait == Wait::Reserve);
+        assert_closed(local, &member, ALL, &notes).await;
+
+        stop(local, 0..3);
+        confirm(local, 0..3);
+        start(local, 0..3);
+        member.reissue(&notes).await;
     });
 }
 
-/// Guardian 3 is never restored. The images give no receipt, but each start orders a block.
 #[test]
-fn images_that_ran_beside_a_bystander_with_no_rows_spoil_no_true_folder() {
-    harbormint_known_bug::fails(205, "a true folder is taken for old", || {
-        with_federation(4, async |local, member| {
-            let spent = member.deposit(&[3]).await;
-            local.settled_status().unwrap();
-            stop(local, ALL);
-            save(local, 0..3, "old");
-            start(local, 0..3);
-            member.reissue(&spent).await;
-            let true_height = local.settled_status().unwrap().height;
-            power_off(local);
-            save(local, 0..3, "true");
-            load(local, 0..3, "old");
-            change_reserve(local, "DELETE FROM guardian_rows");
-            local.start_all().unwrap();
-            while local.settled_status().unwrap().height <= true_height + 3 {
-                local.restart(guardian(3)).unwrap();
-                local.wait_until_ready(guardian(3)).unwrap();
-            }
-
-            // With guardian 0 off, no probe ends without the bystander's answer.
-            power_off(local);
-            load(local, 0..3, "true");
-            start(local, 1..4);
-            let is_judged = |phase| !matches!(phase, Phase::Starting | Phase::Probing);
-            // It recovers, or else stops at the bystander's certificate.
-            let phase = || local.status(guardian(1)).map(|it| it.phase);
-            let has_stopped =
-                || log(local, guardian(1)).contains("conflicts with what was finalized");
-            wait_until(|| phase().is_ok_and(is_judged) || has_stopped());
-            tokio::time::sleep(TEMPTATION).await;
-            assert!(matches!(phase(), Ok(Phase::Live)), "a true folder is taken for old");
+fn more_than_f_words_open_a_mint_that_has_rebooted_while_a_guardian_is_silent() {
+    with_federation(7, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        stop(local, 0..7);
+        reboot(local, 0..7);
+        start(local, 0..6);
+        wait_at_gate(local, 0..6, |wait| wait == Wait::RollCall);
+        // They need not be stopped for that.
+        confirm(local, 0..2);
+        wait_until(|| {
+            (0..2).all(|it| log(local, guardian(it)).contains("operator's word has opened"))
         });
+        assert_closed(local, &member, 2..6, &notes).await;
+        confirm(local, 2..3);
+        member.reissue(&notes).await;
+    });
+}
+
+/// After the second power cut, each disk is what an image from just after the word would be.
+#[test]
+fn an_image_does_not_hold_its_operators_word() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[3]).await;
+        power_off(local);
+        confirm(local, 0..3);
+        power_off(local);
+        start(local, 0..3);
+        wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
+        assert!((0..3).all(|it| local.status(guardian(it)).unwrap().phase != Phase::Live));
     });
 }

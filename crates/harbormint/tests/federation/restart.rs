@@ -1,6 +1,6 @@
 //! Operators reopen a mint with `harbormint recover`, by "A signed restart" in `docs/operating.md`.
 //!
-//! A W- or V-number names the wrong variant of the rules, in `lab/models`, that a story refutes.
+//! A V-number names the wrong variant of the rules, in `lab/models`, that a story refutes.
 
 use std::{
     io::{BufRead, BufReader, Lines},
@@ -42,7 +42,7 @@ fn three_disks_of_seven_are_lost_under_load() {
     lose_under_load(3);
 }
 
-/// The three that are left include a signer of every receipt, whether or not a row holds it (W13).
+/// The three that are left include a signer of every receipt, whether or not a row holds it.
 #[test]
 fn four_disks_of_seven_are_lost_under_load() {
     lose_under_load(4);
@@ -83,7 +83,7 @@ fn six_disks_of_seven_are_lost_and_then_six_again() {
     });
 }
 
-/// W14. The backups look whole, and only the rows know better.
+/// The backups look whole, and only the rows know better.
 #[test]
 fn a_restart_below_the_rows_is_refused_and_the_true_folders_still_reopen_the_mint() {
     with_federation(4, async |local, member| {
@@ -127,7 +127,7 @@ fn fewer_than_t_operators_close_nothing_and_a_seal_that_was_left_can_be_finished
         local.start_all().unwrap();
         history.extend(&member, 1).await;
 
-        // W15 and V4: folders from before the seal open neither on the rows nor on their run files.
+        // V4: folders from before the seal open neither on the rows nor on their run files.
         stop(local, 0..4);
         save(local, 0..4, "unsealed");
         start(local, 0..4);
@@ -148,7 +148,7 @@ fn fewer_than_t_operators_close_nothing_and_a_seal_that_was_left_can_be_finished
     });
 }
 
-/// W12. Receipts are made until the very moment at which each guardian seals.
+/// Receipts are made until the very moment at which each guardian seals.
 #[test]
 fn an_open_mint_is_restarted_twice_under_load_and_loses_nothing() {
     with_rules(4, SHORT_EPOCHS, async |local, member| {

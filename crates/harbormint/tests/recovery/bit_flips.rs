@@ -56,7 +56,7 @@ fn the_mint_serves_after_a_flip_in_each_kind_of_small_file() {
         stage.pass_epochs(0, 2);
         for (turn, region) in CONTENTS.into_iter().enumerate() {
             assert_serves_after(stage, |data| {
-                for kind in ["ordering-standing", "ordering-synced", "ordering-peers", "lineage"] {
+                for kind in ["ordering-standing", "ordering-synced", "ordering-peers"] {
                     let files = with_contents(data, kind);
                     flip(&files[turn % files.len()], region);
                 }

@@ -10,7 +10,7 @@ use std::{
 pub const HEADER_BYTES: u64 = 4096;
 
 /// The kinds of file that every guardian has once an epoch has passed.
-pub const KINDS: [&str; 9] = [
+pub const KINDS: [&str; 8] = [
     "checkpoints",
     "segments",
     "ordering-log",
@@ -19,7 +19,6 @@ pub const KINDS: [&str; 9] = [
     "ordering-standing",
     "ordering-peers",
     "federation",
-    "lineage",
 ];
 
 /// Every file below `folder`, by name.

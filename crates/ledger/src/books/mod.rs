@@ -13,7 +13,7 @@ use harbormint_protocol::{
 };
 
 use crate::{
-    Amendments, Credited, Pinned, RestoreNotices, Section, Supply, Trailer, Unpaid,
+    Amendments, BlockKeys, Credited, Pinned, RestoreNotices, Section, Supply, Trailer, Unpaid,
     read_set::redemption_value,
 };
 
@@ -36,6 +36,8 @@ pub struct Books {
     pub(crate) pinned: Pinned,
     #[borsh(skip)]
     amendments: Arc<Amendments>,
+    #[borsh(skip)]
+    pub(crate) block_keys: BlockKeys,
 }
 
 /// Promise 4 is broken. No entry can do that, only a bug, and the guardian must stop.
@@ -67,6 +69,7 @@ impl Books {
             restore_notices: RestoreNotices::default(),
             pinned: Pinned::default(),
             amendments: Arc::default(),
+            block_keys: BlockKeys::default(),
         }
     }
 
@@ -99,6 +102,7 @@ impl Books {
         trailer.put(Section::Pin, &self.pinned);
         trailer.put(Section::Keysets, &self.supply.inactive);
         self.amendments.write_trailer(trailer);
+        trailer.put(Section::BlockKeys, &self.block_keys);
     }
 
     /// Completes books that have just been decoded.
@@ -107,6 +111,7 @@ impl Books {
         self.pinned = trailer.take(Section::Pin)?;
         self.supply.inactive = trailer.take(Section::Keysets)?;
         self.amendments = Arc::new(Amendments::read_trailer(trailer)?);
+        self.block_keys = trailer.take(Section::BlockKeys)?;
         Ok(())
     }
 

@@ -1,7 +1,8 @@
 //! What the books keep besides the totals.
 
-use harbormint_ledger::RestoreNotices;
-use harbormint_protocol::{Memo, NoticeMac, RestoreNotice, Salt};
+use harbormint_ledger::{RestoreNotices, Trailer, block_key};
+use harbormint_protocol::{Memo, NoticeMac, RestoreNotice, Salt, encode};
+use harbormint_refs::anchor::BlockRef;
 
 use super::*;
 
@@ -50,4 +51,27 @@ fn a_redemption_is_found_by_its_tag_and_by_its_id_and_its_payout_extends_a_chain
     assert_eq!(read_set.memo(&tag), Some(Memo([1; _])));
     assert!(read_set.absent().map(|(key, _)| key).eq([unused.ledger_key()]));
     assert_ne!(Settled::default().then(&acceptance), Settled::default());
+}
+
+#[test]
+fn blocks_get_keys_from_the_first_entry_that_asks_and_leave_the_history_alone() {
+    let (mut ledger, block) = (Ledger::owing(0), |height| BlockRef { height, digest: [7; 32] });
+    let trailer = |books: &Books| {
+        let mut trailer = Trailer::default();
+        books.write_trailer(&mut trailer);
+        trailer
+    };
+    let (mark, without_keys) = (ledger.books.mark(), ledger.books.clone());
+    assert_eq!(ledger.books.end_block(block(4)), None);
+    assert_eq!(encode(&trailer(&ledger.books)), [0u8; 0]);
+    for height in [5, 6] {
+        ledger.decide(0, &[VerifiedEntry::BlockKeys]).unwrap();
+        assert_eq!(ledger.books.end_block(block(height)).unwrap().0, block_key(block(height)));
+        assert_eq!((ledger.books.first_keyed_height(), ledger.books.mark()), (Some(5), mark));
+    }
+    assert_ne!(block_key(block(5)), block_key(BlockRef { digest: [8; 32], ..block(5) }));
+
+    let mut restored = without_keys;
+    restored.read_trailer(&mut trailer(&ledger.books)).unwrap();
+    assert_eq!(restored, ledger.books);
 }

@@ -6,7 +6,10 @@ use commonware_consensus::simplex::{
     scheme::ed25519::Scheme,
     types::{self, Attributable as _},
 };
-use commonware_consensus::types::{Epoch, Round, View};
+use commonware_consensus::{
+    Viewable as _,
+    types::{Epoch, Round, View},
+};
 use commonware_cryptography::{
     blake3,
     certificate::Verifier as _,
@@ -17,7 +20,7 @@ use commonware_utils::{non_empty, ordered::Set};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
 
-use crate::{Cut, FinalBlock, anchor::hash, limits::TERM_VIEWS};
+use crate::{Cut, FinalBlock, LastVotes, anchor::hash, limits::TERM_VIEWS};
 
 /// A vote as it travels on the first channel.
 pub type Vote = types::Vote<Scheme, blake3::Digest>;
@@ -37,6 +40,17 @@ pub(super) fn term_of(view: u64) -> u64 {
 /// The engine's round robin.
 pub(super) fn leader_of(term: u64, guardians: usize) -> u8 {
     (term % guardians as u64) as u8
+}
+
+pub(crate) fn last_votes<'a>(votes: impl IntoIterator<Item = &'a Vote>) -> LastVotes {
+    votes.into_iter().fold(LastVotes::default(), |last, vote| {
+        let (view, none) = (vote.view().get(), LastVotes::default());
+        last.merge(match vote {
+            Vote::Notarize(_) => LastVotes { notarize: view, ..none },
+            Vote::Nullify(_) => LastVotes { nullify: view, ..none },
+            Vote::Finalize(_) => LastVotes { finalize: view, ..none },
+        })
+    })
 }
 
 /// The guardian that signed both votes, if they contradict each other.

@@ -17,7 +17,8 @@ use super::{
     network::{Inlet, Port},
 };
 use crate::{
-    Anchor, Attesters, Block, Channels, Config, Error, Event, Evidence, Handle, Status, Validator,
+    Anchor, Attesters, Block, Channels, Config, Error, Event, Evidence, Handle, LastVotes, Status,
+    Validator,
 };
 
 /// Payloads that start with this are invalid.
@@ -101,6 +102,10 @@ pub struct History {
     /// The node that is still applying old blocks. It checks slowly, and is not ready.
     pub replaying: Option<usize>,
     pub appended: u64,
+    /// Each node's last votes, which outlast its disk.
+    pub run_files: BTreeMap<usize, LastVotes>,
+    /// Whether a node that lacks those waits until it has outlived them.
+    pub heeds_run_files: bool,
 }
 
 /// What one guardian knows.
@@ -116,6 +121,9 @@ pub struct Memory {
     pub jumps: usize,
     /// If this is set, its boots never vote, and are told that this block is final.
     pub waits_with: Option<Arc<crate::FinalBlock>>,
+    /// Whether its last boot found that the journal lacked a vote of its run file.
+    pub has_forgotten_votes: bool,
+    pub is_to_halt: bool,
     pub status: Option<Status>,
     pub failure: Option<Error>,
 }
@@ -130,6 +138,8 @@ impl Memory {
             stalled: false,
             jumps: 0,
             waits_with: None,
+            has_forgotten_votes: false,
+            is_to_halt: false,
             status: None,
             failure: None,
         }
@@ -164,8 +174,20 @@ impl Guardian {
         let proof =
             proof.filter(|it| crate::simplex::finalization_of(it, &namespace, &roster).is_some());
         assert!(handle.recalled_height() <= proof.map_or(0, |it| it.height()).max(anchor.height()));
+        let (history, node) = (self.history.clone(), self.node);
+        handle.before_each_vote(move |vote| {
+            let mut history = history.lock();
+            let last = history.run_files.entry(node).or_default();
+            *last = last.merge(vote);
+            true
+        });
+        let last_votes = self.history.lock().run_files.get(&node).copied().unwrap_or_default();
+        let has_forgotten = !handle.accounts_for(last_votes);
+        let must_outlive = has_forgotten && self.history.lock().heeds_run_files;
+        self.memory.lock().has_forgotten_votes = has_forgotten;
         match &self.memory.lock().waits_with {
             Some(block) => handle.reach(block),
+            None if must_outlive => {}
             None => handle.open(),
         }
         let (appender, appends) = (self.clone(), handle.clone());
@@ -179,6 +201,12 @@ impl Guardian {
                 handle.slide_window(certified);
             }
             self.memory.lock().status = Some(status.borrow().clone());
+            if must_outlive && status.borrow().has_outlived_votes {
+                handle.open();
+            }
+            if self.memory.lock().is_to_halt {
+                handle.halt();
+            }
             if status.borrow().needs_jump {
                 self.jump(&handle);
             }

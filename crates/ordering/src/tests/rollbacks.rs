@@ -5,11 +5,11 @@ use rand_core::{Rng as _, SeedableRng as _};
 
 use super::{
     machine::Disk,
-    network::{CONTROL, Packet, VOTES},
+    network::{BULK, CONTROL, Packet, VOTES},
     world::{World, ms, simulate},
 };
 use crate::{
-    Milestone, Role,
+    LastVotes, Milestone, Role,
     wire::{Control, encode},
 };
 
@@ -197,13 +197,50 @@ async fn roll_back_unheard(world: &mut World) -> u64 {
 }
 
 #[test]
-fn a_rollback_that_no_peer_has_heard_is_noticed() {
-    harbormint_known_bug::fails(207, "it has forgotten votes", || {
-        simulate(0, 4, async |world| {
-            roll_back_unheard(world).await;
-            let role = role_after_probe(world, 0).await;
-            assert_eq!(role, Role::Recovering, "it has forgotten votes");
-        });
+fn a_rollback_that_no_peer_has_heard_is_noticed_by_the_last_votes_and_outlived() {
+    simulate(0, 4, async |world| {
+        world.history().heeds_run_files = true;
+        roll_back_unheard(world).await;
+        let last = world.history().run_files[&0];
+        assert_eq!(role_after_probe(world, 0).await, Role::Waiting);
+        assert!(world.memory(0).has_forgotten_votes);
+        world.wait_until(5, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
+        let view = world.memory(0).status.unwrap().finalized_view;
+        assert!(LastVotes::up_to(view).includes(last), "{last:?} after view {view}");
+        world.settle(2, &[]).await;
+    });
+}
+
+/// The views that must follow its fresh block pass while it lacks the blocks. No more pass without it.
+#[test]
+fn a_guardian_that_is_slow_to_refill_its_disk_needs_no_views_after_that() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        world.wipe(0);
+        world.network.links().tamper = Box::new(|it| it.to != 0 || it.channel != BULK);
+        world.start(0);
+        world.wait(3000).await;
+        world.cut_power(1);
+        world.wait(1000).await;
+        assert_eq!(world.role(0), Some(Role::Recovering));
+        world.network.links().tamper = Box::new(|_| true);
+        world.wait_until(30, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
+        assert!(world.orders_within(30, |node| node != 1).await);
+    });
+}
+
+#[test]
+fn a_halted_guardian_neither_votes_nor_follows() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.nodes[0].memory.lock().is_to_halt = true;
+        world.wait(500).await;
+        let seen = |world: &World| (world.history().run_files[&0], world.memory(0).height);
+        let (before, height) = (seen(world), world.height());
+        world.wait(5000).await;
+        assert!(world.height() > height + 10 && world.memory(0).failure.is_none());
+        assert_eq!(seen(world), before);
     });
 }
 
@@ -250,6 +287,7 @@ fn no_run_of_power_cuts_makes_a_whole_disk_pass_for_an_old_one() {
                 }
                 world.wait(below(1500)).await;
                 assert!((0..4).all(|node| world.role(node) != Some(Role::Recovering)), "{seed}");
+                assert!((0..4).all(|node| !world.memory(node).has_forgotten_votes), "{seed}");
             }
             world.network.links().far.clear();
             world.settle(60, &[]).await;

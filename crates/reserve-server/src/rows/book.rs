@@ -2,6 +2,7 @@
 
 use borsh::BorshDeserialize;
 use harbormint_protocol::{Deposit, Eras, Federation, FederationId, TransferId, decode, encode};
+use harbormint_recovery::recording::is_successor;
 use harbormint_reserve::{Pass, Rejection, Row, Rows};
 use rusqlite::{Connection, Result};
 
@@ -31,13 +32,16 @@ impl ValidRow {
     }
 }
 
-fn to_stored(row: &Row) -> Vec<u8> {
-    encode(row).into_iter().chain(row.anchored.into_iter().flat_map(|it| it.0)).collect()
-}
-
-fn from_stored(mut bytes: &[u8]) -> Option<Row> {
-    let row = Row::deserialize(&mut bytes).ok()?;
-    Some(Row { anchored: decode(bytes).ok(), ..row })
+/// A row of an earlier release ends with its signature, or has one more. No vote and names are as long.
+fn from_stored(bytes: &[u8]) -> Option<Row> {
+    let mut rest = bytes;
+    let (guardian, block, signature) = BorshDeserialize::deserialize(&mut rest).ok()?;
+    match rest.len() {
+        0 | 64 => {
+            Some(Row { guardian, block, signature, vote: None, replaces: Vec::new(), cursor: None })
+        }
+        _ => decode(bytes).ok(),
+    }
 }
 
 /// Migrates a database from before there were rows. Any mint that has had a deposit may have opened.
@@ -99,12 +103,9 @@ impl Book {
         Ok(Rows { era, is_frozen: eras.is_sealed(), has_opened, rows, is_copy })
     }
 
-    /// Keeps the higher of `row` and its guardian's earlier one, which gives way if it has rotted.
-    /// Of two for one block, it keeps the one that is anchored.
-    ///
-    /// A guardian takes success to mean that a stored row covers its block.
+    /// Stores `row` if it names its guardian's earlier one, which gives way in any case if it has rotted.
     pub(super) fn put_row(
-        &self,
+        &mut self,
         mint: FederationId,
         ValidRow(row): ValidRow,
     ) -> Result<Result<(), Rejection>> {
@@ -112,21 +113,17 @@ impl Book {
         if is_frozen || row.block.era != era {
             return Ok(Err(Rejection::ClosedEra));
         }
-        let is_sound = |kept: &Row| self.federations().any(|it| it.id() == mint && kept.verify(it));
-        let adds_anchor = |kept: &Row| {
-            kept.block.cut == row.block.cut && kept.anchored.is_none() && row.anchored.is_some()
-        };
-        let stays = |kept: &Row| {
-            kept.guardian == row.guardian
-                && kept.block.height() >= row.block.height()
-                && !adds_anchor(kept)
-                && (*kept == row || is_sound(kept))
-        };
-        if rows.iter().any(stays) {
+        let kept = rows.iter().find(|kept| kept.guardian == row.guardian);
+        if kept.is_some_and(|kept| encode(kept) == encode(&row)) {
             return Ok(Ok(()));
         }
+        let is_sound = |kept: &Row| self.federations().any(|it| it.id() == mint && kept.verify(it));
+        if !is_successor(kept.map(Row::id), row.id(), &row.replaces) && kept.is_some_and(is_sound) {
+            return Ok(Err(Rejection::OtherRow));
+        }
         self.note_opened(mint)?;
+        self.rows_written += 1;
         let insert = "INSERT OR REPLACE INTO guardian_rows VALUES (?, ?, ?)";
-        self.tables.write(insert, (mint.0, row.guardian.0, to_stored(&row))).map(Ok)
+        self.tables.write(insert, (mint.0, row.guardian.0, encode(&row))).map(Ok)
     }
 }

@@ -10,7 +10,6 @@ use axum::{
     },
     routing::post,
 };
-use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::FederationId;
 use harbormint_reserve::{
     CursorReport, FreshRows, Row, StoredRow,
@@ -28,10 +27,9 @@ pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new().route("/mints/{mint}/rows", post(put_row).get(rows))
 }
 
-/// The part of a row that comes in the query, where a reserve of an earlier release overlooks it.
+/// The part of a row that comes in the query, and is not stored.
 #[derive(Deserialize)]
 struct Beside {
-    anchored: Option<Signature>,
     cursor: Option<Hex<CursorReport>>,
 }
 
@@ -42,10 +40,10 @@ async fn put_row(
     query: Result<Query<Challenge>, QueryRejection>,
     beside: Result<Query<Beside>, QueryRejection>,
     body: Result<Json<Hex<Row>>, JsonRejection>,
-) -> Reply<Option<Signed<StoredRow>>> {
+) -> Reply<Signed<StoredRow>> {
     let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    let Query(Beside { anchored, cursor }) = beside.map_err(malformed)?;
-    let row = Row { anchored, ..row };
+    let Query(Beside { cursor }) = beside.map_err(malformed)?;
+    let Query(Challenge { nonce }) = query.map_err(malformed)?;
     let federation = desk.federation(mint)?;
     let payment = caller.book.pay(price::receipt(federation.n())).await;
     if let Some(Hex(report)) = cursor {
@@ -54,8 +52,7 @@ async fn put_row(
     let signature = row.signature;
     let row = ValidRow::verify(federation, row)?;
     desk.call(payment, move |book| book.put_row(mint, row)).await??;
-    // A guardian of an earlier release sends no nonce, and takes only `null`.
-    Ok(Json(query.ok().map(|it| desk.sign(StoredRow { mint, nonce: it.nonce, signature }))))
+    Ok(Json(desk.sign(StoredRow { mint, nonce, signature })))
 }
 
 async fn rows(
@@ -68,5 +65,5 @@ async fn rows(
         (path.map_err(malformed)?, query.map_err(malformed)?);
     let payment = caller.book.pay(price::page(desk.federation(mint)?.n(), 1)).await;
     let rows = desk.call(payment, move |book| book.rows(mint)).await?;
-    Ok(Json(desk.sign(FreshRows::new(mint, nonce, rows))))
+    Ok(Json(desk.sign(FreshRows { mint, nonce, rows })))
 }

@@ -1,4 +1,4 @@
-//! The rows: for each guardian, the highest final block that it has shown to the reserve.
+//! The rows: for each guardian, the last final block and vote that it has shown to the reserve.
 //!
 //! They are kept apart from the guardians' disks, so they outlast any number of restored backups. A
 //! guardian that starts compares its ledger with all of them before it signs anything. A row holds a
@@ -9,8 +9,9 @@ mod client;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
-use harbormint_ordering::FinalBlock;
+use harbormint_ordering::{FinalBlock, FinalizeVote};
 use harbormint_protocol::{Era, Federation, FederationId, GuardianId, Nonce, hash, trailing};
+use harbormint_recovery::recording::{ROWS_NAMED_MAX, RowId, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,13 +21,17 @@ use crate::{
 
 /// Keeps one federation's rows. Every call is safe to repeat or to drop.
 pub trait RowKeeper: Clone + Send + Sync + 'static {
-    /// Stores a guardian's row durably, unless the one that it has is at least as high.
+    /// Stores a guardian's row durably. If it has another that this one does not name, the answer
+    /// is [`Rejection::OtherRow`](crate::Rejection::OtherRow).
     ///
     /// `Ok` is the reserve's own word, but it may go back to a backup. So put it again now and then.
     fn put_row(&self, row: Row) -> impl Future<Output = Result<(), Error>> + Send;
 
     /// The reserve's own word on all the rows, which is no older than this call.
     fn rows(&self) -> impl Future<Output = Result<Rows, Error>> + Send;
+
+    /// Has later calls use new connections, if there are any.
+    fn reconnect(&self) {}
 }
 
 /// One guardian's row.
@@ -34,15 +39,15 @@ pub trait RowKeeper: Clone + Send + Sync + 'static {
 pub struct Row {
     /// Whose it is.
     pub guardian: GuardianId,
-    /// A block that this guardian has applied.
+    /// A block that this guardian knows to be final.
     pub block: FinalBlock,
     /// By the guardian's identity key, so that nobody else can replace its row.
     pub signature: Signature,
-    /// The guardian's word that its data folder had an anchor. Earlier releases read rows too, so
-    /// this travels beside the row.
-    #[borsh(skip)]
-    pub anchored: Option<Signature>,
-    /// What the guardian's ledger knows of the reserve. It too travels beside the row, and is not stored.
+    /// Its vote to finalize a higher block.
+    pub vote: Option<FinalizeVote>,
+    /// The rows of this guardian that it may replace.
+    pub replaces: Vec<RowId>,
+    /// What the guardian's ledger knows of the reserve. It travels beside the row, and is not stored.
     #[borsh(skip)]
     pub cursor: Option<CursorReport>,
 }
@@ -74,34 +79,13 @@ pub struct FreshRows {
     /// As they were after the call came.
     #[serde(with = "hex_borsh")]
     pub rows: Rows,
-    /// Each row's [`Row::anchored`], if the nonce asks for them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[borsh(serialize_with = "trailing::serialize")]
-    anchored: Vec<Option<Signature>>,
-}
-
-/// How such a nonce begins. The reserve signs it, so nobody on the way can drop the question.
-const ASKS_FOR_ANCHORS: &[u8] = b"anchors?";
-
-impl FreshRows {
-    /// The answer to a call with `nonce`.
-    pub fn new(mint: FederationId, nonce: Nonce, rows: Rows) -> Self {
-        let asked_for = rows.rows.iter().filter(|_| nonce.0.starts_with(ASKS_FOR_ANCHORS));
-        Self { mint, nonce, anchored: asked_for.map(|row| row.anchored).collect(), rows }
-    }
-
-    fn into_rows(self) -> Rows {
-        let Self { mut rows, anchored, .. } = self;
-        rows.rows.iter_mut().zip(anchored).for_each(|(row, it)| row.anchored = it);
-        rows
-    }
 }
 
 impl Statement for FreshRows {
     const DOMAIN: &str = "harbormint/1/reserve/rows";
 }
 
-/// What the reserve signs once it has stored a row, or has a higher one of that guardian.
+/// What the reserve signs once it has stored a row.
 #[derive(PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 pub struct StoredRow {
     /// Whose guardian it is.
@@ -126,41 +110,57 @@ impl Rows {
     pub fn height_of(&self, guardian: GuardianId) -> u64 {
         self.of(guardian).map_or(0, |row| row.block.height())
     }
+
+    /// What the valid ones say.
+    pub fn tips(&self, federation: &Federation) -> Vec<Tip> {
+        let valid = self.rows.iter().filter(|row| row.verify(federation));
+        valid.map(|row| Tip { certified_height: row.block.height(), vote: row.vote }).collect()
+    }
 }
 
 impl Row {
-    /// The row of `guardian`, whose key is `identity`.
+    /// A first row of `guardian`, whose key is `identity`, with no vote.
     pub fn sign(
         identity: &SigningKey,
         mint: FederationId,
         guardian: GuardianId,
         block: FinalBlock,
     ) -> Self {
-        let signature = identity.sign(&message(mint, &block));
-        Self { guardian, signature, block, anchored: None, cursor: None }
+        Self::sign_successor(identity, mint, guardian, (block, None, Vec::new()))
     }
 
-    /// Adds its guardian's word that it comes from a data folder with an anchor.
-    pub fn with_anchor(self, identity: &SigningKey) -> Self {
-        Self { anchored: Some(identity.sign(&self.anchored_message())), ..self }
+    /// A row with a block, a vote and the rows that it replaces.
+    pub fn sign_successor(
+        identity: &SigningKey,
+        mint: FederationId,
+        guardian: GuardianId,
+        (block, vote, replaces): (FinalBlock, Option<FinalizeVote>, Vec<RowId>),
+    ) -> Self {
+        let signature = Signature([0; 64]);
+        let unsigned = Self { guardian, signature, block, vote, replaces, cursor: None };
+        Self { signature: identity.sign(&unsigned.message(mint)), ..unsigned }
     }
 
-    fn anchored_message(&self) -> [u8; 32] {
-        hash("harbormint/1/anchored-row", &self.signature).0
+    /// What a later row names it by.
+    pub fn id(&self) -> RowId {
+        *hash("harbormint/1/row-id", &self.signature).0.first_chunk().expect("a digest is longer")
     }
 
     /// Whether its guardian has signed it, and its block is final.
     pub fn verify(&self, federation: &Federation) -> bool {
-        let message = message(federation.id(), &self.block);
-        let guardian = federation.guardian(self.guardian);
-        let has_signed =
-            |said, signature| guardian.is_some_and(|it| it.identity.verify(&said, &signature));
-        has_signed(message, self.signature)
-            && self.anchored.is_none_or(|it| has_signed(self.anchored_message(), it))
+        let (message, guardian) =
+            (self.message(federation.id()), federation.guardian(self.guardian));
+        self.replaces.len() <= ROWS_NAMED_MAX
+            && guardian.is_some_and(|it| it.identity.verify(&message, &self.signature))
             && self.block.verify(federation)
     }
-}
 
-fn message(mint: FederationId, block: &FinalBlock) -> [u8; 32] {
-    hash("harbormint/1/guardian-row", &(mint, block)).0
+    /// Stored rows of earlier releases have only the block.
+    fn message(&self, mint: FederationId) -> [u8; 32] {
+        const DOMAIN: &str = "harbormint/1/guardian-row";
+        match (self.vote, &self.replaces[..]) {
+            (None, []) => hash(DOMAIN, &(mint, &self.block)).0,
+            more => hash(DOMAIN, &(mint, &self.block, more)).0,
+        }
+    }
 }

@@ -8,7 +8,7 @@ use harbormint_guardian::{
     era::{Choices, Inventory, Provenance, Survey},
 };
 use harbormint_protocol::{Era, GuardianId};
-use harbormint_reserve::{Board, Error, RowKeeper};
+use harbormint_reserve::{Board, Error, RowKeeper, Rows};
 use rand::{RngExt, seq::IteratorRandom};
 use tracing::info;
 
@@ -75,10 +75,11 @@ impl Cluster {
             return;
         }
         // After a needless objection, the mint stays closed.
-        let accept_risk = is_risky(&inventories, federation.f());
+        let rows = ready(reserve.rows());
+        let accept_risk = is_risky(&inventories, &rows, federation.f());
         let choices = Choices { accept_risk, ..Choices::default() };
         let survey =
-            Survey::new(&federation, minutes.eras.clone(), &ready(reserve.rows()), inventories);
+            Survey::new(&federation, minutes.eras.clone(), &rows.tips(&federation), inventories);
         for id in signers {
             let motion = match minutes.eras.is_sealed() {
                 true => survey.restart(id, &choices).ok(),
@@ -92,13 +93,12 @@ impl Cluster {
     }
 }
 
-/// Whether at most `f` folders are originals, or all the longest ledgers have jumped over one row.
-fn is_risky(inventories: &BTreeMap<GuardianId, Inventory>, f: usize) -> bool {
+/// Whether at most `f` folders are originals, or more than `f` rows vote for a block above every ledger.
+fn is_risky(inventories: &BTreeMap<GuardianId, Inventory>, rows: &Rows, f: usize) -> bool {
     let height = inventories.values().map(|it| it.height).max();
-    let longest = || inventories.values().filter(|it| Some(it.height) == height);
-    let is_unchecked = |row| longest().all(|it| it.unchecked_rows.contains(row));
+    let votes = rows.rows.iter().filter_map(|row| row.vote);
     inventories.values().filter(|it| it.provenance == Provenance::Original).count() <= f
-        || longest().flat_map(|it| &it.unchecked_rows).any(is_unchecked)
+        || votes.filter(|vote| Some(vote.block.height) > height).count() > f
 }
 
 fn ready<T>(call: impl Future<Output = Result<T, Error>>) -> T {

@@ -72,6 +72,8 @@ fn a_guardian_with_the_true_history_does_not_give_it_up_for_a_false_checkpoint()
         world.replace_client().await;
         for (guardian, copy) in (0..).zip(&copies) {
             world.machines[usize::from(guardian)].disk.restore(copy);
+            // So would guardian 3's silence, but for false words.
+            assert!(world.setups[usize::from(guardian)].run_file.confirm().unwrap());
             world.start(guardian);
         }
         world.wait_until_live().await;

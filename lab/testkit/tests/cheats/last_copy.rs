@@ -293,6 +293,8 @@ async fn return_with(world: &mut World, pick: Pick, harm: Harm) {
     world.replace_client().await;
     for (guardian, copy) in (0..).zip(&copies) {
         world.machines[usize::from(guardian)].disk.restore(copy);
+        // So would guardian 3's silence, but for false words.
+        assert!(world.setups[usize::from(guardian)].run_file.confirm().unwrap());
         world.start(guardian);
     }
     world.wait_until_live().await;

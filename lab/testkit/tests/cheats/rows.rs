@@ -47,7 +47,9 @@ async fn until_a_change_has_no_row(world: &World) {
     loop {
         let before = world.status(0);
         world.sleep(Duration::from_millis(1)).await;
-        let row = world.reserve().rows().await.unwrap().height_of(GuardianId(0));
+        let rows = world.reserve().rows().await.unwrap();
+        let vote = rows.of(GuardianId(0)).and_then(|row| row.vote);
+        let row = vote.map_or(rows.height_of(GuardianId(0)), |vote| vote.block.height);
         if world.status(0).deposited > before.deposited && row <= before.height {
             return;
         }

@@ -57,6 +57,7 @@ fn batch_entries() {
         }
         Entry::Paid(paid) => _ = paid.verify(federation()),
         Entry::Excerpt(excerpt) => _ = excerpt.verify(federation()),
+        Entry::BlockKeys => {}
         Entry::Amendment(step) => _ = step.verify(federation()),
         Entry::Adoption(step) => _ = step.verify(federation()),
     };

@@ -65,6 +65,8 @@ pub(crate) struct Progress {
     pub overheard: Option<Finalization>,
     /// Whether the engine has fallen far behind that, and not drawn level since.
     pub is_leaping: bool,
+    /// The view and block of our last vote to finalize.
+    pub own_finalize: Option<(u64, Digest)>,
 }
 
 impl Progress {

@@ -4,6 +4,7 @@ pub(super) mod bridge;
 pub(super) mod clock;
 mod leap;
 pub(super) mod observer;
+pub(super) mod own_votes;
 pub(super) mod questions;
 pub(super) mod reminder;
 pub(super) mod slowed;
@@ -37,6 +38,7 @@ use self::{
     clock::Retimed,
     leap::Leaping,
     observer::CertificateObserver,
+    own_votes::OwnVotes,
     slowed::Slowed,
 };
 use crate::{
@@ -56,7 +58,7 @@ pub(super) struct Engine<S> {
     pub bridge: Bridge,
     pub absentees: Absentees,
     pub leader_timeout: Duration,
-    pub votes: (S, Witnessed<Inbox>),
+    pub votes: (OwnVotes<S>, Witnessed<Inbox>),
     pub certificates: (S, Inbox),
     pub resolver: (S, Inbox),
 }

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use harbormint_checkpoint::{Inventory, Provenance};
 use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Position, Restart};
-use harbormint_reserve::Rows;
 
-use super::{Inventory, Provenance};
+use crate::recording::Tip;
 
 /// What the reserve and the guardians that answered hold.
 pub struct Survey {
@@ -17,6 +17,8 @@ pub struct Survey {
     originals_min: usize,
     eras: Eras,
     secured_height: u64,
+    /// The highest block that more than f rows have a vote for or above, or 0.
+    voted_height: u64,
     inventories: BTreeMap<GuardianId, Inventory>,
     absent: BTreeSet<GuardianId>,
 }
@@ -70,12 +72,6 @@ pub enum Objection {
     )]
     OtherBranch,
     #[error(
-        "guardian {0} has your ledger, and has not found all of the reserve's rows in it. No other \
-         can check them all. Try again in a moment. If it cannot reach the reserve, or may be lying, \
-         add `--without {0}`. Otherwise the history has forked"
-    )]
-    Disputed(GuardianId),
-    #[error(
         "guardian {0} has halted for a receipt at position {1}, which it does not find in its \
          ledger. Look for a data folder that holds it. If there is none, add `--accept-loss`"
     )]
@@ -107,31 +103,34 @@ pub enum Objection {
     )]
     FewOriginals { originals: usize, needed: usize },
     #[error(
-        "the reserve has a row for block {0}, which every guardian with your ledger has jumped over. \
-         If the history has forked, that row may hold receipts that the ledger lacks. Try again when \
-         all have caught up. If this stays, add `--accept-risk`"
+        "the reserve has votes for block {0}, which no ledger reaches. It may have been final, and \
+         have had receipts. Look for a data folder that holds it. If there is none, or all guardians \
+         stopped at once under load, add `--accept-risk`"
     )]
-    UncheckedRow(u64),
+    VotedAbove(u64),
 }
 
 impl Survey {
-    /// `eras` must be verified, and `rows` and then `inventories` must have been asked for after them.
+    /// `eras` must be verified, and the valid `rows` and then `inventories` must have been asked for after them.
     pub fn new(
         federation: &Federation,
         eras: Eras,
-        rows: &Rows,
+        rows: &[Tip],
         mut inventories: BTreeMap<GuardianId, Inventory>,
     ) -> Self {
         inventories.retain(|_, inventory| inventory.era == eras.current());
         for inventory in inventories.values_mut() {
             inventory.halted_for.take_if(|shown| !shown.verify(federation));
         }
-        let rows = rows.rows.iter().filter(|row| row.verify(federation));
-        let heights = rows.map(|row| row.block.height()).chain(eras.restarts().map(|it| it.height));
+        let mut votes = Vec::from_iter(rows.iter().filter_map(|row| Some(row.vote?.block.height)));
+        votes.sort_unstable();
+        let voted_height = votes.into_iter().nth_back(federation.f()).unwrap_or(0);
+        let heights =
+            rows.iter().map(|row| row.certified_height).chain(eras.restarts().map(|it| it.height));
         let secured_height = heights.max().unwrap_or(0);
         let absent = federation.guardian_ids().filter(|id| !inventories.contains_key(id)).collect();
         let (quorum, originals_min) = (federation.t(), federation.n() - federation.t() + 1);
-        Self { quorum, originals_min, eras, secured_height, inventories, absent }
+        Self { quorum, originals_min, eras, secured_height, voted_height, inventories, absent }
     }
 
     /// The height up to which no restart may lose anything.
@@ -189,10 +188,7 @@ impl Survey {
             halt.or((it.answered_height > own.height)
                 .then_some(Objection::LostBlock(id, it.answered_height)))
         };
-        let doubter = self.alike(own, without).find(|(_, it)| !it.holds_rows);
-        let dispute =
-            self.unchecked_row(own, without).and(doubter).map(|it| Objection::Disputed(it.0));
-        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch).or(dispute);
+        let other_branch = (!own.holds_rows).then_some(Objection::OtherBranch);
         self.heeded(without).find_map(sign).or(other_branch).or_else(|| self.copies(without))
     }
 
@@ -214,25 +210,7 @@ impl Survey {
     fn risk(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<Objection> {
         let (originals, needed) = (self.count_originals(without), self.originals_min);
         let few = (originals < needed).then_some(Objection::FewOriginals { originals, needed });
-        few.or_else(|| self.unchecked_row(own, without).map(Objection::UncheckedRow))
-    }
-
-    /// The height of a row that neither `own` nor any guardian with the same ledger has found in it.
-    fn unchecked_row(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<u64> {
-        let is_found = |height| {
-            self.alike(own, without)
-                .any(|(_, it)| it.holds_rows && !it.unchecked_rows.contains(height))
-        };
-        own.unchecked_rows.iter().find(|height| !is_found(height)).copied()
-    }
-
-    /// Those that end at the same block as `own`, and so have the same history.
-    fn alike(
-        &self,
-        own: &Inventory,
-        without: &BTreeSet<GuardianId>,
-    ) -> impl Iterator<Item = (GuardianId, &Inventory)> {
-        self.heeded(without).filter(|(_, it)| it.block == own.block)
+        few.or((self.voted_height > own.height).then_some(Objection::VotedAbove(self.voted_height)))
     }
 
     fn count_originals(&self, without: &BTreeSet<GuardianId>) -> usize {
@@ -263,35 +241,31 @@ impl Survey {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_ordering::{Cut, FinalBlock, Tip};
     use harbormint_protocol::{Approval, Carried, Dealt, Digest, Era, LedgerHead};
-    use harbormint_reserve::Row;
+    use harbormint_refs::{anchor::BlockRef, vote::FinalizeVote};
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng;
 
     use super::*;
 
-    /// The rows reach block 5, and a forged one claims block 99.
+    /// The rows reach block 5.
     fn survey(is_sealed: bool, heights: &[u64], change: impl Fn(u8, &mut Inventory)) -> Survey {
+        survey_with(&[Tip { certified_height: 5, vote: None }], is_sealed, heights, change)
+    }
+
+    fn survey_with(
+        rows: &[Tip],
+        is_sealed: bool,
+        heights: &[u64],
+        change: impl Fn(u8, &mut Inventory),
+    ) -> Survey {
         let dealt = Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
         let (federation, era) = (&dealt.federation, Era::FIRST);
         let (mint, keys) = (federation.id(), dealt.guardians.iter().map(|it| &it.identity));
         let approve = |(id, key)| Approval::sign(key, mint, id, 0, Some(Motion::Seal(era)));
-        let approvals = Vec::from_iter(federation.guardian_ids().zip(keys.clone()).map(approve));
+        let approvals = Vec::from_iter(federation.guardian_ids().zip(keys).map(approve));
         let seal = Carried::of(federation, &approvals).unwrap();
         let eras = Eras::default().resolve(&dealt.reserve, mint, seal).filter(|_| is_sealed);
-
-        let cut = Cut { height: 5, parent: [0; 32], tips: vec![Tip::default(); 4] };
-        let block = FinalBlock::sign(federation, era, cut.clone(), keys).unwrap();
-        let forged = FinalBlock { cut: Cut { height: 99, ..cut }, ..block.clone() };
-        let row = |block| Row::sign(&dealt.guardians[0].identity, mint, GuardianId(0), block);
-        let rows = Rows {
-            era,
-            is_frozen: is_sealed,
-            has_opened: true,
-            is_copy: false,
-            rows: [block, forged].map(row).into(),
-        };
 
         let inventory = |(id, &height): (GuardianId, &u64)| {
             let block = Digest([height as u8; 32]);
@@ -306,13 +280,12 @@ mod tests {
                 holds_rows: true,
                 halted_for: None,
                 provenance: Provenance::Original,
-                unchecked_rows: Vec::new(),
             };
             change(id.0, &mut it);
             (id, it)
         };
         let inventories = federation.guardian_ids().zip(heights).map(inventory).collect();
-        Survey::new(federation, eras.unwrap_or_default(), &rows, inventories)
+        Survey::new(federation, eras.unwrap_or_default(), rows, inventories)
     }
 
     fn restart(survey: &Survey, accept_loss: bool, without: &[u8]) -> Result<u64, Objection> {
@@ -341,7 +314,6 @@ mod tests {
         assert!(matches!(restart_at_risk(&survivor), Ok(Motion::Restart(it)) if !it.writes_off));
     }
 
-    /// W14 of the model.
     #[test]
     fn nothing_is_signed_below_the_rows_whatever_the_operator_chooses() {
         let gone = Objection::HistoryGone { secured: 5, longest: 4 };
@@ -351,7 +323,6 @@ mod tests {
         assert_eq!(survey(false, &[0, 0, 5], |_, _| ()).seal(), Ok(Motion::Seal(Era::FIRST)));
     }
 
-    /// W12 of the model.
     #[test]
     fn an_inventory_from_before_the_seal_counts_for_nothing() {
         assert_eq!(
@@ -406,34 +377,22 @@ mod tests {
     }
 
     #[test]
-    fn a_row_that_was_jumped_over_takes_the_word_of_a_guardian_with_the_same_ledger() {
-        let beside = |height, last: fn(&mut Inventory)| {
-            survey(true, &[6, 6, 6, height], |id, it| match id {
-                3 => last(it),
-                _ => it.unchecked_rows = vec![5],
-            })
+    fn votes_of_more_than_f_rows_above_the_ledger_are_a_risk() {
+        let voting_for = |heights: [u64; 3]| {
+            let vote =
+                |height| FinalizeVote { view: 9, block: BlockRef { height, digest: [0; 32] } };
+            let rows = heights.map(|height| Tip { certified_height: 5, vote: Some(vote(height)) });
+            survey_with(&rows, true, &[6; 4], |_, _| ())
         };
-        let unchecked = Err(Objection::UncheckedRow(5));
-        assert_eq!(restart(&beside(6, |it| it.unchecked_rows = vec![4]), false, &[]), Ok(6));
-        assert_eq!(restart(&beside(6, |_| ()), false, &[3]), unchecked);
-        assert_eq!(restart(&beside(5, |_| ()), false, &[]), unchecked);
-        let all = beside(6, |it| it.unchecked_rows = vec![5]);
-        assert_eq!(restart(&all, false, &[]), unchecked);
-        assert!(restart_at_risk(&all).is_ok());
-        let disputed = beside(6, |it| it.holds_rows = false);
-        assert_eq!(restart_at_risk(&disputed), Err(Objection::Disputed(GuardianId(3))));
-        assert_eq!(restart(&disputed, false, &[3]), unchecked);
+        assert_eq!(restart(&voting_for([6, 6, 99]), false, &[]), Ok(6));
+        assert_eq!(restart(&voting_for([6, 7, 8]), false, &[]), Err(Objection::VotedAbove(7)));
+        assert!(restart_at_risk(&voting_for([6, 7, 8])).is_ok());
     }
 
-    /// The cheat says that it has found the row, which all the others have jumped over.
     #[test]
-    fn one_cheat_cannot_hide_a_row_that_was_jumped_over() {
-        let survey =
-            survey(true, &[6; 4], |id, it| it.unchecked_rows.extend((id < 3).then_some(5)));
-        harbormint_known_bug::fails(206, "the risk is hidden", || {
-            let verdict = restart(&survey, false, &[]);
-            assert_eq!(verdict, Err(Objection::UncheckedRow(5)), "the risk is hidden");
-        });
+    fn one_cheat_cannot_hide_a_row_that_the_ledger_lacks() {
+        let survey = survey(true, &[6; 4], |id, it| it.holds_rows = id == 3);
+        assert_eq!(restart_at_risk(&survey), Err(Objection::OtherBranch));
     }
 
     #[test]

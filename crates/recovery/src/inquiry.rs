@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use harbormint_protocol::{Nonce, Position};
 
-pub(super) struct Inquiry {
+/// The guardians that have said that they are short of one receipt.
+pub struct Inquiry {
+    /// What they must answer to.
     pub nonce: Nonce,
     /// The receipt's.
     position: Position,
@@ -21,12 +23,14 @@ impl Inquiry {
         Self { nonce, position, short: BTreeSet::new() }
     }
 
+    /// `guardian` says that its ledger goes as far as `position`.
     pub fn hear(&mut self, guardian: usize, nonce: Nonce, position: Position) {
         if nonce == self.nonce && position < self.position {
             self.short.insert(guardian);
         }
     }
 
+    /// Whether `t` guardians are short of it.
     pub fn proves_loss(&self, t: usize) -> bool {
         self.short.len() >= t
     }
