@@ -3,10 +3,17 @@
 use crate::search::{Model, Outcome, explore};
 
 pub fn all() -> Vec<Case> {
-    [crate::start::cases(), crate::eras::cases(), crate::pin::cases(), crate::reserve::cases()]
-        .into_iter()
-        .flatten()
-        .collect()
+    [
+        crate::start::cases(),
+        crate::halt::cases(),
+        crate::block_keys::cases(),
+        crate::eras::cases(),
+        crate::pin::cases(),
+        crate::reserve::cases(),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
 }
 
 pub struct Case {

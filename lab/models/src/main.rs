@@ -1,11 +1,13 @@
-//! Exhaustive models of the rules against rollbacks.
+//! Exhaustive models of the rules against rollbacks. All but `eras` and `pin` run `harbormint-recovery` itself.
 //!
 //! Change a model before you change its rule. Each has the rules, which must hold, and plausible
 //! variants, which must fail. A failure is printed as a shortest story that leads to it.
 //!
 //! | model | covers |
 //! |---|---|
-//! | `start` | the gate at every start, and what a restart keeps |
+//! | `start` | the gate at every start, the rows, and what a restart keeps |
+//! | `halt` | when a guardian halts, and that it stays halted |
+//! | `block_keys` | rows of another history, after a jump or an upgrade |
 //! | `eras` | sealing an era, rival restarts, and the era that follows |
 //! | `pin` | the pin on the reserve's journal, and adoption |
 //! | `reserve` | the reserve's starts and its board, with the product's own rules |
@@ -16,8 +18,10 @@
 //! cargo run --release -p harbormint-models [PREFIX...]
 //! ```
 
+mod block_keys;
 mod cases;
 mod eras;
+mod halt;
 mod pin;
 mod reserve;
 mod search;

@@ -1,105 +1,124 @@
-//! G: the gate. R: the restart. T: no gate. P: a first proposal. W: wrong variants.
-//! L: limits that the rules do not remove.
+//! H: the rules, which hold. W: wrong variants. L: limits that no rule removes.
 
-use super::rules::{
-    Check::{self, *},
-    Copies, NO_GATE, NO_RUN, ONE_WITNESS, Peers, RULES, Rows, Rules, Run,
+use super::{
+    rules::{
+        Check::{self, *},
+        Design, Faults, RollCall, Rules,
+    },
+    state::Step::*,
 };
-use crate::cases::{
-    Case,
-    Size::{self, *},
-    Verdict,
+use crate::cases::{Case, Size, Verdict};
+
+const DESIGN: Design = Design {
+    roll_call: RollCall::Rule,
+    row_at: Voted,
+    stores_rows: true,
+    cold_start_reads_row: true,
+    names_last_row: true,
+    checks_last_row: true,
+    run_file: true,
+    run_file_names_votes: true,
+    word: true,
+    word_is_in_the_folder: false,
+    backups_have_anchors: true,
+    restart_reads_votes: true,
 };
+const UNAIDED: Design = Design { word: false, ..DESIGN };
+/// For seven honest guardians. No row is stored at all, which is the worst case.
+const SMALL: Design = Design { run_file: false, stores_rows: false, ..UNAIDED };
+const ROWS_ONLY: Design = Design { run_file: false, ..UNAIDED };
+
+const IMAGES: Faults = Faults {
+    backups: true,
+    images: true,
+    snapshots: false,
+    reserve_misses_x: true,
+    reserve_misses_y: true,
+    single_votes: false,
+    single_signatures: false,
+};
+const ALL: Faults = Faults { snapshots: true, single_votes: true, ..IMAGES };
+const WITH_ROWS: Faults = Faults { reserve_misses_x: false, ..IMAGES };
+const ONE_BY_ONE: Faults = Faults { single_votes: true, single_signatures: true, ..WITH_ROWS };
+const FILES: Faults = Faults { images: false, ..IMAGES };
+const RESUMED: Faults = Faults { snapshots: true, reserve_misses_y: false, ..WITH_ROWS };
+const VOTES: Faults = Faults { single_votes: true, ..IMAGES };
+
+const fn rules(check: Check, design: Design, faults: Faults) -> Rules {
+    Rules { n: 0, cheats: 0, check, design, faults }
+}
+
+const fn call(roll_call: RollCall, design: Design) -> Design {
+    Design { roll_call, ..design }
+}
 
 /// Guardians, and cheats among them.
-type Sizes = &'static [(usize, usize, Size)];
-const ALL: Sizes = &[(4, 0, Large), (4, 1, Small), (7, 2, Large), (7, 1, Large), (7, 0, Large)];
-const MOST: Sizes = &[(4, 0, Large), (4, 1, Small), (7, 2, Large)];
-const FOUR: Sizes = &[(4, 0, Large), (4, 1, Small)];
-const FOUR_LARGE: Sizes = &[(4, 0, Large), (4, 1, Large)];
-const HONEST: Sizes = &[(4, 0, Small)];
-const HONEST_LARGE: Sizes = &[(4, 0, Large)];
-const CHEAT: Sizes = &[(4, 1, Small)];
-const CHEAT_LARGE: Sizes = &[(4, 1, Large)];
-const SEVEN: Sizes = &[(7, 2, Small)];
-
-/// Wrong variants get a disk that keeps finalizations, so that each fails for its own reason.
-const KIND: Rules = Rules { unsynced_finality: false, ..RULES };
-const BARE: Rules = Rules { run: Run::Unused, ..KIND };
-const SNAPSHOTS: Rules = Rules { stopped_snapshots: true, ..RULES };
-const FILES: Rules = Rules { copies: Copies::Noticed, ..RULES };
-const PROVEN: Rules = Rules { peers: Peers::FPlus1Proven, ..BARE };
-const LATE_FREEZE: Rules = Rules { freeze_first: false, ..BARE };
+type Sizes = &'static [(usize, usize)];
+const FOUR: Sizes = &[(4, 0), (4, 1)];
+const MOST: Sizes = &[(4, 0), (4, 1), (7, 2)];
+const HONEST: Sizes = &[(4, 0)];
+const CHEAT: Sizes = &[(4, 1)];
+const CHEATS: Sizes = &[(4, 1), (7, 2)];
+const SEVEN: Sizes = &[(7, 0)];
+const SEVEN_CHEATS: Sizes = &[(7, 2)];
+const BOTH_SEVENS: Sizes = &[(7, 2), (7, 0)];
+const BOTH_HONEST: Sizes = &[(4, 0), (7, 0)];
 
 #[rustfmt::skip]
-const HOLD: &[(&str, Rules, Check, Sizes)] = &[
-    ("G1 the rules", RULES, Secured, MOST),
-    ("G2 without /run", NO_RUN, Secured, ALL),
-    ("G3 snapshots count in f", Rules { live_snapshots: true, ..SNAPSHOTS }, WithinF, ALL),
-    ("G4 stopped snapshots", SNAPSHOTS, Noticed, MOST),
-    ("G5 the rules", RULES, Returns, ALL),
-    ("G6 the rules", RULES, ReturnsAfterKills, ALL),
-    ("G7 the rules", RULES, TrueFolder, CHEAT_LARGE),
-    ("G8 without /run", NO_RUN, TrueFolder, FOUR_LARGE),
-    ("G9 going on after a fork", Rules { past_forks: true, ..NO_RUN }, Secured, CHEAT_LARGE),
-    ("GA no answer before its row", Rules { row_before_answer: true, ..RULES }, Never, FOUR),
-    ("GB backups made of files", Rules { unsynced_finality: false, ..FILES }, Never, MOST),
-    ("GC backups made of files", FILES, Returns, MOST),
-    ("GD backups made of files", FILES, TrueFolder, CHEAT_LARGE),
-    ("R1 the restart", BARE, KeepsSecured, MOST),
-    ("R2 the restart", BARE, KeepsIfCounted, MOST),
-    ("R3 rows freeze after t seals", LATE_FREEZE, KeepsSecured, FOUR_LARGE),
-    ("R4 rows freeze after t seals", LATE_FREEZE, KeepsIfCounted, FOUR_LARGE),
-    ("T1 no gate", NO_GATE, WithinF, MOST),
-    ("T2 no gate", NO_GATE, Noticed, MOST),
-    ("T3 no gate", NO_GATE, ReturnsCold, MOST),
-    ("P2 one witness", ONE_WITNESS, WithinF, MOST),
-    ("P3 t-1 proven", Rules { peers: Peers::TMinus1Proven, ..BARE }, ReturnsAfterOneReboot, CHEAT),
+const CASES: &[(&str, Rules, Sizes)] = &[
+    ("H01 within f nothing forks, whatever the fault", rules(WithinF, DESIGN, ALL), MOST),
+    ("H02 images, and no rows: one true disk is enough", rules(OneTrueDisk, DESIGN, IMAGES), HONEST),
+    ("H03 the same, without run files and words", rules(OneTrueDisk, SMALL, IMAGES), SEVEN),
+    ("H04 images of all: rows that go with the vote are enough", rules(Receipt, DESIGN, ONE_BY_ONE), FOUR),
+    ("H05 the same, without run files and words", rules(Receipt, ROWS_ONLY, WITH_ROWS), SEVEN_CHEATS),
+    ("H06 backups of files and empty disks, and no rows", rules(Receipt, DESIGN, FILES), FOUR),
+    ("H07 the same, without run files and words", rules(Receipt, SMALL, FILES), BOTH_SEVENS),
+    ("H08 snapshots with memory, while the reserve answers", rules(Receipt, DESIGN, RESUMED), HONEST),
+    ("H09 the same, without run files and words", rules(Receipt, ROWS_ONLY, Faults { backups: false, images: false, ..RESUMED }), SEVEN),
+    ("H10 no cold roll call: images of all, and no rows", rules(Receipt, call(RollCall::NeverCold, DESIGN), IMAGES), HONEST),
+    ("H11 no vote is forgotten, except through a roll call", rules(Votes, call(RollCall::Never, DESIGN), VOTES), FOUR),
+    ("H12 service returns unaided if all answer", rules(Returns, UNAIDED, IMAGES), MOST),
+    ("H13 or if f+1 are open", rules(ReturnsWarm, UNAIDED, IMAGES), CHEATS),
+    ("H14 and else on operators' true words", rules(ReturnsCold, DESIGN, IMAGES), CHEATS),
+    ("H15 images of all: a restart keeps each receipt that has its rows", rules(Restart, ROWS_ONLY, WITH_ROWS), FOUR),
+
+    ("W01 a roll call of any t-1 peers", rules(OneTrueDisk, call(RollCall::AnyQuorum, SMALL), IMAGES), BOTH_HONEST),
+    ("W02 a cold roll call of all but one", rules(OneTrueDisk, call(RollCall::AllButOne, SMALL), IMAGES), SEVEN),
+    ("W03 f open peers", rules(OneTrueDisk, call(RollCall::FOpen, SMALL), IMAGES), SEVEN),
+    ("W04 f+1 peers that need not be open", rules(OneTrueDisk, call(RollCall::FPlus1Any, SMALL), IMAGES), SEVEN),
+    ("W05 the row goes with the vote to notarize", rules(Receipt, Design { row_at: Notarized, ..ROWS_ONLY }, WITH_ROWS), HONEST),
+    ("W06 answers do not wait for the row", rules(Receipt, Design { row_at: Nothing, ..ROWS_ONLY }, WITH_ROWS), HONEST),
+    ("W07 all n open without the reserve", rules(Receipt, Design { cold_start_reads_row: false, ..ROWS_ONLY }, WITH_ROWS), HONEST),
+    ("W08 a row replaces any other", rules(Receipt, Design { names_last_row: false, ..DESIGN }, RESUMED), HONEST),
+    ("W09 a folder without an anchor is an original", rules(Receipt, Design { backups_have_anchors: false, ..DESIGN }, FILES), HONEST),
+    ("W10 the word is kept in the folder", rules(OneTrueDisk, Design { word_is_in_the_folder: true, ..DESIGN }, IMAGES), HONEST),
+    ("W11 the run file names only answers", rules(Votes, Design { run_file_names_votes: false, ..call(RollCall::Never, DESIGN) }, VOTES), HONEST),
+    ("W12 a start on a run file takes its row unchecked", rules(Receipt, Design { checks_last_row: false, ..UNAIDED }, Faults { backups: false, images: false, ..RESUMED }), HONEST),
+    ("W13 a restart overlooks the votes in the rows", rules(Restart, Design { restart_reads_votes: false, ..ROWS_ONLY }, WITH_ROWS), HONEST),
+
+    ("L01 every signer goes back, and the reserve has no row", rules(Receipt, DESIGN, IMAGES), HONEST),
+    ("L02 a cheat helps f images, and the reserve has no row", rules(OneTrueDisk, DESIGN, IMAGES), CHEAT),
+    ("L03 f+1 go back while a receipt without rows is half signed", rules(OneTrueDisk, UNAIDED, Faults { single_signatures: true, ..IMAGES }), HONEST),
+    ("L04 f+1 snapshots with memory, and the reserve is away", rules(Receipt, DESIGN, Faults { snapshots: true, ..WITH_ROWS }), HONEST),
+    ("L05 a vote that nobody saved is forgotten in a roll call", rules(Votes, DESIGN, VOTES), HONEST),
+    ("L06 after a joint reboot, one silent guardian makes operators necessary", rules(ReturnsCold, UNAIDED, IMAGES), CHEAT),
 ];
 
-#[rustfmt::skip]
-const FAIL: &[(&str, Rules, Check, Sizes)] = &[
-    ("T4 no gate", Rules { unsynced_finality: false, ..NO_GATE }, Secured, HONEST),
-    ("P1 one witness", ONE_WITNESS, Secured, FOUR),
-    ("W01 only its own row", Rules { rows: Rows::Own, ..BARE }, Secured, HONEST),
-    ("W02 rows without certificates", Rules { rows: Rows::Bare, ..KIND }, Returns, CHEAT),
-    ("W03 f+1 proven peers", PROVEN, Secured, MOST),
-    ("W03 t-1 proven peers", Rules { peers: Peers::TMinus1Proven, ..BARE }, Secured, SEVEN),
-    ("W04 no probe", Rules { probe: false, ..BARE }, Noticed, HONEST),
-    ("W04 one witness", ONE_WITNESS, Noticed, HONEST),
-    ("W04 only proven peers", Rules { probe: false, rows: Rows::Unused, ..PROVEN }, Noticed, SEVEN),
-    ("W05 /run with milestones", Rules { run: Run::WithMilestones, ..KIND }, Secured, FOUR),
-    ("W06 /run while waiting", Rules { run: Run::AlsoWhileWaiting, ..KIND }, Secured, FOUR),
-    ("W07 a first start skips it", Rules { first_start_skips_gate: true, ..BARE }, Secured, HONEST),
-    ("W08 no nonce", Rules { rows: Rows::NoNonce, ..BARE }, Secured, HONEST),
-    ("W09 heights", Rules { rows: Rows::HeightOnly, past_forks: true, ..BARE }, Secured, FOUR_LARGE),
-    ("W10 waiting is idle", Rules { waiting_follows: false, ..KIND }, Returns, HONEST),
-    ("W11 milestones", Rules { waiting_signs_milestones: true, ..BARE }, TrueFolder, HONEST),
-    ("W12 report, then seal", Rules { seal_before_report: false, ..BARE }, KeepsIfCounted, FOUR),
-    ("W13 an answer before its finalization is fsynced", NO_RUN, KeepsIfCounted, FOUR),
-    ("W14 without the reserve", Rules { restart_reads_rows: false, ..BARE }, KeepsSecured, FOUR),
-    ("W15 rows not frozen", Rules { freeze_rows: false, ..LATE_FREEZE }, KeepsSecured, FOUR),
-    ("W16 a copy is anchored at its start", Rules { copies: Copies::NoticedOnce, ..KIND }, Never, CHEAT),
-    ("W17 the rows open up to f copies", Rules { copies: Copies::UpToF, ..KIND }, Never, CHEAT),
-    ("W18 copies are noticed, but answers precede the fsync", FILES, Never, CHEAT),
-    ("L1 a witness survives, but is cut off", KIND, AnyWitness, FOUR),
-    ("L2 snapshots with /run", Rules { stopped_snapshots: true, ..KIND }, Secured, HONEST_LARGE),
-    ("L3 snapshots with memory", Rules { live_snapshots: true, ..BARE }, Secured, HONEST),
-    ("L4 the reserve is down at a cold start", KIND, ReturnsCold, HONEST),
-    ("L5 the reserve is down, f are silent, one reboots", KIND, ReturnsAfterOneReboot, CHEAT),
-    ("L6 the reserve is down, and there is no /run", BARE, ReturnsAfterKills, HONEST),
-    ("L7 t folders look whole", BARE, KeepsAll, FOUR),
-    ("L8 disk images, and no row", KIND, Never, CHEAT),
+/// With four honest guardians, or seven, these take more than 100,000 states.
+const LARGE: &[&str] = &[
+    "H01", "H02", "H04", "H05", "H08", "H09", "H10", "H11", "H12", "H15", "W05", "W08", "W09",
+    "W10", "W12", "L01", "L03", "L04",
 ];
 
 pub fn cases() -> Vec<Case> {
     let mut cases = Vec::new();
-    for (table, verdict) in [(HOLD, Verdict::Holds), (FAIL, Verdict::Fails)] {
-        for &(name, rules, check, sizes) in table {
-            for &(n, cheats, size) in sizes {
-                let name = format!("{name} | {check:?} | n={n} cheats={cheats}");
-                cases.push(Case::new(name, Rules { n, cheats, check, ..rules }, verdict, size));
-            }
+    for &(name, rules, sizes) in CASES {
+        let verdict = if name.starts_with('H') { Verdict::Holds } else { Verdict::Fails };
+        for &(n, cheats) in sizes {
+            let is_large = LARGE.contains(&&name[..3]) && (n, cheats) != (4, 1);
+            let size = if is_large { Size::Large } else { Size::Small };
+            let name = format!("{name} | {:?} | n={n} cheats={cheats}", rules.check);
+            cases.push(Case::new(name, Rules { n, cheats, ..rules }, verdict, size));
         }
     }
     cases

@@ -1,24 +1,21 @@
-//! A guardian's start, and a restart up to its signing.
+//! Guardians' starts, and their rows. Block X spends a note, and a rival Y would spend it again.
 //!
-//! One note is contested: block X spends it one way and block Y another. Only honest guardians
-//! have state. Cheats join every quorum, claim to be proven, and show or hide whatever suits them.
-//! Any step may be delayed for ever, which covers partitions, dead guardians, late rows and a
-//! reserve that is down. Faults may recur without bound.
+//! Only honest guardians have state. Cheats join every quorum, claim to be open, and show nothing.
+//! Any step may wait for ever, and faults recur without bound. Peers remember no votes, which is
+//! the worst case for the probe. A roll call is one step. A folder of another history counts as one
+//! without X. There are no views, pruning, rot, eras or clocks.
 //!
-//! Quorums and probes are atomic. There are no views, partial votes, pruning, rot or clocks.
+//! Each decision is the product's own: `product.rs` only shows it the model's state.
 
 mod cases;
-mod checks;
-mod faults;
-mod gate;
-mod ordering;
-mod restart;
+mod product;
 mod rules;
 mod state;
+mod steps;
 
 pub use cases::cases;
 use rules::{Check, Rules};
-use state::{Guardian, Guardians, Label, State};
+use state::{Guardian, Label, State, Step::*};
 
 use crate::search::Model;
 
@@ -29,41 +26,61 @@ impl Model for Rules {
     type Label = Label;
 
     fn starts(&self) -> Vec<(&'static str, State)> {
-        let mut running = State::default();
-        running.guardians[..self.honest()].iter_mut().for_each(|it| it.open = true);
-        self.tidy(&mut running);
-        let needs_no_reserve = matches!(self.check, Check::ReturnsAfterKills | Check::ReturnsCold);
-        let new_mint = (!needs_no_reserve).then(|| ("a new mint", State::default()));
-        [("all are open", running)].into_iter().chain(new_mint).collect()
+        let mut state = State::default();
+        state.all[..self.honest()].iter_mut().for_each(|it| it.is_open = true);
+        vec![("all are open", self.tidy(state))]
     }
 
     fn steps(&self, state: &State, out: Out) {
-        let out = &mut |label, mut next: State| {
-            self.tidy(&mut next);
-            if !self.stays_within_f() || self.is_within_f(&next) {
+        let out = &mut |label, next| {
+            let next = self.tidy(next);
+            let faulty = self.count(&next, |it| it.went_back) + self.cheats;
+            let is_over = next.all_forgot && self.check == Check::OneTrueDisk;
+            if !is_over && (!self.stays_within_f() || faulty <= self.f()) {
                 out(label, next);
             }
         };
-        self.finalize(state, out);
-        self.sign_receipts(state, out);
-        for index in 0..self.honest() {
-            if !state.guardians[..index].contains(&state.guardians[index]) {
-                self.start(state, index, out);
-                self.guardian_faults(state, index, out);
-            }
+        self.quorums(state, out);
+        for index in (0..self.honest()).filter(|it| !state.all[..*it].contains(&state.all[*it])) {
+            self.work(state, index, out);
+            [true, false]
+                .into_iter()
+                .for_each(|hears_rows| self.start(state, index, (true, true, hears_rows), out));
+            self.harm(state, index, out);
         }
-        self.shared_faults(state, out);
-        if self.restarts() && !state.restarted {
-            self.restart(state, out);
+        if self.faults.reserve_misses_x {
+            let mut next = *state;
+            next.all.iter_mut().for_each(|it| (it.row, it.known_row) = (Nothing, Nothing));
+            out(Label(0, "the reserve loses its rows"), next);
         }
     }
 
     fn violation(&self, state: &State) -> Option<&'static str> {
-        self.harm(state).or_else(|| self.standstill(state))
+        let can_finalize_y = self.is_quorum(state, |it| it.is_open && it.folder < Voted);
+        let may_answer = |it: &Guardian| self.faults.reserve_misses_y || self.is_heeded(it);
+        let can_sign_y =
+            self.is_quorum(state, |it| it.is_open && it.folder < Applied && may_answer(it));
+        let is_warm = self.count(state, |it| it.is_open) > self.f();
+        match self.check {
+            Check::WithinF => (state.is_final && can_finalize_y).then_some("the ledger forks"),
+            Check::Receipt | Check::OneTrueDisk => {
+                (state.has_receipt && can_finalize_y && can_sign_y)
+                    .then_some("Y gets a receipt too: the note is spent twice")
+            }
+            Check::Votes => {
+                (self.count(state, |it| it.is_open && it.has_voted && it.folder < Voted) > 0)
+                    .then_some("a guardian can contradict its own vote")
+            }
+            Check::Restart => (state.has_receipt && self.restart_may_lack_x(state))
+                .then_some("the next era lacks X, and nobody has accepted a risk"),
+            Check::ReturnsWarm if !is_warm => None,
+            check => (!self.returns(*state, check == Check::Returns))
+                .then_some("fewer than t guardians ever open"),
+        }
     }
 
     fn canonical(&self, mut state: State) -> State {
-        state.guardians[..self.honest()].sort_unstable();
+        state.all[..self.honest()].sort_unstable();
         state
     }
 }
@@ -81,15 +98,61 @@ impl Rules {
         self.n - self.cheats
     }
 
-    fn those(&self, state: &State, is: impl Fn(&Guardian) -> bool) -> Guardians {
-        (0..self.honest()).fold(0, |set, it| set | u8::from(is(&state.guardians[it])) << it)
+    fn those(&self, state: &State, is: impl Fn(&Guardian) -> bool) -> u8 {
+        (0..self.honest()).fold(0, |set, it| set | u8::from(is(&state.all[it])) << it)
     }
 
     fn count(&self, state: &State, is: impl Fn(&Guardian) -> bool) -> usize {
         self.those(state, is).count_ones() as usize
     }
 
-    fn count_peers(&self, state: &State, index: usize, is: impl Fn(&Guardian) -> bool) -> usize {
-        (self.those(state, is) & !(1 << index)).count_ones() as usize
+    fn is_quorum(&self, state: &State, is: impl Fn(&Guardian) -> bool) -> bool {
+        self.count(state, is) + self.cheats >= self.t()
+    }
+
+    fn stays_within_f(&self) -> bool {
+        !matches!(self.check, Check::Receipt | Check::OneTrueDisk | Check::Votes | Check::Restart)
+    }
+
+    /// Whether t guardians open once faults have stopped, and the reserve is up.
+    fn returns(&self, mut state: State, cheats_answer: bool) -> bool {
+        loop {
+            let before = state;
+            let is_shown = self.count(&state, |it| it.folder == Applied || it.row == Applied) > 0;
+            for index in 0..self.honest() {
+                if is_shown {
+                    state.all[index].folder = Applied;
+                }
+                let mut next = state;
+                self.start(&state, index, (cheats_answer, false, true), &mut |_, it| next = it);
+                state = next;
+            }
+            if state == before {
+                return self.count(&state, |it| it.is_open) >= self.t();
+            }
+        }
+    }
+
+    /// Does what needs no step of its own, and drops what this check never reads.
+    fn tidy(&self, mut state: State) -> State {
+        state.is_final |= self.is_quorum(&state, |it| it.has_voted);
+        state.has_receipt |= self.is_quorum(&state, |it| it.has_signed);
+        state.has_receipt &= !self.stays_within_f() && self.check != Check::Votes;
+        state.all_forgot |= self.check == Check::OneTrueDisk
+            && state.has_receipt
+            && self.count(&state, |it| it.folder == Applied) == 0;
+        for it in &mut state.all[..self.honest()] {
+            if it.is_open {
+                let is_named = self.design.run_file_names_votes || it.folder == Applied;
+                it.run_file = Some(if is_named { it.folder } else { Nothing });
+            } else {
+                it.known_row = Nothing;
+            }
+            it.run_file.take_if(|_| !self.design.run_file || it.is_copy);
+            it.has_voted &= self.check == Check::Votes || !state.is_final;
+            it.has_signed &= !state.has_receipt;
+            it.went_back &= self.stays_within_f() || self.design.word;
+        }
+        state
     }
 }

@@ -1,96 +1,74 @@
-//! What the model of a start keeps track of.
+//! What the guardians and the reserve hold.
 
-use std::fmt;
-
-/// A set of the contested blocks, or one of them, with a bit for each.
-pub type Blocks = u8;
-pub const NONE: Blocks = 0;
-pub const X: Blocks = 1;
-pub const Y: Blocks = 2;
-
-/// A set of honest guardians, with a bit for each.
-pub type Guardians = u8;
-
+/// How far a folder, a row or a run file has come with X.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Step {
+    #[default]
+    Nothing,
+    Notarized,
+    /// Its vote to finalize, with the block's data.
+    Voted,
+    /// The block is applied, and its certificate saved.
+    Applied,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Guardian {
-    /// In its folder: its vote to finalize, with the block's data.
-    pub vote: Blocks,
-    /// In its folder: the block that it has applied, with its finalization.
-    pub ledger: Blocks,
-    /// Its folder is empty, or marked as recovering.
-    pub marked: bool,
-    /// Its anchor shows that its folder is a copy.
-    pub copy: bool,
-    /// Its folder says that it has left the era.
-    pub sealed: bool,
-    /// It may vote and answer.
-    pub open: bool,
-    /// What its file under `/run` names.
-    pub run: Option<Blocks>,
-    /// Only for the variant that reads no other row.
-    pub own_row: Blocks,
-    /// The operators hold its report of a ledger without X.
-    pub reported: bool,
-    /// The vote and the ledger of its true folder, while that is set aside.
-    pub spare: Option<(Blocks, Blocks)>,
-    /// All that its key has voted for.
-    pub voted: Blocks,
-    /// Its key has signed a milestone of height 1.
-    pub milestone: bool,
-    /// For the checks: it signed this receipt, and has not lost the block since.
-    pub holds: Blocks,
-    /// For the checks: it counts towards f.
-    pub bad: bool,
+    pub folder: Step,
+    /// The folder is a copy or empty, so only a fresh block opens it.
+    pub is_copy: bool,
+    pub is_open: bool,
+    pub run_file: Option<Step>,
+    pub row: Step,
+    /// The row that this process believes the reserve to hold.
+    pub known_row: Step,
+    /// For the checks: what its key has done, and whether its folder has gone back since it was open.
+    pub has_voted: bool,
+    pub has_signed: bool,
+    pub went_back: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct State {
-    /// The honest ones come first, and the rest are unused.
-    pub guardians: [Guardian; 7],
-    pub finals: Blocks,
-    pub receipts: Blocks,
-    /// What honest guardians' rows at the reserve hold.
-    pub rows: Blocks,
-    pub secured: Blocks,
-    pub frozen: bool,
-    /// The rows as the operators read them.
-    pub read: Option<Blocks>,
-    /// An era has been signed that begins without X.
-    pub restarted: bool,
-    /// The last step broke the property.
-    pub broken: bool,
+    pub all: [Guardian; 7],
+    pub is_final: bool,
+    pub has_receipt: bool,
+    /// At some moment since the receipt, no folder held X.
+    pub all_forgot: bool,
 }
 
-/// Who did what, with which block.
-pub struct Label(pub Guardians, pub &'static str, pub Blocks);
+pub struct Label(pub u8, pub &'static str);
 
-impl Guardian {
-    /// What its key has voted for, and its folder knows nothing of.
-    pub fn forgotten(&self) -> Blocks {
-        self.voted & !(self.vote | self.ledger)
+impl std::fmt::Display for Label {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let who: Vec<_> = members(self.0).map(|it| &"ABCDEFG"[it..=it]).collect();
+        f.write_str(format!("{} {}", who.join(","), self.1).trim())
     }
+}
 
-    pub fn has(&self, blocks: Blocks) -> bool {
-        blocks & !self.ledger == NONE
+pub fn members(set: u8) -> impl Iterator<Item = usize> {
+    (0..7).filter(move |it| set >> it & 1 == 1)
+}
+
+/// One number for the whole state, since hashing is most of the search.
+impl std::hash::Hash for State {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        let flags = [self.is_final, self.has_receipt, self.all_forgot];
+        let mut bits = flags.into_iter().fold(0, |bits, it| bits << 1 | u128::from(it));
+        for it in &self.all {
+            let run_file = it.run_file.map_or(4, |it| it as u128);
+            bits = bits << 9 | run_file << 6 | (it.folder as u128) << 4 | (it.row as u128) << 2;
+            bits |= it.known_row as u128;
+            let flags = [it.is_copy, it.is_open, it.has_voted, it.has_signed, it.went_back];
+            bits = flags.into_iter().fold(bits, |bits, it| bits << 1 | u128::from(it));
+        }
+        hasher.write_u128(bits);
     }
 }
 
 impl State {
     pub fn with(mut self, index: usize, guardian: Guardian) -> Self {
-        self.guardians[index] = guardian;
+        self.all[index] = guardian;
         self
-    }
-}
-
-pub fn members(set: Guardians) -> impl Iterator<Item = usize> {
-    (0..7).filter(move |index| set >> index & 1 == 1)
-}
-
-impl fmt::Display for Label {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(who, what, block) = *self;
-        let who: Vec<_> = members(who).map(|index| &"ABCDEFG"[index..=index]).collect();
-        let block = ["", "X", "Y"][usize::from(block)];
-        f.write_str(format!("{} {what} {block}", who.join(",")).trim())
     }
 }
