@@ -10,7 +10,7 @@ from itertools import combinations, pairwise
 
 import duckdb
 
-from .wire import H
+from .wire import H, era_of, stamped
 
 RULE = "the signed heads follow from the receipts, position by position"
 AMENDMENTS_BETWEEN_HEADS_MAX = 3
@@ -30,9 +30,9 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
     links = database.sql("SELECT DISTINCT link, unhex(id) FROM amendments ORDER BY link").fetchall()
     payouts = [(at, id) for at, (id, has_payout) in sorted(accepted.items()) if has_payout]
 
-    def walk(head: bytes, stretch: range, paid: int, carried: dict) -> bytes:
+    def walk(head: bytes, stretch: range, paid: int, carried: dict, eras: list[int]) -> bytes:
         """The head at the end of a stretch, before which so many payouts were acknowledged."""
-        for position in stretch:
+        for position, era in zip(stretch, eras, strict=True):
             if position in accepted:
                 change = b"\0" + accepted[position][0]
             elif position in closed:
@@ -43,14 +43,15 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
                 change, paid = b"\1" + payouts[paid][1], paid + 1
             else:
                 return b""
-            head = H("head", head + change)
+            head = stamped(H("head", head + change), era)
         return head
 
     confirmed, breaches, paid = 0, [], 0
     for (start, head), (end, signed) in pairwise(marks):
         stretch, head = range(start + 1, end + 1), bytes.fromhex(head)
         for carried in _placings(links, [at for at in stretch if at not in accepted]):
-            if walk(head, stretch, paid, carried).hex() == signed:
+            splits = _splits(len(stretch), era_of(head), era_of(bytes.fromhex(signed)))
+            if any(walk(head, stretch, paid, carried, eras).hex() == signed for eras in splits):
                 confirmed += end - start
                 break
         else:
@@ -61,6 +62,12 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
         for position, (link, _) in carried.items():
             database.execute("INSERT INTO carried VALUES (?, ?)", [link, position])
     return confirmed, breaches
+
+
+def _splits(length: int, first: int, last: int) -> Iterator[list[int]]:
+    """The eras that so many positions may have, if a signed restart came somewhere among them."""
+    for before in range(length if first != last else 1):
+        yield [first] * before + [last] * (length - before)
 
 
 def _placings(links: list[tuple], gaps: list[int]) -> Iterator[dict[int, tuple]]:

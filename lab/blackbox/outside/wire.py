@@ -111,7 +111,24 @@ class Reading(NamedTuple):
     raw: bytes
 
 
-Statement = Acceptance | Refusal | Shares | Deposit | Reading
+class OpenEra(NamedTuple):
+    nonce: bytes
+    number: int
+    raw: bytes
+
+
+Statement = Acceptance | Refusal | Shares | Deposit | Reading | OpenEra
+STAMP = b"hmnt-era"
+
+
+def era_of(head: bytes) -> int:
+    """How many signed restarts came before a head, by its stamp."""
+    return int.from_bytes(head[8:12], "little") if head[:8] == STAMP else 0
+
+
+def stamped(head: bytes, era: int) -> bytes:
+    """A hash as the head that it is in this era."""
+    return STAMP + era.to_bytes(4, "little") + head[12:] if era else head
 
 
 class Header(NamedTuple):
@@ -121,8 +138,7 @@ class Header(NamedTuple):
 
     @property
     def era(self) -> int:
-        """How many signed restarts came before it, by the stamp on its head."""
-        return int.from_bytes(self.head[8:12], "little") if self.head[:8] == b"hmnt-era" else 0
+        return era_of(self.head)
 
 
 class Attestation(NamedTuple):
@@ -283,7 +299,10 @@ class Reader:
         return Reading(of_tags, nonce, position, items, self._raw(4 + of_tags, start))
 
     def statement(self) -> Statement:
-        case = self.case(9)
+        case = self.case(10)
+        if case == 9:
+            start = self.at
+            return OpenEra(self.take(32), self.number(4), self._raw(case, start))
         if case == 8:
             return self.shares(case)
         if case >= 6:

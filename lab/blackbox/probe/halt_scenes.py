@@ -63,7 +63,8 @@ async def all_halt(s, what):
 
 
 def start_true_folders(s, restored=EVERYONE, empty=()) -> None:
-    s.rig.kill(*EVERYONE)
+    """The guide has operators delete the run files first."""
+    s.rig.reboot(*EVERYONE)
     for g in restored:
         shutil.rmtree(s.rig.data(g))
         os.rename(s.rig.data(g) + "-true", s.rig.data(g))

@@ -133,7 +133,8 @@ async def signed_restarts(s):
         await s.denies_nothing(1, what := f"{count} disks lost", 5)
         if not await approve(s, s.some(T), "seal", era):
             return
-        restart = ["restart", era] + ["--accept-risk"] * (count >= T)
+        # Under load, the rows may have votes for a block that never became final.
+        restart = ["restart", era, "--accept-risk"]
         await approve(s, (operators := s.some(T))[1:], *restart)
         s.ok(33, "four operators cannot restart", await s.rig.unready(within=3), what)
         s.rig.reboot(*EVERYONE, "reserve")
