@@ -26,6 +26,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [rollbacks](rollbacks.md): an old disk that answered, and why the simulator did not mind.
 - [quarantine](quarantine.md): telling damage from another version, a failed read and a torn write, and deleting none but the last.
 - [lost-history](lost-history.md): an overdrawn keyset, and guardians that have all forgotten the same thing.
+- [no-folder-vouches-for-itself](no-folder-vouches-for-itself.md): the roll call, rows that go with the vote, block keys and final halts.
 - [the-gate](the-gate.md): why a start waits for a witness from outside its data folder.
 - [signed-restart](signed-restart.md): how t operators reopen a mint that stays closed.
 - [converting-version-0](converting-version-0.md): how the oldest data folders open, and why that takes a new era.
@@ -266,11 +267,11 @@ All are mended unless they say otherwise.
 - [200](bug-200-gauge-says-secured.md): the gauge said that nothing was unsecured.
 - [201](bug-201-paid-twice-in-the-window.md): a token paid twice after more than f went back to backups.
 - [202](bug-202-late-receipt.md): a lost receipt halted nobody once the ledger had passed it.
-- [203](bug-203-images-without-rows.md): disk images open a mint that has lost receipts without rows. **Open.**
-- [204](bug-204-cold-start-needs-the-reserve.md): after a power cut of more than f, the mint waits for the reserve. **Open.**
-- [205](bug-205-true-folders-taken-for-old.md): the true folders did not reopen a mint whose backups had run. **Partly mended.**
-- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over. **Partly mended.**
-- [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved. **Open.**
+- [203](bug-203-images-without-rows.md): disk images open a mint that has lost receipts without rows.
+- [204](bug-204-cold-start-needs-the-reserve.md): after a power cut of more than f, the mint waits for the reserve.
+- [205](bug-205-true-folders-taken-for-old.md): the true folders did not reopen a mint whose backups had run.
+- [206](bug-206-jumped-over-a-row.md): a guardian cannot check a row whose block it has jumped over.
+- [207](bug-207-unheard-rollback.md): a guardian may forget a vote that no peer has saved.
 - [208](bug-208-dropped-row-was-acknowledged.md): the reserve acknowledged a row that it had dropped.
 - [209](bug-209-probe-overfills-its-disk.md): the probe's `full_disks` died of ENOSPC.
 - [210](bug-210-restart-from-copies.md): a signed restart from backups needed no `--accept-loss`.
@@ -394,7 +395,7 @@ All are mended unless they say otherwise.
 - [407](bug-407-crowd-takes-the-payouts-room.md): while the reserve is down, a stranger can take all room for payouts. **Open.**
 - [430](bug-430-leftover-run-file.md): a leftover run file opened a known copy.
 - [431](bug-431-rows-of-a-copied-reserve.md): the rows of a reserve that knew it was a copy opened the gate.
-- [432](bug-432-backup-without-state.md): a backup without the record of its anchor passes for the original. **Partly mended.**
+- [432](bug-432-backup-without-state.md): a backup without the record of its anchor passes for the original.
 - [433](bug-433-unsigned-success-of-a-row.md): anyone on the way could say that a row was stored.
 - [440](bug-440-gateway-unready-while-served.md): gateways failed `/ready` while the mint served.
 - [441](bug-441-cheat-claims-room.md): a cheat that claims room keeps gateways ready. **Open.**
@@ -440,12 +441,12 @@ All are mended unless they say otherwise.
 - [560](bug-560-old-notes-unasked.md): a copy of a web wallet handed out spent notes online.
 - [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
-- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. **Open.**
+- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. It counts as silence.
 - [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Partly mended.**
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
 - [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Open.**
 - [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead. **Partly mended.**
-- [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback. **Partly mended.**
+- [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback.
 - [586](bug-586-hash-that-looks-like-a-stamp.md): a head of era 0 could look like a stamp.
 - [587](bug-587-draft-fills-the-disk.md): a failed transcript left the disk full.
 - [588](bug-588-zeros-pass-for-a-torn-write.md): an unreadable end of the log passed for a torn write.
@@ -472,7 +473,7 @@ All are mended unless they say otherwise.
 - [643](bug-643-deposit-told-to-redeem-later.md): a deposit that had to wait was told to "redeem later".
 - [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Partly mended.**
 - [660](bug-660-closed-mint-waits-for-a-paused-guardian.md): in a closed mint, each step of `recover` waited for a paused guardian.
-- [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts. **Open.**
+- [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts.
 - [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.
 - [681](bug-681-shortfall-not-exact.md): the audit stated a shortfall as exact that was not.
 - [682](bug-682-look-up-keeps-a-new-mint-closed.md): one look-up of a deposit kept a new mint closed for good.
@@ -531,5 +532,5 @@ All are mended unless they say otherwise.
 - [872](bug-872-flip-in-the-only-copy.md): a flipped bit in the only copy of a segment was not undone.
 - [873](bug-873-short-copy-gives-nothing.md): a segment that was cut short gave nothing of its last chunk.
 - [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
-- [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again. **Open.**
+- [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again.
 - [876](bug-876-clients-keep-a-lost-rotation.md): a client that has followed a lost rotation follows no later one. **Open.**

@@ -1,5 +1,7 @@
 # Bug 203: disk images open a mint that has lost receipts without rows
 
+**Mended, up to a limit:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Open.** It is what [bug 201](bug-201-paid-twice-in-the-window.md) leaves. The model found it (L8), and a test shows it on real processes.
 
 **How it shows.** More than f guardians go back to images of their disks, and reboot. A receipt that no row covers is lost, and its notes can be spent again.

@@ -1,5 +1,7 @@
 # Bug 204: after a power cut of more than f, the mint waits for the reserve
 
+**A limit:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Open.** It costs time, and no money. A separate test showed it on real processes.
 
 **How it shows.** All guardians reboot on whole folders while the reserve is down. They stay at the gate until it is back, and then open unaided.

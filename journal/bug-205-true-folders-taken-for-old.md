@@ -1,5 +1,7 @@
 # Bug 205: the true folders did not reopen a mint whose backups had run
 
+**Mended, up to a limit:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Mended for backups made of files. Open for disk images.** A separate test showed it on real processes.
 
 **How it showed.** Five of seven went back to backups, and the reserve lost its rows. The other two ran beside them. With the true folders back, the five said "empty or old", and the mint stayed closed until a signed restart.

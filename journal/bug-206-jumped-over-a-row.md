@@ -1,5 +1,7 @@
 # Bug 206: a guardian cannot check a row whose block it has jumped over
 
+**Mended:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Open until a gap has been filled. Found** when [the gate](the-gate.md#a-row-whose-block-is-pruned) was designed. A test has since shown it on real processes.
 
 **How it showed.** The mint had forked, and the reserve had rows of the shorter history only. t guardians of the longer one had each jumped by checkpoint over the height of every row. They rebooted, and opened.

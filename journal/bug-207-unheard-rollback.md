@@ -1,5 +1,7 @@
 # Bug 207: a guardian may forget a vote that no peer has saved
 
+**Mended, up to a limit:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Open.** The ordering tests found it. Such a guardian counts among the f, so nothing forks, and no answer is wrong. It may be convicted of a double vote.
 
 **How it shows.** A disk goes back by a moment in which no peer heard the guardian, or rot leaves just what a torn write would have. The guardian starts, and may vote again in an open view.

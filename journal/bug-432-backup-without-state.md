@@ -1,5 +1,7 @@
 # Bug 432: a backup without the record of its anchor passed for the original
 
+**Mended:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Open for backups of `c2d3a44` whose upgrade the reserve has not heard of. Found by** a separate review, by reading. A test showed it on real processes.
 
 **How it showed.** A receipt was given while the reserve was down. More than f guardians went back to backups that lacked `state/`. They opened on the rows, and called the note unspent.

@@ -1,5 +1,7 @@
 # Bug 585: a gateway convicted honest guardians after a rollback
 
+**Mended, up to a limit:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Mended** before any release. A separate review found it by reading the fix of [bug 239](bug-239-false-era-escapes-proof.md).
 
 **How it showed, and why.** A gateway was served in era 1. Then t guardians and the reserve went back to before the seal, and it made a `false_era` proof against each guardian.

@@ -1,5 +1,7 @@
 # Bug 661: snapshots with memory open a mint that has lost secured receipts
 
+**Mended, up to a limit:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
+
 **Open. Found** when [the gate](the-gate.md) was designed. The documents had called it a limit.
 
 **How it shows.** More than f guardians are resumed from snapshots of their machines, memory included. They serve from the old ledger, and a note is spent twice although the reserve has its row.

@@ -1,4 +1,6 @@
-# Bug 875: halted images reopen if they order the lost request again (open)
+# Bug 875: halted images reopen if they order the lost request again
+
+**Mended:** see [no folder vouches for itself](no-folder-vouches-for-itself.md). What follows is from before that.
 
 **Found by** [repeated runs under load](last-runs.md#ten-runs-in-a-row), once, and a separate review of that run's logs.
 
