@@ -231,6 +231,26 @@ fn a_guardian_that_is_slow_to_refill_its_disk_needs_no_views_after_that() {
 }
 
 #[test]
+fn a_guardian_that_hears_nothing_while_its_votes_are_outlived_needs_no_views_after_that() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        world.wipe(0);
+        world.start(0);
+        let fresh = |world: &World| world.memory(0).status?.fresh_height;
+        world.wait_until(30, "a fresh block", |world| fresh(world).is_some()).await;
+        world.network.links().tamper = Box::new(|it| it.to != 0);
+        world.wait(3000).await;
+        world.cut_power(1);
+        world.wait(1000).await;
+        assert_eq!(world.role(0), Some(Role::Recovering));
+        world.network.links().tamper = Box::new(|_| true);
+        world.wait_until(30, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
+        assert!(world.orders_within(30, |node| node != 1).await);
+    });
+}
+
+#[test]
 fn a_halted_guardian_neither_votes_nor_follows() {
     simulate(0, 4, async |world| {
         world.warm_up().await;

@@ -9,14 +9,20 @@
 //! end. So every forgotten vote is in a view up to `v + OPTIMISTIC_VIEWS`. An engine started from a
 //! finalization at or above that signs only in later views. The same finalization also shows that
 //! no forgotten vote to nullify can still succeed.
+//!
+//! The argument needs only that a quorum voted for a fresh block in `v`, and that no view of the
+//! term up to `v` is nullified. A later finalization in that term shows both, since the term then
+//! has a block in every view, each at most one higher than the last.
 
 use commonware_consensus::Viewable as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Sender;
 
 use crate::{
-    Digest, Validator, limits::OPTIMISTIC_VIEWS, replica::Replica,
-    simplex::engine::bridge::Progress,
+    Digest, Validator,
+    limits::{OPTIMISTIC_VIEWS, TERM_VIEWS},
+    replica::Replica,
+    simplex::{engine::bridge::Progress, votes::term_of},
 };
 
 /// One finalization in so many views is remembered, and at most so many in all.
@@ -28,6 +34,15 @@ const HEARD_MAX: usize = 256;
 pub(crate) struct Fresh {
     pub view: u64,
     pub height: u64,
+}
+
+impl Fresh {
+    /// Moves the view back by as many as there are blocks since the fresh one at `first_height`.
+    fn backdated(self, first_height: u64) -> Self {
+        let term_start = (term_of(self.view) - 1) * u64::from(TERM_VIEWS) + 1;
+        let blocks_since = self.height.saturating_sub(first_height);
+        Self { view: self.view.saturating_sub(blocks_since).max(term_start), ..self }
+    }
 }
 
 #[derive(Default)]
@@ -62,6 +77,8 @@ impl FreshSearch {
         let heard = self.heard.iter().chain([&latest]).find_map(|(view, block)| {
             replica.height_if_fresh(block).map(|height| Fresh { view: *view, height })
         });
+        // A guardian that was paused has heard only the newest finalization.
+        let heard = heard.map(|it| it.backdated(replica.fresh_commit().unwrap_or(it.height)));
         // The latest block may always be on its way. One that a finalization has had us commit will
         // do too, with the newest view in place of that finalization's.
         let committed = replica.fresh_commit().zip(progress.newest());
@@ -71,5 +88,15 @@ impl FreshSearch {
         self.outlived = self.earliest.filter(|fresh| {
             latest.0 >= fresh.view + OPTIMISTIC_VIEWS && replica.delivered_height() >= fresh.height
         });
+    }
+}
+
+#[test]
+fn a_fresh_block_is_backdated_only_within_its_term() {
+    let term = u64::from(TERM_VIEWS);
+    for (view, first_height, backdated) in
+        [(40, 100, 40), (40, 101, 40), (40, 70, 10), (term, 99, term - 1), (term + 5, 70, term + 1)]
+    {
+        assert_eq!(Fresh { view, height: 100 }.backdated(first_height).view, backdated);
     }
 }
