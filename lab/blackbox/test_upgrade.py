@@ -44,23 +44,23 @@ class Upgrade(unittest.TestCase):
         return mint
 
     def test_a_mint_of_977a911_pays_every_member_exactly_once(self) -> None:
-        self.pay_every_member(self.unpack("977a911"), start_five, ["purses"], are_copies=True)
+        self.pay_every_member(self.unpack("977a911"), confirm_five, ["purses"], are_copies=True)
 
     def test_a_converted_mint_of_4fccf01_pays_every_member_exactly_once(self) -> None:
         self.pay_every_member(self.unpack("4fccf01"), convert_and_restart, [], are_copies=True)
 
     def test_a_mint_of_c2d3a44_pays_every_member_exactly_once(self) -> None:
-        self.pay_the_originals(self.unpack("c2d3a44"))
+        self.pay_the_originals(self.unpack("c2d3a44"), confirm_five)
 
     def test_a_mint_of_1de76c81_pays_every_member_exactly_once(self) -> None:
         mint = self.unpack("1de76c81")
         mint.confirm_copies()
-        self.pay_the_originals(mint)
+        self.pay_the_originals(mint, start_five)
 
-    def pay_the_originals(self, mint: Mint) -> None:
+    def pay_the_originals(self, mint: Mint, reopen: Callable[[Mint], None]) -> None:
         for name in members(mint, "wallets"):
             make_original(mint.folder / "wallets" / name)
-        self.pay_every_member(mint, start_five, list(WEB_STORES), are_copies=False)
+        self.pay_every_member(mint, reopen, list(WEB_STORES), are_copies=False)
         links = {mint.page(number, "/amendments/1") for number in GUARDIANS}
         self.assertEqual(links, {mint.get(GATEWAY, "/amendments/1")})
         self.assertIn(FORMER_GATEWAY.encode(), links.pop() or b"")
@@ -200,7 +200,7 @@ class Upgrade(unittest.TestCase):
     def test_a_mint_of_977a911_rotates_and_moves_its_reserve(self) -> None:
         mint = self.unpack("977a911")
         mint.start_reserve()
-        start_five(mint)
+        confirm_five(mint)
         mint.await_ready(range(5))
         mint.start_gateway()
         invite = mint.invite(mint.first_port + GATEWAY)
@@ -308,6 +308,12 @@ def done(refunds: Any) -> list[Any]:
 def start_five(mint: Mint) -> None:
     for number in range(5):
         mint.start_guardian(number)
+
+
+def confirm_five(mint: Mint) -> None:
+    """Starts five folders that have neither anchors nor run files, on their operators' word."""
+    mint.confirm_guardians(range(5))
+    start_five(mint)
 
 
 def convert_and_restart(mint: Mint) -> None:
