@@ -30,13 +30,14 @@ Each name is a case of `lab/models`. H holds, and W and L have a counterexample.
 - **A roll call cannot find a vote that nobody heard.** So it opens the gate only if f peers are closed too, or no view has become final for 3 s. Otherwise a fresh block is on its way.
 - **A signed restart needs no roll call** from a guardian whose run file saw the seal. Otherwise the guardian that the operators went on without would keep the new era closed.
 - **A halt clears the votes in the run file.** They are of the lost branch, and would keep the right folder out.
-- **A fresh block is dated by the first finalization that was heard after it.** Dated by the newest view, two guardians that refilled slowly waited for views that needed their own votes. `workloads/slow_refill.toml` forces that.
+- **A fresh block is dated by the first finalization that was heard after it, less the blocks between them in that term.** Dated by the newest view, two guardians that refilled slowly waited for views that needed their own votes. `workloads/slow_refill.toml` forces that. Without counting the blocks it still closed, on a loaded machine.
 - **Rows from before the block keys** cannot be compared after a jump. They hold the roll call until t rows are in the keyed part.
 
 ## What went wrong
 
 - Two optional fields at the end of an encoding were each left out while empty, so the second was read as the first.
 - At first no folder that had come empty passed a roll call. In the simulator's seed 19, a guardian of a new mint was too slow for the first blocks, all crashed, and another lost its disk. The mint stayed closed. Such a folder now passes while its guardian has never had a row.
+- At first each block's key went into the store at once, so every checkpoint wrote a new tail. A guardian with a slow disk then took 140 to 250 ms for an epoch, and missed the simulator's limit. Keys now go in 64 at a time.
 
 ## What cannot be done
 

@@ -5,24 +5,29 @@
 //!
 //! Earlier releases filed none, and replaying their blocks must give the checkpoints that they signed.
 //! So the keys begin at an ordered entry.
+//!
+//! The newest keys wait in the books. Otherwise every checkpoint would write a new tail, even if no
+//! request had been accepted, and a slow disk would fall further behind.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use harbormint_protocol::{LedgerKey, hash};
 use harbormint_refs::anchor::BlockRef;
 
 use crate::Books;
 
+/// How many keys go into the store at once. Checkpoints depend on it.
+const BATCH_KEYS: usize = 64;
+
 /// Which blocks have a key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BlockKeys {
     /// None yet.
     #[default]
     NotBegun,
     /// The block that is being applied will be the first.
     Beginning,
-    /// The block at this height, and all later ones.
-    From(u64),
+    /// The block at this height, and all later ones. These keys are not yet in the store.
+    From(u64, Vec<LedgerKey>),
 }
 
 /// The key that a ledger with `block` holds.
@@ -42,16 +47,23 @@ impl Books {
     /// The height of the first block that has a key.
     pub fn first_keyed_height(&self) -> Option<u64> {
         match self.block_keys {
-            BlockKeys::From(height) => Some(height),
+            BlockKeys::From(height, _) => Some(height),
             BlockKeys::NotBegun | BlockKeys::Beginning => None,
         }
     }
 
-    /// Follows the last entry of `block`. Returns what the store must hold from now on.
-    pub fn end_block(&mut self, block: BlockRef) -> Option<(LedgerKey, Bytes)> {
+    /// Whether `key` is of a block of this ledger, though the store does not hold it yet.
+    pub fn holds_block_key(&self, key: &LedgerKey) -> bool {
+        matches!(&self.block_keys, BlockKeys::From(_, newest) if newest.contains(key))
+    }
+
+    /// Follows the last entry of `block`. Returns keys that the store must hold from now on.
+    pub fn end_block(&mut self, block: BlockRef) -> Vec<LedgerKey> {
         if self.block_keys == BlockKeys::Beginning {
-            self.block_keys = BlockKeys::From(block.height);
+            self.block_keys = BlockKeys::From(block.height, Vec::new());
         }
-        self.first_keyed_height().map(|_| (block_key(block), Bytes::new()))
+        let BlockKeys::From(_, newest) = &mut self.block_keys else { return Vec::new() };
+        newest.push(block_key(block));
+        if newest.len() < BATCH_KEYS { Vec::new() } else { std::mem::take(newest) }
     }
 }

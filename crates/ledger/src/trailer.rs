@@ -26,7 +26,7 @@ pub enum Section {
     Amendments = 3,
     /// The guardians' steps in rotations of keys.
     Rotations = 5,
-    /// The first block that has a key in the ledger.
+    /// The first block that has a key in the ledger, and the newest keys.
     BlockKeys = 6,
 }
 

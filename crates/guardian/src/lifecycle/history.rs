@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use commonware_utils::sync::Mutex;
-use harbormint_ledger::{Books, block_key};
+use harbormint_ledger::block_key;
 use harbormint_ordering::{BlockRef, Digest, FinalizeVote, Handle};
 use harbormint_recovery::freshness::{self, Fit, LooseVote, Sighting};
 use harbormint_reserve::Rows;
@@ -50,9 +50,12 @@ impl<E: Runtime> History<E> {
             Some(_) => Fit::Conflicting,
             None => {
                 let key = block_key(block);
-                let read = self.guardian.read_set_with(vec![key], Books::first_keyed_height);
-                let (read_set, first_keyed_height) = read.await.ok()?;
-                Fit::by_key(height, last_height, first_keyed_height, read_set.holds(&key))
+                let read = self.guardian.read_set_with(vec![key], |books| {
+                    (books.first_keyed_height(), books.holds_block_key(&key))
+                });
+                let (read_set, (first_keyed_height, is_in_books)) = read.await.ok()?;
+                let is_filed = is_in_books || read_set.holds(&key);
+                Fit::by_key(height, last_height, first_keyed_height, is_filed)
             }
         };
         Some(Sighting { height, fit })

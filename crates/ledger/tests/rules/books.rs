@@ -62,13 +62,17 @@ fn blocks_get_keys_from_the_first_entry_that_asks_and_leave_the_history_alone() 
         trailer
     };
     let (mark, without_keys) = (ledger.books.mark(), ledger.books.clone());
-    assert_eq!(ledger.books.end_block(block(4)), None);
+    assert!(ledger.books.end_block(block(4)).is_empty());
     assert_eq!(encode(&trailer(&ledger.books)), [0u8; 0]);
-    for height in [5, 6] {
+    let mut stored = Vec::new();
+    for height in 5..75 {
         ledger.decide(0, &[VerifiedEntry::BlockKeys]).unwrap();
-        assert_eq!(ledger.books.end_block(block(height)).unwrap().0, block_key(block(height)));
+        stored.extend(ledger.books.end_block(block(height)));
         assert_eq!((ledger.books.first_keyed_height(), ledger.books.mark()), (Some(5), mark));
     }
+    assert_eq!(stored, Vec::from_iter((5..69).map(block).map(block_key)));
+    let waiting = (0..80).filter(|&it| ledger.books.holds_block_key(&block_key(block(it))));
+    assert!(waiting.eq(69..75));
     assert_ne!(block_key(block(5)), block_key(BlockRef { digest: [8; 32], ..block(5) }));
 
     let mut restored = without_keys;
