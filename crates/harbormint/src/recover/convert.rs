@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_crypto::ed25519::Signature;
-use harbormint_guardian::{Certified, checkpoint::Endorsement, initialize_from};
+use harbormint_guardian::{Certified, checkpoint::Endorsement, confirm_copy, initialize_from};
 use harbormint_protocol::{Era, Motion};
 
 use super::board::{NO_RESERVE, Signatory};
@@ -78,8 +78,11 @@ impl Conversion {
         ensure!(eras.is_sealed(), "an operator has withdrawn, and must run this again");
         let endorsement = Endorsement { heading, signatures: Vec::from_iter(signatures) };
         let (certified, federation) = (Certified { endorsement, checkpoint }, federation.clone());
-        tokio::task::spawn_blocking(move || initialize_from(&into, &federation, &certified))
-            .await??;
+        // t operators have signed its ledger, so the folder is an original.
+        let write = move || {
+            initialize_from(&into, &federation, &certified).and_then(|()| confirm_copy(&into))
+        };
+        tokio::task::spawn_blocking(write).await??;
         say(
             "The new folder is ready. Start your guardian on it, and run `harbormint recover restart 0`.",
         )
