@@ -52,6 +52,12 @@ impl Permissions {
         self.gate.is_ok() && self.is_caught_up
     }
 
+    /// Whether it may report to auditors. One that has halted at its gate never passes it, and an
+    /// auditor needs to hear of that most of all. So it reports once it has applied its own log.
+    pub fn may_report(&self, has_replayed: bool) -> bool {
+        self.may_testify() || (self.halt.is_some() && has_replayed)
+    }
+
     /// Whether it may answer clients. Only then does it send rows.
     ///
     /// A reserve may have payouts and no rows for them. So a guardian that has been shown the
@@ -94,5 +100,12 @@ mod tests {
             let may = [it.may_vote(), it.may_testify(), it.may_answer(), it.may_pay()];
             assert_eq!(may.map(u8::from), vote_testify_answer_pay, "{it:?}");
         }
+    }
+
+    #[test]
+    fn a_guardian_at_its_gate_reports_only_a_halt() {
+        let halted = Permissions { halt: Some(Position(7)), ..Permissions::AT_START };
+        assert!(halted.may_report(true) && !halted.may_report(false));
+        assert!(!Permissions::AT_START.may_report(true));
     }
 }

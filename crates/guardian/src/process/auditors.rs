@@ -16,19 +16,16 @@ use harbormint_ledger::{Credited, Settled};
 use harbormint_protocol::{Nonce, PinReport, RequestId, decode, encode, price};
 use harbormint_transport::fair::Allowance;
 
-use crate::{Credits, Report, Setup, Status, Totals, era::SignedInventory};
+use crate::{Credits, Monitor, Report, Setup, Status, Totals, era::SignedInventory};
 
 pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
     let monitor = setup.monitor.clone();
     let report = async move |Path(nonce): Path<Nonce>| {
-        let lifecycle = monitor.lifecycle();
+        let (is_halted, may_report) = (monitor.lifecycle().halt.is_some(), may_report(&monitor));
         let (totals, epoch) = monitor.read(|status| (Totals::from(status), status.certified_epoch));
-        // An auditor relies on a guardian being past all that it has signed. A halted one that has
-        // replayed all it can reports too, since an auditor needs to hear of that most of all.
-        let is_halted = lifecycle.halt.is_some();
         let sign = || Report::sign(&keys.identity, &federation, nonce, totals, epoch, is_halted);
-        lifecycle.may_testify().then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+        may_report.then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
     let monitor = setup.monitor.clone();
     let checkpoint = async move || monitor.certified.lock().clone().ok_or(StatusCode::NOT_FOUND);
@@ -51,6 +48,10 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
         .route("/checkpoint", get(checkpoint))
         .merge(credits(setup))
         .merge(redemptions(setup))
+}
+
+fn may_report(monitor: &Monitor) -> bool {
+    monitor.lifecycle().may_report(monitor.inventory().is_some())
 }
 
 fn credits<R>(setup: &Setup<R>) -> Router {
@@ -80,7 +81,7 @@ fn redemptions<R>(setup: &Setup<R>) -> Router {
         let query: RedemptionsQuery = decode(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
         let _payment = allowance.pay(price::PAGE * query.ids.len() as u32).await;
         // One that waits at its gate may hold a history that the mint has given up.
-        let ledger = monitor.instruments().filter(|_| monitor.lifecycle().may_testify());
+        let ledger = monitor.instruments().filter(|_| may_report(&monitor));
         let ledger = ledger.and_then(|it| it.ledger.upgrade());
         let ledger = ledger.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
         let positions = ledger.redemptions(query.end, &query.ids).await;
