@@ -39,8 +39,11 @@ fn one_coin_is_not_attested_twice_and_the_true_journal_ends_the_pause() {
         );
         (0..2).for_each(|_| credit_from_records(local, 1));
         assert!(member.reserve.status().await.unwrap().length > pinned.head.length);
-        assert_eq!(member.gateway.attest_deposit(second.id).await, Err(Error::Paused));
+        // The reserve may notice before the guardians do, and has not made the transfer.
+        let early = member.gateway.attest_deposit(second.id).await.unwrap_err();
+        assert!([Error::Paused, Rejection::NoSuchDeposit.into()].contains(&early), "{early}");
         assert_eq!(until_all(local, |it| it.pause.is_some()).pin, pinned);
+        assert_eq!(member.gateway.attest_deposit(second.id).await, Err(Error::Paused));
 
         // Nothing is refused, everybody is told why, and payments go on.
         let claim = member.draft(&[6]).claim(certificate, &first.claim);

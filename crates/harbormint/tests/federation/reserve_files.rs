@@ -21,6 +21,7 @@ fn a_reserve_that_has_lost_an_answer_does_not_start_and_deletes_nothing() {
         // Guardians write their rows at any time, and a commit that the kill cuts short may be lost.
         // The last commit must be one that the reserve has answered from.
         local.guardians().for_each(|guardian| local.kill(guardian).unwrap());
+        crate::shell::Shell::new().succeed(&crate::reserve_copies::go_alone(local));
         member.transfer(Amount(1)).await;
         local.kill(Node::Reserve).unwrap();
         let folder = local.layout().data(Node::Reserve);
