@@ -7,6 +7,7 @@
 
 mod alone;
 mod checkpoints;
+mod closed;
 mod disks;
 mod floods;
 mod hoard;

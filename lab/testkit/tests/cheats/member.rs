@@ -21,7 +21,7 @@ pub struct Member {
     context: Context,
     client: Quorum,
     reserve: LocalReserve,
-    notes: Vec<OwnedNote>,
+    pub notes: Vec<OwnedNote>,
     next_guardian: u8,
 }
 
@@ -79,7 +79,7 @@ impl Member {
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
     }
 
-    async fn spend(&mut self, notes: &[OwnedNote]) -> Option<Vec<OwnedNote>> {
+    pub async fn spend(&mut self, notes: &[OwnedNote]) -> Option<Vec<OwnedNote>> {
         let tag = self.key();
         let (terms, secrets) = self.terms(&tag);
         let request = Request::spend(self.client.federation().id(), notes, terms, &tag);
