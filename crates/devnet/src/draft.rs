@@ -8,6 +8,7 @@ use harbormint_protocol::{
     Amount, Certificate, Cheque, Denomination, Deposit, Federation, Inputs, Memo, Note,
     OutputSecret, OwnedNote, Payee, Payout, Request, Root, Salt, Tag, Terms, Token,
 };
+use rand::{CryptoRng, RngExt};
 
 /// Terms with fresh, random secrets behind them. Any field may be changed before it is signed.
 pub struct Draft<'a> {
@@ -15,27 +16,36 @@ pub struct Draft<'a> {
     pub terms: Terms,
     federation: &'a Federation,
     tag: SigningKey,
+    salt: Salt,
     secrets: Vec<OutputSecret>,
 }
 
 impl<'a> Draft<'a> {
     /// Asks for notes of these denominations.
-    pub fn new(federation: &'a Federation, wanted: impl IntoIterator<Item = Denomination>) -> Self {
-        let secret = |denomination| OutputSecret::from_seed(denomination, &rand::random());
+    pub fn new(
+        federation: &'a Federation,
+        wanted: impl IntoIterator<Item = Denomination>,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let secret = |denomination| OutputSecret::from_seed(denomination, &rng.random());
         let secrets: Vec<_> = wanted.into_iter().map(secret).collect();
-        let tag = SigningKey::random(&mut rand::rng());
+        let tag = SigningKey::random(rng);
         let terms = Terms {
             tag: Tag::of(&tag),
             keyset: federation.active_keyset().id(),
             outputs: secrets.iter().map(OutputSecret::output).collect(),
             payout: None,
         };
-        Self { terms, federation, tag, secrets }
+        Self { terms, federation, tag, salt: Salt(rng.random()), secrets }
     }
 
     /// Asks for new notes like `notes`.
-    pub fn replacing(federation: &'a Federation, notes: &[OwnedNote]) -> Self {
-        Self::new(federation, notes.iter().map(|owned| owned.note.denomination))
+    pub fn replacing(
+        federation: &'a Federation,
+        notes: &[OwnedNote],
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        Self::new(federation, notes.iter().map(|owned| owned.note.denomination), rng)
     }
 
     /// Asks for a payout as well.
@@ -55,7 +65,7 @@ impl<'a> Draft<'a> {
         notes: &[OwnedNote],
         offer: impl FnOnce(Vec<Note>, Salt) -> Inputs,
     ) -> Arc<Request> {
-        let inputs = offer(notes.iter().map(|it| it.note).collect(), Salt(rand::random()));
+        let inputs = offer(notes.iter().map(|it| it.note).collect(), self.salt);
         let keys = [&self.tag].into_iter().chain(notes.iter().map(|it| &it.key));
         Arc::new(Request::signed(self.federation.id(), inputs, self.terms.clone(), keys))
     }

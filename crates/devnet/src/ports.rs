@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use harbormint_protocol::{Charter, GuardianId, limits::GUARDIANS_MAX};
+use rand::{Rng, RngExt};
 use socket2::{Domain, Socket, Type};
 
 /// A block of ports, on the loopback interface unless it is [`Ports::public`].
@@ -39,8 +40,13 @@ const _: () = assert!(SHOP_OFFSET < BLOCK_PORTS as usize);
 impl Ports {
     /// Takes a block in which nothing listens.
     pub fn any() -> Result<Self> {
+        Self::drawn(&mut rand::rng())
+    }
+
+    /// [`Self::any`], with the search's start drawn from `rng`.
+    pub fn drawn(rng: &mut impl Rng) -> Result<Self> {
         // Starting anywhere makes it unlikely that we get a block whose last user is just leaving.
-        let skip = rand::random_range(0..BLOCKS.len());
+        let skip = rng.random_range(0..BLOCKS.len());
         let blocks = BLOCKS.cycle().skip(skip).take(BLOCKS.len());
         let mut locked = blocks.filter_map(|block| Self::at(block * BLOCK_PORTS).ok());
         locked

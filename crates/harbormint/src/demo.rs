@@ -142,8 +142,9 @@ impl Story {
         let federation = guardians.federation();
         self.alice.make_change(&self.network, Amount(1)).await?;
         let (_, Token { notes, .. }) = saved(self.alice.send(Amount(1))?)?;
-        let drafts =
-            [0, 3, 6].map(|number| (GuardianId(number), Draft::replacing(federation, &notes)));
+        let drafts = [0, 3, 6].map(|number| {
+            (GuardianId(number), Draft::replacing(federation, &notes, &mut rand::rng()))
+        });
         guardians.wait_connected(GUARDIANS).await?;
         let answers = try_join_all(drafts.iter().map(|(guardian, draft)| {
             guardians.submit_via(draft.spend(&notes), client::Route::Exactly(*guardian))

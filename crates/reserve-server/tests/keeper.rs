@@ -51,7 +51,7 @@ impl Kept {
 
     async fn use_up_shared_refusals(&self) {
         let overdraw = async |_| {
-            let stranger = SigningKey::random(&mut rand::rng());
+            let stranger = SigningKey::random(&mut harbormint_seeds::rng());
             let from = Some(Account(stranger.public().0));
             let transfer = Transfer { from, ..self.cast.deposit(5, 0).transfer };
             let signed = transfer.sign(&self.cast.dealt.reserve.public(), &stranger);

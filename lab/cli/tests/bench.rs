@@ -10,6 +10,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use harbormint_seeds as seeds;
 use harbormint_testkit::{
     history::{Event, History},
     local::Ports,
@@ -128,7 +129,7 @@ fn parts_agree_on_a_certificate_and_put_the_gateways_far_away() {
 }
 
 fn run_in_parts(workload: &str) -> Value {
-    let (folder, ports) = (TempDir::new().unwrap(), Ports::any().unwrap());
+    let (folder, ports) = (TempDir::new().unwrap(), Ports::drawn(&mut seeds::rng()).unwrap());
     fs::write(folder.path().join("small.toml"), workload).unwrap();
     let machines = [
         "guardian-0,guardian-1,gateway-0",
@@ -136,7 +137,7 @@ fn run_in_parts(workload: &str) -> Value {
         "generator-0",
         "generator-1",
     ];
-    let seed: u32 = rand::random();
+    let seed: u32 = seeds::random();
     let machine = |number: usize, more: &str| {
         let arguments = format!(
             "bench small.toml --seed {seed} --generators 2 --first-port {} --reserve-host localhost \
@@ -329,6 +330,9 @@ fn harbormint(folder: &TempDir, arguments: &str) -> Command {
     command.args(arguments.split_whitespace()).current_dir(folder);
     if arguments.starts_with("bench") {
         command.arg("--excuse-lag");
+    }
+    if arguments.starts_with("bench ") && !arguments.contains("--seed") {
+        command.arg(format!("--seed={}", seeds::random::<u32>()));
     }
     command
 }

@@ -14,9 +14,10 @@ use std::{
 use harbormint_client::gateway::Gateway;
 use harbormint_protocol::{Amount, Charter, GuardianId, Invite};
 use harbormint_reserve::HttpReserve;
+use harbormint_seeds as seeds;
 use harbormint_testkit::{
     attackers::{Attack, GatewayLie, LyingGateway},
-    local::{Cheats, Layout, Local, Node, Ports, companion},
+    local::{Cheats, Layout, Local, Node, companion, seeded},
 };
 use harbormint_wallet::{Destination, Network, Progress, Seed, Wallet};
 
@@ -95,9 +96,9 @@ fn a_wallet_with_no_gateway_gets_valid_notes_and_names_the_liar() {
 #[test]
 fn a_false_checkpoint_is_a_proof_that_holds_offline() {
     let folder = tempfile::tempdir().unwrap();
-    let (layout, ports) = (Layout::new(folder.path().join("mint")), Ports::any().unwrap());
+    let layout = Layout::new(folder.path().join("mint"));
     let short_epochs = |charter: &mut Charter| charter.epochs.blocks_max = 1;
-    let mut local = Local::found(&program(), layout, ports, 4, short_epochs).unwrap();
+    let mut local = seeded(&program(), layout, 4, short_epochs).unwrap();
     local.corrupt(CHEAT);
     local.start_all().unwrap();
     let run = |arguments: &str| harbormint(folder.path(), arguments);
@@ -119,7 +120,7 @@ async fn a_lying_gateway_only_delays_a_wallet() {
     let network = |routes, timeout| {
         Network::new(federation.clone(), routes, HttpReserve::new(&federation, None), timeout)
     };
-    let seed = Seed::random(&mut rand::rng());
+    let seed = Seed::random(&mut seeds::rng());
     let mut wallet = Wallet::join(&folder.path().join("wallet"), &federation, &[], &seed).unwrap();
     let liar = gateway();
     let honest = network(vec![liar.clone()], PATIENCE);
@@ -185,8 +186,8 @@ fn program() -> PathBuf {
 }
 
 fn federation(folder: &Path) -> Local {
-    let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
-    let mut local = Local::found(&program(), layout, ports, 4, |_| ()).unwrap();
+    let layout = Layout::new(folder.join("mint"));
+    let mut local = seeded(&program(), layout, 4, |_| ()).unwrap();
     local.corrupt(CHEAT);
     local.start_all().unwrap();
     local

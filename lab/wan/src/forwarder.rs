@@ -11,6 +11,7 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rustix::{process::setpriority_process, thread::gettid};
 
 use crate::{
@@ -37,6 +38,7 @@ pub struct Forwarder {
     sender: usize,
     /// One to each host.
     paths: Vec<Path>,
+    rng: SmallRng,
     pub counts: Counts,
     pub udp_loss: f64,
     pub udp_bytes_max: usize,
@@ -71,7 +73,16 @@ pub fn run(forwarder: &Mutex<Forwarder>, is_over: &AtomicBool) {
 impl Forwarder {
     pub fn new(hosts: Arc<[Host]>, sender: usize) -> Self {
         let paths = hosts.iter().map(|_| Path::default()).collect();
-        Self { hosts, sender, paths, counts: Counts::default(), udp_loss: 0.0, udp_bytes_max: MTU }
+        let rng = SmallRng::seed_from_u64(harbormint_seeds::shifted(sender as u64));
+        Self {
+            hosts,
+            sender,
+            paths,
+            rng,
+            counts: Counts::default(),
+            udp_loss: 0.0,
+            udp_bytes_max: MTU,
+        }
     }
 
     pub fn set(&mut self, to: usize, conditions: Conditions) {
@@ -98,7 +109,9 @@ impl Forwarder {
     }
 
     fn depart(&mut self, bytes: &[u8], now: Instant) {
-        if is_udp(bytes) && (bytes.len() > self.udp_bytes_max || rand::random_bool(self.udp_loss)) {
+        if is_udp(bytes)
+            && (bytes.len() > self.udp_bytes_max || self.rng.random_bool(self.udp_loss))
+        {
             return;
         }
         let Some(path) = destination(bytes).and_then(|host| self.paths.get_mut(host)) else {
@@ -113,7 +126,7 @@ impl Forwarder {
                 None => return self.counts.overflowed += 1,
             }
         }
-        let is_lost = rand::random_bool(loss);
+        let is_lost = self.rng.random_bool(loss);
         if let Some(exposure) = exposure {
             if is_lost { &exposure.lost } else { &exposure.passed }.fetch_add(1, Relaxed);
         }
@@ -122,7 +135,7 @@ impl Forwarder {
         } else if path.under_way.len() + path.arriving.len() >= PATH_PACKETS_MAX {
             self.counts.missed += 1;
         } else {
-            let due = left_at + delay + jitter.mul_f64(rand::random());
+            let due = left_at + delay + jitter.mul_f64(self.rng.random());
             path.under_way.push_back(Packet { due, bytes: bytes.into(), is_late: false });
         }
     }

@@ -20,7 +20,7 @@ use axum::{
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Board, HttpReserve, Refusal, Transfer};
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
@@ -50,10 +50,10 @@ pub fn carry(local: &Local, options: &str) -> String {
 #[test]
 fn a_rotation_during_a_new_fees_notice_keeps_that_fee() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let layout = Layout::new(folder.path());
     let euro =
         |charter: &mut Charter| charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
-    let mut local = Local::found(PROGRAM.as_ref(), layout, ports, 4, euro).unwrap();
+    let mut local = seeded(PROGRAM.as_ref(), layout, 4, euro).unwrap();
     local.start_all().unwrap();
     let keys = local.layout().keys(guardian(0));
     let list = || Shell::new().succeed(&format!("amend --keys {}", keys.display()));

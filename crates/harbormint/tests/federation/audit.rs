@@ -1,7 +1,7 @@
 //! `harbormint audit`, on sound mints, on robbed ones, and through liars.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::Path,
     process::Command,
@@ -17,17 +17,18 @@ use axum::{
     body::Bytes,
     extract,
     http::{Method, StatusCode, Uri},
-    routing::{get, post},
+    routing::{any, get, post},
 };
 use futures::future::join_all;
 use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_seeds as seeds;
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 use rusqlite::Connection;
 use tokio::{
     net::TcpListener,
-    sync::{Notify, RwLock},
+    sync::{RwLock, RwLockWriteGuard, watch},
     time::sleep,
 };
 
@@ -72,7 +73,8 @@ async fn pass_epoch(local: &Local, member: &Member, epoch: u64) {
 
 /// Has the reserve pay out on a receipt that thieves signed with t key files.
 pub async fn rob(local: &Local, member: &Member, position: Position, amount: u64) {
-    let fact = Acceptance { id: RequestId(rand::random()), position, payout: Some(payout(amount)) };
+    let fact =
+        Acceptance { id: RequestId(seeds::random()), position, payout: Some(payout(amount)) };
     forge(local, member, fact).await;
 }
 
@@ -206,8 +208,7 @@ fn sums_are_shown_in_the_mints_unit() {
     let folder = Folder::new();
     let (layout, unit) = (Layout::new(folder.path()), Unit { code: "EUR".into(), decimals: 2 });
     let euros = |charter: &mut Charter| charter.unit = Some(unit);
-    let mut local =
-        Local::found(PROGRAM.as_ref(), layout, Ports::any().unwrap(), 4, euros).unwrap();
+    let mut local = seeded(PROGRAM.as_ref(), layout, 4, euros).unwrap();
     with_new_member(&mut local, async |local, member| {
         lose_deposit(local, &member, &[12]).await;
         let said = audit(&invite(local), 1, "shortfall of 40.96 EUR.").await;
@@ -513,15 +514,9 @@ fn nor_does_one_that_is_slipped_in_while_the_audit_waits() {
         rob(local, &member, Position(2), 512).await;
         let payout = Some(Payout { account: member.federation.account(), amount: Amount(1) });
         let (id, position) = (member.id(&oldest), Position(1 << 40));
-        let invite = invite(local);
-        let forge_and_open_later = async {
-            sleep(Duration::from_secs(1)).await;
-            forge(local, &member, Acceptance { id, position, payout }).await;
-            sleep(Duration::from_secs(2)).await;
-            drop(closed);
-        };
+        let thieves = forge(local, &member, Acceptance { id, position, payout });
         // It is 511 or 512, since the 1 that is forged during the audit may show only in the next.
-        tokio::join!(audit(&invite, 1, "it has a shortfall of 51"), forge_and_open_later);
+        audit_while_payouts_wait(closed, thieves, local, "it has a shortfall of 51").await;
     });
 }
 
@@ -538,14 +533,8 @@ fn nor_one_that_makes_a_waiting_payout_under_a_later_date() {
         member.accepted(&larger).await;
         rob(local, &member, Position(2), 512).await;
         let (id, position, payout) = (member.id(&larger), Position(1 << 40), Some(owed));
-        let invite = invite(local);
-        let forge_and_open_later = async {
-            sleep(Duration::from_secs(1)).await;
-            forge(local, &member, Acceptance { id, position, payout }).await;
-            sleep(Duration::from_secs(2)).await;
-            drop(closed);
-        };
-        tokio::join!(audit(&invite, 1, "NOT backed"), forge_and_open_later);
+        let thieves = forge(local, &member, Acceptance { id, position, payout });
+        audit_while_payouts_wait(closed, thieves, local, "NOT backed").await;
     });
 }
 
@@ -586,28 +575,85 @@ fn a_forged_payout_to_the_mints_own_account_does_not_make_up_for_a_theft() {
 
 /// Has `thieves` act once the audit has read the journal, and before any guardian hears from it.
 async fn audit_while_reports_wait_for(thieves: impl Future, local: &Local, saying: &str) {
-    let (gate, asked) = (Arc::new(RwLock::new(())), Arc::new(Notify::new()));
-    let closed = gate.write().await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let (mut charter, mut router) = (local.federation().charter().clone(), Router::new());
-    for (number, guardian) in charter.guardians.iter_mut().enumerate() {
-        let real = std::mem::replace(&mut guardian.url, format!("{url}/{number}"));
-        let (gate, asked) = (gate.clone(), asked.clone());
-        let pass = async move |extract::Path(page): extract::Path<String>| {
-            asked.notify_one();
-            drop(gate.read().await);
-            fetch(format!("{real}/{page}")).await
-        };
-        router = router.route(&format!("/{number}/{{*page}}"), get(pass));
-    }
-    let invite = serve_file(local, charter, listener, router);
+    let (invite, mut rounds) = Rounds::serve(local).await;
     let act = async {
-        asked.notified().await;
+        rounds.hold_at(1).await;
         thieves.await;
-        drop(closed);
+        rounds.release();
     };
     tokio::join!(audit(&invite, 1, saying), act);
+}
+
+/// Has `thieves` act between the audit's first two rounds. Payouts wait until its fourth begins.
+async fn audit_while_payouts_wait(
+    closed: RwLockWriteGuard<'_, ()>,
+    thieves: impl Future,
+    local: &Local,
+    saying: &str,
+) {
+    let (invite, mut rounds) = Rounds::serve(local).await;
+    let mut has_acted = false;
+    let act = async {
+        rounds.hold_at(2).await;
+        thieves.await;
+        has_acted = true;
+        rounds.hold_at(4).await;
+        drop(closed);
+        rounds.release();
+        std::future::pending().await
+    };
+    tokio::select! {
+        _ = audit(&invite, 1, saying) => {}
+        () = act => {}
+    }
+    assert!(has_acted, "the audit did not wait");
+}
+
+/// Stands between an audit and the guardians, and holds back its calls for their reports.
+struct Rounds {
+    /// The nonce of each round so far.
+    begun: watch::Receiver<BTreeSet<String>>,
+    allowed: watch::Sender<usize>,
+}
+
+impl Rounds {
+    async fn serve(local: &Local) -> (Invite, Self) {
+        let (begin, begun) = watch::channel(BTreeSet::new());
+        let (allowed, allowance) = watch::channel(0);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (mut charter, mut router) = (local.federation().charter().clone(), Router::new());
+        for (number, guardian) in charter.guardians.iter_mut().enumerate() {
+            let real = std::mem::replace(&mut guardian.url, format!("{url}/{number}"));
+            let (begin, mut allowance) = (begin.clone(), allowance.clone());
+            let pass = async move |method, extract::Path(page): extract::Path<String>, body| {
+                if let Some(nonce) = page.strip_prefix("report/") {
+                    begin.send_if_modified(|nonces| nonces.insert(nonce.to_owned()));
+                    let round = begin.borrow().len();
+                    drop(allowance.wait_for(|allowed| round <= *allowed).await);
+                }
+                pass_on(method, format!("{real}/{page}"), body).await
+            };
+            router = router.route(&format!("/{number}/{{*page}}"), any(pass));
+        }
+        (serve_file(local, charter, listener, router), Self { begun, allowed })
+    }
+
+    /// Lets the earlier rounds pass, and returns once this one has begun. They count from 1.
+    async fn hold_at(&mut self, round: usize) {
+        self.allowed.send_replace(round - 1);
+        self.begun.wait_for(|nonces| nonces.len() >= round).await.unwrap();
+    }
+
+    fn release(&self) {
+        self.allowed.send_replace(usize::MAX);
+    }
+}
+
+async fn pass_on(method: Method, url: String, body: Bytes) -> (StatusCode, Bytes) {
+    let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    let answer = http.request(method, url).body(body).send().await.unwrap();
+    (answer.status(), answer.bytes().await.unwrap())
 }
 
 /// The thief takes the name of the member's redemption, for a payout of 1 to another account.

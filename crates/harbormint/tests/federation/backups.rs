@@ -13,7 +13,7 @@ use std::{
 use harbormint_client::Answer;
 use harbormint_guardian::Phase;
 use harbormint_protocol::*;
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 
 use crate::{
     amended::carry,
@@ -407,9 +407,8 @@ fn images_that_have_only_moved_the_pin_do_not_shut_the_true_folders_out() {
 fn a_members_lost_receipt_halts_the_mint_however_late_and_no_other_does() {
     let rules = EpochRules { blocks_max: 2, segment_entries_min: 1, ..EpochRules::default() };
     let (folder, shell) = (Folder::new(), Shell::new());
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let local =
-        &mut Local::found(PROGRAM.as_ref(), layout, ports, 4, |it| it.epochs = rules).unwrap();
+    let layout = Layout::new(folder.path());
+    let local = &mut seeded(PROGRAM.as_ref(), layout, 4, |it| it.epochs = rules).unwrap();
     let federation = local.layout().federation();
     let show = |receipt: &Receipt| {
         fs::write(shell.path("receipt"), hex::encode(encode(receipt))).unwrap();

@@ -9,6 +9,7 @@ use harbormint_client::{
 };
 use harbormint_crypto::bls::EncodedPoint;
 use harbormint_protocol::{Rejection::*, limits::*, *};
+use harbormint_seeds as seeds;
 use harbormint_testkit::{draft::Draft, local::Local};
 
 use crate::{
@@ -129,7 +130,7 @@ fn oversized_and_truncated_messages() {
 #[test]
 fn a_deposit_that_never_happened_or_is_someone_elses() {
     with_federation(4, async |local, member| {
-        let invented = TransferId(rand::random());
+        let invented = TransferId(seeds::random());
         assert_problem(&member, Endpoint::AttestDeposit, encode(&invented), NoSuchDeposit).await;
         for guardian in member.federation.guardian_ids() {
             let heard = member.line(guardian).await.ask(Query::AttestDeposit(invented)).await;

@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     crowds::{alone, peak_memory_mb},
-    harness::{PROGRAM, guardian, with_federation},
+    harness::{PATIENCE, PROGRAM, guardian, with_federation},
 };
 
 /// Twice what a guardian's pages may take for calls and for connections.
@@ -108,7 +108,9 @@ fn burst(call: impl Fn(u32) -> Vec<u8>) {
         for _ in 0..1_000 {
             crowd.push(open(local.ports().guardian(GuardianId(0))[2]).await);
         }
-        sleep(Duration::from_secs(1)).await;
+        // The guardian greets each connection that it has taken up, or hangs up.
+        let greetings = join_all(crowd.iter().map(async |stream| stream.peek(&mut [0]).await));
+        timeout(PATIENCE, greetings).await.expect("the guardian takes no more connections");
         // The guardian may hang up, or stop reading.
         let send = join_all(crowd.iter_mut().map(|stream| stream.write_all(&calls)));
         _ = timeout(Duration::from_secs(2), send).await;

@@ -1,7 +1,6 @@
 //! `kill -9` at random moments, of any processes or of all, while members pay and cheat.
 
 use std::{
-    env,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -12,9 +11,9 @@ use std::{
 use futures::future::{join_all, try_join_all};
 use harbormint_client::{Answer, Issued};
 use harbormint_protocol::*;
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
-use rand::{RngExt, SeedableRng, seq::IteratorRandom};
-use rand_chacha::ChaCha20Rng;
+use rand::{Rng, RngExt, seq::IteratorRandom};
 use tokio::time::sleep;
 
 use crate::harness::{Member, PATIENCE, issued, payout, with_rules};
@@ -31,8 +30,6 @@ const RULES: EpochRules =
 
 #[test]
 fn nothing_is_lost_or_spent_twice_when_processes_are_killed_under_traffic() {
-    let seed = env::var("CRASH_SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
-    println!("CRASH_SEED={seed} repeats the blows, though not the timing");
     with_rules(7, RULES, async |local, member| {
         let traffic = Arc::new(Traffic::default());
         let mut members = Vec::new();
@@ -46,7 +43,7 @@ fn nothing_is_lost_or_spent_twice_when_processes_are_killed_under_traffic() {
                 traffic.clone(),
             )));
         }
-        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let mut rng = seeds::rng();
         for blow in 0..BLOWS {
             strike(local, &mut rng, blow).await;
             if blow % 2 == 1 {
@@ -81,7 +78,7 @@ impl Traffic {
 }
 
 /// Kills some processes, which may still be starting, and starts them again a little later.
-async fn strike(local: &mut Local, rng: &mut ChaCha20Rng, blow: usize) {
+async fn strike(local: &mut Local, rng: &mut impl Rng, blow: usize) {
     sleep(Duration::from_millis(rng.random_range(0..300))).await;
     let count = if blow % 5 == 4 { local.nodes().count() } else { rng.random_range(1..=3) };
     let victims: Vec<Node> = local.nodes().sample(rng, count);

@@ -13,6 +13,7 @@ use harbormint_client::{Error, Mint, gateway::Gateway};
 use harbormint_http2::multiplexed;
 use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
 use harbormint_reserve::{Accounts, HttpReserve};
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
 use harbormint_transport::descriptors_max;
 use tokio::{
@@ -139,7 +140,7 @@ fn calls_that_wait_for_requests_that_do_not_exist() {
         let gateways = [(); 8].map(|()| multiplexed(&url).unwrap());
         let terms = member.draft(&[0]).terms;
         let collect = |gateway: &'_ Gateway<_>| {
-            let summary = Summary { inputs_digest: Digest(rand::random()), terms: terms.clone() };
+            let summary = Summary { inputs_digest: Digest(seeds::random()), terms: terms.clone() };
             let gateway = gateway.clone();
             tokio::spawn(async move { gateway.collect(summary).await })
         };
@@ -162,7 +163,7 @@ fn a_member_collects_past_a_stranger_who_waits_for_requests_that_do_not_exist() 
         let (gateways, mut flood) = ([(); 8].map(|()| multiplexed(&url).unwrap()), JoinSet::new());
         for number in 0..6_000 {
             let gateway = gateways[number % gateways.len()].clone();
-            let summary = Summary { inputs_digest: Digest(rand::random()), ..request.summary() };
+            let summary = Summary { inputs_digest: Digest(seeds::random()), ..request.summary() };
             flood.spawn(async move {
                 loop {
                     _ = gateway.collect(summary.clone()).await;
@@ -170,14 +171,31 @@ fn a_member_collects_past_a_stranger_who_waits_for_requests_that_do_not_exist() 
                 }
             });
         }
-        // Long enough for the flood to pay for every slot that the gateway has.
-        sleep(Duration::from_secs(7)).await;
+        // All the questions that may wait,
+        until_waiting(local, 3_072).await;
+        // and then long enough for the flood to pay for the client's other slots, if it could have them.
+        sleep(Duration::from_secs(4)).await;
         let tries = stream::iter(0..10).then(|_| member.gateway.collect(request.summary()));
         assert!(tries.any(async |collected| collected.is_ok()).await);
     });
 }
 
-/// These tests take turns, since each needs most of the files that a process may open.
+/// Returns once the gateway has `count` calls that the guardians have not answered.
+pub async fn until_waiting(local: &Local, count: u32) {
+    let waiting = || {
+        let metrics = local.get(Node::Gateway(0), "/metrics").ok()?;
+        let mut samples = metrics.lines().filter_map(|line| line.split_once(' '));
+        samples.find(|(name, _)| name.ends_with("quorum_waiting"))?.1.parse().ok()
+    };
+    let began = Instant::now();
+    while waiting() < Some(count) {
+        assert!(began.elapsed() < PATIENCE, "only {:?} calls wait", waiting());
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Each of these tests needs most of the files that a process may open. So they take turns under
+/// `cargo test`, which runs them in one.
 pub fn alone() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     assert!(descriptors_max() > CROWD + 2_000, "these tests need a higher `ulimit -Hn`");
@@ -203,7 +221,7 @@ async fn assert_served(local: &mut Local, member: &Member, despite: &str) {
     sleep(Duration::from_millis(500)).await;
     let began = Instant::now();
     let gateway = Gateway::new(&local.url(Node::Gateway(0))).unwrap();
-    gateway.check(Nonce(rand::random()), vec![Serial([0; 32]); 256]).await.expect(despite);
+    gateway.check(Nonce(seeds::random()), vec![Serial([0; 32]); 256]).await.expect(despite);
     HttpReserve::new(&member.federation, None).balance(Account([0; 32])).await.expect(despite);
     local.status(guardian(0)).expect(despite);
     member.line(TARGET).await.drain().await;

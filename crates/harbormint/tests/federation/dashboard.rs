@@ -10,7 +10,7 @@ use std::{
 
 use harbormint_guardian::dashboard::{OVERVIEW_PATH, Overview};
 use harbormint_protocol::{GuardianId, Position, Unit};
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 
 use crate::{
     amended::set,
@@ -110,8 +110,8 @@ fn a_reserve_that_hangs_is_not_taken_at_its_last_word() {
 #[test]
 fn a_password_guards_only_the_dashboard_and_names_cannot_steer_a_terminal() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |charter| {
+    let layout = Layout::new(folder.path());
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, |charter| {
         charter.guardians[1].name = "evil\x1b[2J\n\u{202e}".into();
     })
     .unwrap();
@@ -164,8 +164,8 @@ fn the_last_releases_status_is_not_misled_by_a_guardian_with_no_password_set() {
 #[test]
 fn a_link_holds_any_password_and_no_error_shows_it() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
+    let layout = Layout::new(folder.path());
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, |_| {}).unwrap();
     let file = folder.path().join("password").display().to_string();
     fs::write(&file, b"sesame %41%ff% :@/?#+\xc3\xa9\xff").unwrap();
     local.command_line(guardian(0)).extend(["--dashboard-password-file", &file].map(Into::into));
@@ -192,8 +192,8 @@ fn a_link_holds_any_password_and_no_error_shows_it() {
 #[test]
 fn neither_a_mistyped_link_nor_proof_fetch_shows_the_password() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
+    let layout = Layout::new(folder.path());
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, |_| {}).unwrap();
     local.start(guardian(0)).unwrap();
     until_shown(&local, &[], "as seen by");
     let link = local.url(guardian(0)).replace("//", "//operator:sesame@");
@@ -209,8 +209,8 @@ fn neither_a_mistyped_link_nor_proof_fetch_shows_the_password() {
 #[test]
 fn a_guardian_starts_with_empty_lists_in_its_flags() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| {}).unwrap();
+    let layout = Layout::new(folder.path());
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, |_| {}).unwrap();
     local.command_line(guardian(0)).extend(["--gateway-keys", "", "--peers", ""].map(Into::into));
     local.start(guardian(0)).unwrap();
     until_shown(&local, &[], "as seen by");
@@ -219,8 +219,8 @@ fn a_guardian_starts_with_empty_lists_in_its_flags() {
 #[test]
 fn status_shows_amounts_in_the_mints_unit_and_a_wind_down() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |charter| {
+    let layout = Layout::new(folder.path());
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, |charter| {
         charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
     })
     .unwrap();
@@ -263,8 +263,8 @@ fn status_names_a_closed_client_port_and_fails_once_too_few_can_be_called() {
 #[test]
 fn status_says_that_the_reserve_has_yet_to_open_the_mints_account() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    let layout = Layout::new(folder.path());
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, |_| ()).unwrap();
     let line = local.command_line(Node::Reserve);
     let at = line.iter().position(|it| it == "--mint").unwrap();
     let mint = Vec::from_iter(line.drain(at..at + 2));

@@ -8,7 +8,7 @@ use harbormint_client::{Answer, Mint};
 use harbormint_guardian::{Phase, Wait, Witness};
 use harbormint_protocol::{EpochRules, OwnedNote};
 use harbormint_reserve::RowKeeper;
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -238,8 +238,8 @@ fn a_mint_that_has_been_open_starts_neither_from_empty_folders_nor_from_first_on
 #[test]
 fn a_mint_that_has_never_been_open_starts_from_empty_folders() {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let local = &mut Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    let layout = Layout::new(folder.path());
+    let local = &mut seeded(Path::new(PROGRAM), layout, 4, |_| ()).unwrap();
     empty(local, 0..3);
     // Without the reserve they cannot know, and take their disks for lost.
     start(local, 0..4);
@@ -254,9 +254,8 @@ fn a_mint_that_has_never_been_open_starts_from_empty_folders() {
 fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
     let rules = EpochRules { blocks_max: 2, ..EpochRules::default() };
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let local =
-        &mut Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = rules).unwrap();
+    let layout = Layout::new(folder.path());
+    let local = &mut seeded(Path::new(PROGRAM), layout, 4, |it| it.epochs = rules).unwrap();
     let mut contested = Vec::new();
     with_new_member(local, async |local, member| {
         contested = member.deposit(&[3]).await;
@@ -314,8 +313,8 @@ fn a_restart_objects_to_a_row_of_another_history_that_the_ledgers_have_jumped_ov
 /// `then` finds guardians 0 to 2 started on the longer one, and is given notes of the shorter.
 fn after_jumps_over_another_history(then: impl AsyncFnOnce(&mut Local, &Member, &[OwnedNote])) {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let found = Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = TWO_BLOCKS);
+    let layout = Layout::new(folder.path());
+    let found = seeded(Path::new(PROGRAM), layout, 4, |it| it.epochs = TWO_BLOCKS);
     let (local, mut contested) = (&mut found.unwrap(), Vec::new());
     with_new_member(local, async |local, member| {
         contested = member.deposit(&[3]).await;

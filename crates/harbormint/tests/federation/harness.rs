@@ -16,9 +16,10 @@ use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Transfer};
 use harbormint_runtime as runtime;
 use harbormint_runtime::Context;
+use harbormint_seeds as seeds;
 use harbormint_testkit::{
     draft::Draft,
-    local::{Layout, Local, Node, Ports},
+    local::{Layout, Local, Node, seeded},
 };
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -65,8 +66,7 @@ fn found(program: &Path, n: usize, rules: EpochRules) -> (Folder, Local) {
 
 fn found_with(program: &Path, n: usize, change: impl FnOnce(&mut Charter)) -> (Folder, Local) {
     let folder = Folder::new();
-    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
-    let local = Local::found(program, layout, ports, n, change).unwrap();
+    let local = seeded(program, Layout::new(folder.path()), n, change).unwrap();
     (folder, local)
 }
 
@@ -105,7 +105,7 @@ pub struct Folder(TempDir);
 
 impl Folder {
     pub fn new() -> Self {
-        Self(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap())
+        Self(tempfile::tempdir().unwrap())
     }
 
     pub fn path(&self) -> &Path {
@@ -172,7 +172,7 @@ impl Member {
     pub async fn transfer(&self, amount: Amount) -> (TransferId, SigningKey) {
         let (owner, claim, mint) = (random_key(), random_key(), self.federation.account());
         let reserve = &self.federation.reserve_identity();
-        let faucet = Transfer::faucet(owner.public(), amount, Nonce(rand::random()));
+        let faucet = Transfer::faucet(owner.public(), amount, Nonce(seeds::random()));
         let deposit = Transfer::deposit(owner.public(), mint, amount, claim.public());
         self.reserve.transfer(faucet.sign(reserve, &owner)).await.unwrap();
         (self.reserve.transfer(deposit.sign(reserve, &owner)).await.unwrap(), claim)
@@ -191,11 +191,15 @@ impl Member {
     }
 
     pub fn draft(&self, exponents: &[u8]) -> Draft<'_> {
-        Draft::new(&self.federation, exponents.iter().map(|e| Denomination::new(*e).unwrap()))
+        Draft::new(
+            &self.federation,
+            exponents.iter().map(|e| Denomination::new(*e).unwrap()),
+            &mut seeds::rng(),
+        )
     }
 
     pub fn replacing(&self, notes: &[OwnedNote]) -> Draft<'_> {
-        Draft::replacing(&self.federation, notes)
+        Draft::replacing(&self.federation, notes, &mut seeds::rng())
     }
 
     /// Spends `notes`, which must be unspent, for new ones.
@@ -224,7 +228,7 @@ impl Member {
         let mut spent = Vec::new();
         for part in notes.chunks(limits::READ_ITEMS_MAX) {
             let serials: Vec<_> = part.iter().map(|owned| owned.note.serial).collect();
-            let nonce = Nonce(rand::random());
+            let nonce = Nonce(seeds::random());
             let quorum = self.quorum();
             let readings = persist(|| quorum.check(nonce, serials.clone())).await.unwrap();
             spent.extend(readings.spent(&self.federation, nonce, &serials).unwrap());
@@ -242,7 +246,7 @@ impl Member {
 
     fn verified(&self, request: &Request, answer: Result<Answer, Error>) -> Answer {
         let answer = answer.unwrap();
-        assert!(answer.verify(&self.federation, &request.summary(), &mut rand::rng()));
+        assert!(answer.verify(&self.federation, &request.summary(), &mut seeds::rng()));
         answer
     }
 }
@@ -277,7 +281,7 @@ pub fn issued(answer: Answer) -> Option<Issued> {
 }
 
 pub fn random_key() -> SigningKey {
-    SigningKey::random(&mut rand::rng())
+    SigningKey::random(&mut seeds::rng())
 }
 
 /// A payout to an account that nobody else uses.

@@ -6,6 +6,7 @@ use commonware_runtime::{SinkOf, StreamOf, Supervisor};
 use harbormint_crypto::bls::{Combiner, EncodedPoint};
 use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
 use harbormint_runtime::Context;
+use harbormint_seeds as seeds;
 use harbormint_transport::session::{self, Receiver, Sender};
 use tokio::time::{sleep, timeout};
 
@@ -104,7 +105,7 @@ impl Line {
 
     /// Everything that the guardian has said until now.
     pub async fn drain(&mut self) -> Vec<Heard> {
-        let (nonce, mut heard) = (Nonce(rand::random()), Vec::new());
+        let (nonce, mut heard) = (Nonce(seeds::random()), Vec::new());
         self.tell(Query::Check { nonce, serials: Vec::new() }).await;
         loop {
             match self.hear().await {

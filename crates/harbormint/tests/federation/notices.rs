@@ -5,6 +5,7 @@ use std::slice;
 use futures::future::join_all;
 use harbormint_client::{Answer, Mint};
 use harbormint_protocol::{limits::PAGE_NOTICES, *};
+use harbormint_seeds as seeds;
 
 use crate::harness::{Member, guardian, persist, with_rules};
 
@@ -18,7 +19,7 @@ fn notices_are_listed_once_in_the_ledgers_order_and_outlive_checkpoints_and_rest
         let notes = [member.deposit(&[0; 150]).await, member.deposit(&[0; 150]).await].concat();
         let restore = |note| {
             let note = slice::from_ref(note);
-            let mac = NoticeMac(rand::random());
+            let mac = NoticeMac(seeds::random());
             member.replacing(note).spend_as(note, |notes, salt| Inputs::Restoring(notes, salt, mac))
         };
         let requests: Vec<_> = notes.iter().map(restore).collect();
@@ -58,8 +59,8 @@ fn a_memo_is_kept_beside_its_record_and_cannot_be_replaced() {
         assert!(matches!(member.submit(&late).await, Answer::Refused(_)));
         member.accepted(&kept).await;
 
-        let (federation, nonce) = (&member.federation, Nonce(rand::random()));
-        let tags = [kept.terms.tag, plain.terms.tag, Tag(rand::random())];
+        let (federation, nonce) = (&member.federation, Nonce(seeds::random()));
+        let tags = [kept.terms.tag, plain.terms.tag, Tag(seeds::random())];
         let memos = persist(|| member.gateway.recall(nonce, tags.into())).await.unwrap();
         assert_eq!(
             memos.memos(federation, nonce, &tags).unwrap(),
@@ -72,7 +73,7 @@ fn a_memo_is_kept_beside_its_record_and_cannot_be_replaced() {
 }
 
 async fn page(member: &Member, number: u32) -> Vec<RestoreNotice> {
-    let (nonce, page) = (Nonce(rand::random()), NoticePage(number));
+    let (nonce, page) = (Nonce(seeds::random()), NoticePage(number));
     let readings = persist(|| member.gateway.list(nonce, page)).await.unwrap();
     readings.notices(&member.federation, nonce, page).unwrap().on_page
 }

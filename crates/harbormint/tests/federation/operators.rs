@@ -2,12 +2,13 @@
 
 use std::{fs, net::TcpStream, os::unix::fs::symlink};
 
-use harbormint_testkit::local::Ports;
+use harbormint_seeds as seeds;
+use harbormint_testkit::local::{Layout, Local, Ports};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     backups::copy,
-    harness::{guardian, with_federation},
+    harness::{Folder, PROGRAM, guardian, with_federation, with_new_member},
     shell::{Shell, wait_until},
 };
 
@@ -18,7 +19,7 @@ fn the_demo_passes() {
 
 #[test]
 fn dev_stops_everything_and_carries_on_from_its_folder() {
-    let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+    let (shell, ports) = (Shell::new(), Ports::drawn(&mut seeds::rng()).unwrap());
     // The block stays ours between the two runs, and `dev` takes its lock on the next port.
     let dev = format!("dev --guardians 4 --first-port {}", ports.first() + 1);
     let (mut first, invite, addresses) = shell.dev(&dev);
@@ -54,7 +55,7 @@ fn dev_stops_everything_and_carries_on_from_its_folder() {
 
 #[test]
 fn dev_carries_on_from_a_copy_of_its_folder() {
-    let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+    let (shell, ports) = (Shell::new(), Ports::drawn(&mut seeds::rng()).unwrap());
     let dev = format!("dev --guardians 4 --folder mint --first-port {}", ports.first() + 1);
     let (mut first, invite, _) = shell.dev(&dev);
     for command in [&format!("join {invite}"), "faucet 100", "deposit 60"] {
@@ -93,7 +94,11 @@ fn dev_starts_over_after_a_broken_ceremony_and_on_no_other_keys() {
 #[test]
 fn federations_of_other_sizes_work_with_f_guardians_dead() {
     for (n, f) in [(5, 1), (6, 1), (10, 3)] {
-        with_federation(n, async |local, member| {
+        let folder = Folder::new();
+        let (layout, ports) =
+            (Layout::new(folder.path()), Ports::drawn(&mut seeds::rng()).unwrap());
+        let mut local = Local::found(PROGRAM.as_ref(), layout, ports, n, |_| ()).unwrap();
+        with_new_member(&mut local, async |local, member| {
             (0..f).for_each(|number| local.kill(guardian(number)).unwrap());
             member.reissue(&member.deposit(&[0, 1]).await).await;
         });

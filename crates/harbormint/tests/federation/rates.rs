@@ -2,6 +2,7 @@
 
 use harbormint_client::{Error, Mint, gateway::Gateway};
 use harbormint_protocol::{Nonce, Serial};
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::Node;
 
 use crate::{
@@ -19,7 +20,7 @@ fn an_address_over_its_limit_is_told_to_wait_and_others_are_served() {
         local.start(node).unwrap();
         local.wait_until_ready(node).unwrap();
         let check = async |gateway: &Gateway| {
-            gateway.check(Nonce(rand::random()), vec![Serial([1; 32])]).await
+            gateway.check(Nonce(seeds::random()), vec![Serial([1; 32])]).await
         };
 
         // Each call has a connection of its own, which must not renew the allowance.

@@ -20,6 +20,7 @@ use harbormint_protocol::{
     Query, Request, Restart, Statement, encode,
 };
 use harbormint_reserve::{Board, RowKeeper};
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
 
@@ -173,7 +174,7 @@ fn every_server_is_killed_after_each_step_of_each_operator() {
                 drop(commands[usize::from(operator)].take());
                 commands[usize::from(operator)] = Some(sign_and_wait(local, operator, step));
                 for _ in 0..3 {
-                    sleep(Duration::from_millis(rand::random_range(0..300))).await;
+                    sleep(Duration::from_millis(seeds::random::<u64>() % 300)).await;
                     let servers = local.guardians().chain([Node::Reserve]);
                     servers.for_each(|node| local.restart(node).unwrap());
                 }
@@ -425,7 +426,7 @@ fn what_honest_guardians_said_before_and_after_a_loss_is_no_proof_against_them()
             let notes = member.deposit(&[3]).await;
             let serials = vec![notes[0].note.serial];
             let quorum = member.quorum();
-            let read = || persist(|| quorum.check(Nonce(rand::random()), serials.clone()));
+            let read = || persist(|| quorum.check(Nonce(seeds::random()), serials.clone()));
             secure(local, &member).await;
             lose_gateway(local);
             local.kill(Node::Reserve).unwrap();

@@ -5,6 +5,7 @@ use std::{
     process::{Command, Stdio},
 };
 
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use rcgen::{CertificateParams, KeyPair, date_time_ymd};
 use reqwest::Client;
@@ -32,7 +33,7 @@ fn no_server_dies_of_sighup_or_would_dump_its_memory() {
 
 #[test]
 fn a_containers_first_process_ends_on_sigterm() {
-    let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+    let (shell, ports) = (Shell::new(), Ports::drawn(&mut seeds::rng()).unwrap());
     let local =
         Local::found(PROGRAM.as_ref(), Layout::new(shell.path("mint")), ports, 4, |_| ()).unwrap();
     let mut command = Command::new("unshare");
@@ -134,7 +135,7 @@ fn members_keep_their_own_rate_limits_only_behind_a_proxy_that_is_named() {
 #[tokio::test]
 async fn the_web_wallet_survives_sighup_and_shows_its_certificates_expiry_only_with_private_metrics()
  {
-    let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+    let (shell, ports) = (Shell::new(), Ports::drawn(&mut seeds::rng()).unwrap());
     let [expired, renewed] = [2001, 4000].map(|year| {
         let (mut terms, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
         terms.not_after = date_time_ymd(year, 1, 1);

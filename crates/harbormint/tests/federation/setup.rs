@@ -9,6 +9,7 @@ use std::{
 
 use harbormint_guardian::secrets;
 use harbormint_protocol::{Federation, GuardianCode, GuardianId};
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::Ports;
 
 use crate::{
@@ -254,7 +255,7 @@ struct Founders {
 
 impl Founders {
     fn new() -> Self {
-        let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+        let (shell, ports) = (Shell::new(), Ports::drawn(&mut seeds::rng()).unwrap());
         fs::write(shell.path("passphrase"), "correct horse battery staple\n").unwrap();
         let codes = [0, 1, 2, 3].map(|n| {
             let (port, identity) = (ports.guardian(GuardianId(n))[0].port(), identity(n));

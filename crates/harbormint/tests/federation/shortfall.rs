@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream::iter};
@@ -60,7 +60,12 @@ fn a_guardian_that_is_cut_off_does_not_keep_a_false_shortfall() {
             });
             is_cut.store(true, Relaxed);
             redeem(&member, note).await;
-            sleep(Duration::from_secs(5)).await;
+            // Readings are 2 s apart, so this is the last to begin within 5 s.
+            let due = Instant::now() + Duration::from_secs(3);
+            wait_until(|| {
+                let since_due = due.elapsed().as_millis() as u64;
+                overview(local).backing.is_some_and(|it| it.age_ms < since_due)
+            });
             assert_eq!(shortfall(local), 0);
             is_cut.store(false, Relaxed);
             local.settled_status().unwrap();

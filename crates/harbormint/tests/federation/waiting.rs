@@ -4,10 +4,12 @@ use std::{fs, time::Duration};
 
 use harbormint_client::Mint;
 use harbormint_protocol::{limits::FRAME_QUERIES_MAX, *};
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::Node;
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
+    crowds::until_waiting,
     harness::{persist, with_federation},
     line::Heard,
 };
@@ -24,10 +26,10 @@ fn a_hung_reserve_holds_up_neither_collecting_nor_reads_nor_reissues() {
         }
         let mut waiting = JoinSet::new();
         for _ in 0..64 {
-            let (gateway, transfer) = (member.gateway.clone(), TransferId(rand::random()));
+            let (gateway, transfer) = (member.gateway.clone(), TransferId(seeds::random()));
             waiting.spawn(async move { persist(|| gateway.attest_deposit(transfer)).await });
         }
-        sleep(Duration::from_secs(2)).await;
+        until_waiting(local, 64).await;
 
         member.accepted(&old).await;
         persist(|| member.gateway.collect(old.summary())).await.unwrap();

@@ -15,6 +15,7 @@ use harbormint_protocol::{
     Dealt, Denomination, Nonce, OutputSecret, Position, Request, Serial, Tag, Terms,
     limits::READ_ITEMS_MAX,
 };
+use harbormint_seeds as seeds;
 use rand::RngExt;
 
 use crate::stage::PATIENCE;
@@ -55,7 +56,7 @@ impl Members {
     }
 
     fn fresh_request(&self) -> Arc<Request> {
-        let (federation, rng) = (&self.dealt.federation, &mut rand::rng());
+        let (federation, rng) = (&self.dealt.federation, &mut seeds::rng());
         let [one, two] = [0, 1].map(|exponent| Denomination::new(exponent).unwrap());
         let notes = [(); 2].map(|()| self.dealt.mint(one, SigningKey::random(rng)));
         let tag = SigningKey::random(rng);
@@ -107,7 +108,7 @@ impl Members {
     pub fn check_all(&self) {
         let serials: Vec<_> = self.spent_at().into_keys().collect();
         for spent in serials.chunks(READ_ITEMS_MAX - 1) {
-            let (nonce, fresh) = (Nonce(rand::rng().random()), Serial(rand::rng().random()));
+            let (nonce, fresh) = (Nonce(seeds::random()), Serial(seeds::random()));
             let asked = [&[fresh], spent].concat();
             let readings = insist(|| self.quorum.check(nonce, asked.clone()));
             let answers = readings.spent(&self.dealt.federation, nonce, &asked).unwrap();

@@ -14,9 +14,9 @@ use harbormint_guardian::{Checkpoint, Phase, Status, initialize_from};
 use harbormint_ledger::Books;
 use harbormint_protocol::{Amount, Dealt, EpochRules, GuardianId, Position};
 use harbormint_runtime as runtime;
+use harbormint_seeds as seeds;
 use harbormint_store::{Files, Manifest, PARTITION, SegmentRef};
 use harbormint_testkit::local::{self, Layout, Local, Node, Ports};
-use rand::RngExt;
 
 use crate::{folder, members::Members, witness::Witness};
 
@@ -42,9 +42,9 @@ pub struct Stage {
 
 /// Makes a federation of `n`, tells the story, and checks the outcome.
 pub fn play(n: usize, epochs: EpochRules, story: impl FnOnce(&mut Stage) + Send) {
-    let root = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let ports = Ports::any().unwrap();
-    let dealt = Dealt::new(n, &mut rand::rng(), |charter| {
+    let root = tempfile::tempdir().unwrap();
+    let ports = Ports::drawn(&mut seeds::rng()).unwrap();
+    let dealt = Dealt::new(n, &mut seeds::rng(), |charter| {
         ports.assign(charter);
         charter.epochs = epochs;
     });
@@ -227,7 +227,7 @@ pub fn node(guardian: u8) -> Node {
 
 /// Gives every guardian a first checkpoint, whose books allow for the notes that the tests mint.
 fn make_up_a_past(local: &mut Local, dealt: &Dealt, scratch: &Path) -> SegmentRef {
-    let entries = || (0..PAST_NOTES).map(|_| (rand::rng().random(), [])).collect();
+    let entries = || (0..PAST_NOTES).map(|_| (seeds::random(), [])).collect();
     let past = runtime::Runner::new(runtime::Config::new().with_storage_directory(scratch))
         .start(|context| async { Files::open(context).await?.build(entries).await })
         .unwrap();

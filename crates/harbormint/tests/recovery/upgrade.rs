@@ -116,7 +116,7 @@ fn contents(data: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
 
 /// The runtime's header for a file of this version, with a true checksum.
 fn header(version: u16) -> Vec<u8> {
-    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let scratch = tempfile::tempdir().unwrap();
     let config = runtime::Config::new().with_storage_directory(scratch.path());
     let version = BlobVersion::new(version);
     runtime::Runner::new(config).start(|context| async move {

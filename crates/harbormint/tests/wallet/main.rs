@@ -28,7 +28,7 @@ use std::{
 };
 
 use harbormint_protocol::{Amount, Charter, Invite, NoteFee};
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_harbormint");
@@ -102,9 +102,9 @@ fn federation(folder: &Path) -> Local {
 }
 
 fn charging(folder: &Path, fee: u64) -> Local {
-    let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
+    let layout = Layout::new(folder.join("mint"));
     let charge = |charter: &mut Charter| charter.note_fee = NoteFee(Amount(fee));
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, charge).unwrap();
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, charge).unwrap();
     local.start_all().unwrap();
     local
 }

@@ -134,9 +134,16 @@ fn a_command_that_waits_for_its_token_does_not_hold_the_wallet() {
     let local = federation(folder.path());
     let alice = Member::funded(&local, folder.path());
     let mut reader = alice.start("check - --timeout 600");
-    thread::sleep(Duration::from_secs(1));
+    // It is waiting for the rest once it has taken this from the pipe.
+    let mut pipe = reader.stdin.take().unwrap();
+    pipe.write_all(b" ").unwrap();
+    while rustix::io::ioctl_fionread(&pipe).unwrap() > 0 {
+        assert_eq!(reader.try_wait().unwrap(), None);
+        thread::sleep(Duration::from_millis(10));
+    }
     let token = alice.exits(0, "send 5 --offline --timeout 5")["token"].clone();
-    reader.stdin.take().unwrap().write_all(token.as_str().unwrap().as_bytes()).unwrap();
+    pipe.write_all(token.as_str().unwrap().as_bytes()).unwrap();
+    drop(pipe);
     assert!(reader.wait_with_output().unwrap().status.success());
 }
 

@@ -9,6 +9,7 @@ use std::{
 };
 
 use harbormint_protocol::Invite;
+use harbormint_seeds as seeds;
 use harbormint_testkit::local::Node;
 use harbormint_wallet::{Seed, Wallet};
 use rustix::{
@@ -73,7 +74,7 @@ fn a_person_sees_the_words_at_the_join_and_is_reminded_until_they_are_confirmed(
         shown.contains(&words) && !logged.contains(&words) && logged.contains("words --confirm")
     );
 
-    let others = Seed::random(&mut rand::rng()).words();
+    let others = Seed::random(&mut seeds::rng()).words();
     assert_eq!(alice.reads("words --confirm", &*others)["error"]["code"], 719);
     assert_eq!(alice.succeeds("balance")["needs_backup"], true);
     assert_eq!(alice.reads("words --confirm", words)["confirmed"], true);

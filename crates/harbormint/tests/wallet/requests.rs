@@ -7,6 +7,7 @@ use std::{
 
 use axum::{Json, Router, routing::post};
 use harbormint_protocol::{PaymentRequest, PaymentTerms, Salt, Token, Unit};
+use harbormint_seeds as seeds;
 use harbormint_wallet::Seed;
 use serde_json::json;
 
@@ -14,10 +15,10 @@ use super::*;
 
 /// Alice has 1,000.00 EUR, and Bob has nothing.
 pub fn euros(folder: &Path) -> (Local, Member, Member) {
-    let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
+    let layout = Layout::new(folder.join("mint"));
     let name =
         |charter: &mut Charter| charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, name).unwrap();
+    let mut local = seeded(Path::new(PROGRAM), layout, 4, name).unwrap();
     local.start_all().unwrap();
     let (alice, bob) = (Member::funded(&local, folder), Member::join(&local, folder.join("bob")));
     (local, alice, bob)
@@ -84,7 +85,7 @@ fn a_waiting_payee_is_paid_offline_and_no_copy_takes_that_token() {
 fn a_payer_loses_nothing_whatever_a_shop_answers() {
     let folder = tempfile::tempdir().unwrap();
     let (local, alice, bob) = euros(folder.path());
-    let keys = Seed::random(&mut rand::rng()).keys(local.federation().id());
+    let keys = Seed::random(&mut seeds::rng()).keys(local.federation().id());
     let (salt, status) = (Salt([1; 16]), Arc::new(Mutex::new("late")));
     let (key, answer, bob) = (Arc::new(keys.payee_key(salt)), status.clone(), Arc::new(bob));
     let (shop_key, till) = (key.clone(), bob.clone());

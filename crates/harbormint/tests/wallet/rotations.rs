@@ -3,6 +3,8 @@
 use harbormint_client::amendments::follow;
 use harbormint_devnet::LocalShop;
 use harbormint_protocol::{Change, Dealt, Denomination, Federation, GuardianId, KeysetId, Token};
+use harbormint_seeds as seeds;
+use harbormint_testkit::local::Ports;
 
 use super::{amendments::carry, *};
 
@@ -29,8 +31,9 @@ fn rotate(local: &Local, options: &[&str]) -> KeysetId {
 }
 
 pub fn with_known_keys(folder: &Path) -> (Local, Dealt) {
-    let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
-    let dealt = Dealt::new(4, &mut rand::rng(), |charter| ports.assign(charter)).unwrap();
+    let (layout, ports) =
+        (Layout::new(folder.join("mint")), Ports::drawn(&mut seeds::rng()).unwrap());
+    let dealt = Dealt::new(4, &mut seeds::rng(), |charter| ports.assign(charter)).unwrap();
     harbormint_testkit::local::write_keys(&layout, &dealt).unwrap();
     let mut local = Local::new(Path::new(PROGRAM), dealt.federation.clone(), layout, ports);
     local.start_all().unwrap();
@@ -38,7 +41,7 @@ pub fn with_known_keys(folder: &Path) -> (Local, Dealt) {
 }
 
 pub fn forge(dealt: &Dealt, exponent: u8) -> String {
-    let key = harbormint_crypto::ed25519::SigningKey::random(&mut rand::rng());
+    let key = harbormint_crypto::ed25519::SigningKey::random(&mut seeds::rng());
     let notes = vec![dealt.mint(Denomination::new(exponent).unwrap(), key)];
     Token { root: None, federation: dealt.federation.id(), notes }.to_string()
 }

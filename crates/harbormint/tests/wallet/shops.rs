@@ -8,6 +8,7 @@ use std::sync::{
 
 use axum::{Json, Router, routing::post};
 use harbormint_protocol::{PaymentRequest, PaymentTerms, Salt, Token};
+use harbormint_seeds as seeds;
 use harbormint_wallet::{Keys, Seed};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -25,7 +26,7 @@ struct Shop {
 
 impl Shop {
     fn open(local: &Local) -> Self {
-        let keys = Arc::new(Seed::random(&mut rand::rng()).keys(local.federation().id()));
+        let keys = Arc::new(Seed::random(&mut seeds::rng()).keys(local.federation().id()));
         let ((came, tokens), answers) = (mpsc::channel(), Arc::<AtomicBool>::default());
         let (own_keys, may_answer) = (keys.clone(), answers.clone());
         let take = async move |Json(body): Json<Value>| {
@@ -45,7 +46,7 @@ impl Shop {
     }
 
     fn pay(&self, amount: u64) -> String {
-        let salt = Salt(rand::random());
+        let salt = Salt(seeds::random());
         let terms = PaymentTerms {
             payee: self.keys.payee(salt),
             amount: Amount(amount),

@@ -181,7 +181,8 @@ impl World {
 
     pub fn order(&self, request: Arc<Request>) -> Result<Answer, Rejection> {
         let verified =
-            verify_all(&self.dealt.federation, [request.clone()], &mut rand::rng()).remove(0)?;
+            verify_all(&self.dealt.federation, [request.clone()], &mut harbormint_seeds::rng())
+                .remove(0)?;
         let (id, terms, mut state) = (verified.id(), &verified.request().terms, self.state());
         let refuse = |conflict| Ok(Answer::Refused(self.certify(Refusal { id, conflict }, 2)));
         match state.records.get(&terms.tag) {

@@ -5,14 +5,35 @@ use std::{
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::Path,
+    thread,
 };
 
 use anyhow::{Context, Result};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::secrets::{identity_file, key_file};
-use harbormint_protocol::{Dealt, GuardianId};
+use harbormint_protocol::{Charter, Dealt, GuardianId};
 
 use super::{Layout, Local, Node, Ports};
+
+/// Like [`Local::found`], but its keys and ports follow from the test's seed. In the ceremony, each
+/// process draws for itself.
+pub fn seeded(
+    program: &Path,
+    layout: Layout,
+    n: usize,
+    amend: impl FnOnce(&mut Charter),
+) -> Result<Local> {
+    let rng = &mut harbormint_seeds::rng();
+    let ports = Ports::drawn(rng)?;
+    let keys = Dealt::new(n, rng, |charter| {
+        charter.name = "Local mint".into();
+        ports.assign(charter);
+        amend(charter);
+    })?;
+    // It starts a runtime, which the thread of an async test cannot.
+    thread::scope(|scope| scope.spawn(|| dealt(program, layout, ports, &keys)).join())
+        .expect("dealing does not panic")
+}
 
 /// A new federation with these keys. The charter's addresses are to come from [`Ports::assign`].
 pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Local> {

@@ -10,7 +10,7 @@ pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
 
 pub use self::{
     cheats::Cheats,
-    dealer::{dealt, enlist_worker, write_keys},
+    dealer::{dealt, enlist_worker, seeded, write_keys},
     faketime::find_libfaketime,
     programs::{companion, version},
 };

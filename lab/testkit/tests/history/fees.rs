@@ -7,6 +7,7 @@ use harbormint_crypto::{
     ed25519::SigningKey,
 };
 use harbormint_protocol::*;
+use harbormint_seeds as seeds;
 use harbormint_testkit::{
     draft::Draft,
     history::{Books, Effort, Event, Promise, Recorder},
@@ -17,12 +18,13 @@ use crate::mint::OPENING;
 /// The promises that are broken if, at a fee of 3, a note of 32 buys notes of these exponents and
 /// the books then say that `fee` less is outstanding.
 fn broken(exponents: &[u8], fee: u64) -> Vec<Promise> {
-    let dealt = Dealt::new(4, &mut rand::rng(), |charter| charter.note_fee = NoteFee(Amount(3)));
+    let dealt = Dealt::new(4, &mut seeds::rng(), |charter| charter.note_fee = NoteFee(Amount(3)));
     let dealt = dealt.unwrap();
     let (federation, denomination) = (&dealt.federation, |e| Denomination::new(e).unwrap());
     let note = dealt.mint(denomination(5), SigningKey::from_seed([1; 32]));
     let request =
-        Draft::new(federation, exponents.iter().copied().map(denomination)).spend(&[note]);
+        Draft::new(federation, exponents.iter().copied().map(denomination), &mut seeds::rng())
+            .spend(&[note]);
 
     let (id, position) = (request.id(federation.id()), Position(OPENING.mark.position.0 + 1));
     let mark =

@@ -12,6 +12,7 @@ use commonware_runtime::{
     Error, Listener as _, Network as _, Sink as _, Spawner as _, Stream as _, Supervisor as _,
 };
 use harbormint_runtime::{Context, Link, Sink, Stream, Transport, Trust, without_disk};
+use harbormint_seeds as seeds;
 use harbormint_wan::{Conditions, Exposure, Wan, address};
 use rand::RngExt;
 
@@ -279,6 +280,6 @@ fn server() -> SocketAddr {
 
 fn random(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
-    rand::rng().fill(&mut bytes[..]);
+    seeds::rng().fill(&mut bytes[..]);
     bytes
 }

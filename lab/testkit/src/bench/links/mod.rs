@@ -17,18 +17,19 @@ pub use self::{
     model::{End, Trouble},
     packets::{Packets, Site},
 };
-use super::workload::Network;
+use super::{Seed, workload::Network};
 
 /// The state of every link. Clones share it.
 #[derive(Clone)]
 pub struct Links {
     model: Arc<watch::Sender<Model>>,
     packets: Option<Packets>,
+    seed: Seed,
 }
 
 impl Links {
-    pub fn new(network: Network, packets: Option<Packets>) -> Self {
-        let links = Self { model: Arc::default(), packets };
+    pub fn new(network: Network, packets: Option<Packets>, seed: Seed) -> Self {
+        let links = Self { model: Arc::default(), packets, seed };
         links.change(|model| model.network = network);
         links
     }

@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use harbormint_wan::Conditions;
+use rand::{Rng, RngExt};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -71,9 +72,10 @@ impl Links {
         let (sender, mut in_flight) = mpsc::channel(LINK_READS_MAX);
         let receive = async move {
             let mut buffer = vec![0; LINK_READ_BYTES];
+            let mut rng = self.seed.rng("jitter", format!("{from:?} {to:?}"));
             // A reset ends the stream as a close does: what was sent before it still arrives.
             while let Ok(len @ 1..) = input.read(&mut buffer).await {
-                let due = Instant::now() + self.delay(from, to);
+                let due = Instant::now() + self.delay(from, to, &mut rng);
                 let space = room.acquire_many(len as u32).await.map_err(io::Error::other)?;
                 let sent = sender.send((due, Bytes::copy_from_slice(&buffer[..len]), space)).await;
                 sent.map_err(|_| io::ErrorKind::BrokenPipe)?;
@@ -97,9 +99,9 @@ impl Links {
         tokio::try_join!(receive, deliver).map(drop)
     }
 
-    fn delay(&self, from: End, to: End) -> Duration {
+    fn delay(&self, from: End, to: End, rng: &mut impl Rng) -> Duration {
         let Conditions { delay, jitter, .. } = self.model.borrow().conditions(from, to);
-        delay + jitter.mul_f64(rand::random())
+        delay + jitter.mul_f64(rng.random())
     }
 }
 
@@ -125,6 +127,7 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::bench::Seed;
     use crate::bench::{links::Trouble, workload::Network};
 
     const A: GuardianId = GuardianId(0);
@@ -149,20 +152,27 @@ mod tests {
 
     #[tokio::test]
     async fn delays_add_up_and_a_slow_guardian_is_slow_to_clients_too() {
-        let links =
-            Links::new(Network { round_trip_ms: 80.0, jitter_ms: 5.0, ..Network::default() }, None);
+        let links = Links::new(
+            Network { round_trip_ms: 80.0, jitter_ms: 5.0, ..Network::default() },
+            None,
+            Seed(0),
+        );
         let (mut a, mut b) = connection(&links, Some(A)).await;
         let (mut client, mut served) = connection(&links, None).await;
         assert!(transit_ms(&mut a, &mut b).await >= 40);
         links.begin(0, Trouble::Slow(vec![B], Duration::from_millis(100)));
         assert!(transit_ms(&mut b, &mut a).await >= 140);
         assert!(transit_ms(&mut served, &mut client).await >= 100);
-        assert_eq!(links.delay(None, Some(B)), Duration::ZERO);
+        assert_eq!(links.delay(None, Some(B), &mut harbormint_seeds::rng()), Duration::ZERO);
     }
 
     #[tokio::test]
     async fn a_far_gateway_is_delayed_both_ways() {
-        let links = Links::new(Network { gateway_round_trip_ms: 80.0, ..Network::default() }, None);
+        let links = Links::new(
+            Network { gateway_round_trip_ms: 80.0, ..Network::default() },
+            None,
+            Seed(0),
+        );
         let (mut client, mut served) = connection(&links, None).await;
         assert!(transit_ms(&mut client, &mut served).await >= 40);
         assert!(transit_ms(&mut served, &mut client).await >= 40);
@@ -170,7 +180,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_partition_holds_bytes_between_guardians_until_it_heals() {
-        let links = Links::new(Network::default(), None);
+        let links = Links::new(Network::default(), None, Seed(0));
         let (mut a, mut b) = connection(&links, Some(A)).await;
         let (mut client, mut served) = connection(&links, None).await;
         links.begin(0, Trouble::Partition(vec![A, B]));

@@ -187,7 +187,8 @@ impl Members {
         let within = Duration::from_secs_f64(self.setup.workload.race.within_ms / 1000.0);
         let entries = self.federation.guardian_ids().cycle().skip(visit.entry.index());
         let contend = async |(prepared, entry): (&Prepared, _)| {
-            let delay = within.mul_f64(rand::rng().random());
+            let delay =
+                within.mul_f64(self.setup.seed.rng("race", prepared.request.terms.tag).random());
             sleep(delay).await;
             let mut prepared = self.keysets.renew(prepared).unwrap_or_else(|| prepared.clone());
             loop {

@@ -18,6 +18,7 @@ use tokio::{net::TcpListener, task::block_in_place};
 use super::Payments;
 use crate::{
     bench::{
+        Seed,
         links::{End, Links},
         workload,
     },
@@ -57,7 +58,7 @@ impl Mint {
             gateway_round_trip_ms: round_trip_ms,
             ..Default::default()
         };
-        let links = Links::new(network, None);
+        let links = Links::new(network, None, Seed(rand::random()));
         let delayed = async |dialer: End, target: GuardianId, address: String| {
             let listener = TcpListener::bind("127.0.0.1:0").await?;
             let near = listener.local_addr()?;

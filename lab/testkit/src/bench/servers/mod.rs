@@ -77,7 +77,7 @@ impl<'a> Servers<'a> {
             watch,
             floods: Floods::new(setup, machine, local.federation())?,
             processes: Processes::new(local, setup, machine)?,
-            links: Links::new(network, packets.clone()),
+            links: Links::new(network, packets.clone(), setup.seed),
             active: BTreeSet::new(),
             confirmed_steps: BTreeSet::new(),
             joined_s: 0.0,

@@ -50,7 +50,10 @@ mod tests {
     fn one_bit_flips_and_a_hard_link_keeps_the_original() {
         let root = tempfile::tempdir().unwrap();
         let (data, link) = (root.path().join("data"), root.path().join("link"));
-        assert!(fs::create_dir(&data).is_ok() && flip_a_bit(&data, &mut rand::rng()).is_err());
+        assert!(
+            fs::create_dir(&data).is_ok()
+                && flip_a_bit(&data, &mut harbormint_seeds::rng()).is_err()
+        );
         for (folder, len) in [("segments", 100), ("proofs", 0), ("damaged-segments", 100)] {
             fs::create_dir(data.join(folder)).unwrap();
             fs::write(data.join(folder).join("00"), vec![0; len]).unwrap();
@@ -58,7 +61,7 @@ mod tests {
         fs::hard_link(data.join("segments/00"), &link).unwrap();
         assert_eq!(files(&data).unwrap(), [data.join("segments/00")]);
 
-        let (file, bit) = flip_a_bit(&data, &mut rand::rng()).unwrap();
+        let (file, bit) = flip_a_bit(&data, &mut harbormint_seeds::rng()).unwrap();
         let mut expected = [0; 100];
         assert_eq!(fs::read(link).unwrap(), expected);
         expected[bit as usize / 8] = 1 << (bit % 8);
