@@ -23,8 +23,21 @@ jobs:
       - uses: actions/setup-node@v4
         with:
           node-version: 20
+          cache: npm
+          cache-dependency-path: web/package-lock.json
       - name: Install the toolchain of rust-toolchain.toml
         run: rustup toolchain install
-      - name: Allow the user namespaces that tests on real packets need
+      - name: Cache the built dependencies
+        uses: Swatinem/rust-cache@v2
+        with:
+          cache-on-failure: true
+      - name: Cache cargo-nextest, cargo-deny and Python's downloads
+        uses: actions/cache@v4
+        with:
+          path: |
+            target/tools
+            ~/.cache/pip
+          key: tools-${{ hashFiles('xtask/src/main.rs', 'xtask/src/pool.rs', 'lab/blackbox/requirements.txt') }}
+      - name: Allow the user namespaces in which tests run
         run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - run: .ci/run

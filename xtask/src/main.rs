@@ -13,6 +13,7 @@
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
+mod draws;
 mod edges;
 mod mutants;
 mod outside;
@@ -26,6 +27,7 @@ mod web;
 
 use std::{
     env,
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
     thread,
@@ -75,13 +77,22 @@ type Outcome<T = ()> = Result<T, String>;
 fn lint() -> Outcome {
     require_component("fmt", "rustfmt")?;
     require_component("clippy", "clippy")?;
+    together(&[&lint_code, &lint_dependencies])
+}
+
+fn lint_code() -> Outcome {
     step("format", &mut cargo("fmt --all --check"))?;
+    draws::check()?;
     let mut lints = cargo("clippy --workspace --all-targets --locked --profile lint");
     step("lints", lints.args(["--", "--deny", "warnings"]))?;
     let mut documentation = cargo("doc --workspace --no-deps --locked --profile lint");
     step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
-    edges::check()?;
     unlocked::check()?;
+    step("counts", &mut command(root().join("xtask/counts")))
+}
+
+fn lint_dependencies() -> Outcome {
+    edges::check()?;
     require_tool("deny", CARGO_DENY_VERSION)?;
     step("dependencies", with_tools(&mut cargo("deny check licenses bans sources")))
 }
@@ -90,23 +101,35 @@ fn lint() -> Outcome {
 fn test(arguments: &[String]) -> Outcome {
     let is_whole = arguments.is_empty();
     let if_whole = |check: fn() -> Outcome| if is_whole { check() } else { Ok(()) };
-    prerequisites::require_all()?;
-    // Nothing else runs beside the pool, whose budget is all cores.
-    together(&[
-        &|| {
-            step("building", &mut cargo("test --workspace --locked --no-run"))
-                .and_then(|()| if_whole(doctests))
-        },
-        &|| if_whole(lint),
-        &|| web::prepare().and_then(|()| if_whole(web::lint)),
-        &|| outside::prepare().and_then(|()| if_whole(outside::lint)),
-        &pool::require,
-    ])?;
-    pool::run(arguments)
+    // `sudo` may ask for a password, which a build's output would bury.
+    if io::stdin().is_terminal() {
+        prerequisites::require_all()?;
+    }
+    let tests = || {
+        together(&[
+            &|| step("building", &mut cargo("test --workspace --locked --tests --no-run")),
+            &|| {
+                prerequisites::require_all().and_then(|()| {
+                    together(&[&|| web::prepare().and_then(|()| if_whole(web::lint)), &|| {
+                        outside::prepare().and_then(|()| if_whole(outside::lint))
+                    }])
+                })
+            },
+            &pool::require,
+        ])?;
+        together(&[&|| pool::run(arguments), &|| if_whole(doctests)])
+    };
+    together(&[&tests, &|| if_whole(lint_in_spare_time)])
+}
+
+/// No test waits for the lints, which get the cores that building and testing leave idle.
+fn lint_in_spare_time() -> Outcome {
+    let xtask = env::current_exe().map_err(|error| error.to_string())?;
+    quiet_step("all lints", command("nice").args(["-n", "19"]).arg(xtask).arg("lint"))
 }
 
 fn doctests() -> Outcome {
-    step("examples in comments", &mut cargo("test --workspace --locked --doc --quiet"))
+    quiet_step("examples in comments", &mut cargo("test --workspace --locked --doc --quiet"))
 }
 
 /// It builds nothing that `test` would not, since it names tests and not packages.

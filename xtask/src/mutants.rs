@@ -2,10 +2,9 @@
 
 use std::fs;
 
-use crate::{Outcome, cargo, command, require_tool, root, with_tools};
+use crate::{Outcome, cargo, command, pool, require_tool, root, with_tools};
 
 const CARGO_MUTANTS_VERSION: &str = "27.1.0";
-const CARGO_NEXTEST_VERSION: &str = "0.9.143";
 
 /// Some mutants allocate without end. They must fail before the machine does.
 const WITH_4_GIB: &str = r#"ulimit -d 4194304; exec "$@""#;
@@ -16,7 +15,7 @@ const SOME_HUNG: i32 = 3;
 /// Succeeds if every mutant fails to build, fails a test of its own crate or hangs one.
 pub fn run(options: impl IntoIterator<Item = String>) -> Outcome {
     require_tool("mutants", CARGO_MUTANTS_VERSION)?;
-    require_tool("nextest", CARGO_NEXTEST_VERSION)?;
+    pool::require()?;
     let mut mutants = command("sh");
     mutants.args(["-c", WITH_4_GIB, "sh"]).arg(cargo("").get_program());
     mutants.args(["mutants", "--output", "target"]).args(options);

@@ -1,6 +1,6 @@
 //! Runs tests in one pool. `.config/nextest.toml` says what each costs, and in what order they start.
 
-use std::{fs, path::PathBuf};
+use std::{env, fs, path::PathBuf};
 
 use crate::{Outcome, cargo, program, require_tool, steps::step, with_tools};
 
@@ -17,13 +17,14 @@ pub fn run(arguments: &[String]) -> Outcome {
     for (_, path) in notes() {
         fs::write(&path, "").map_err(|error| format!("{}: {error}", path.display()))?;
     }
-    let mut tests = cargo("nextest run --workspace --locked");
+    let mut tests = cargo("nextest run --workspace --locked --tests");
     tests.args(arguments).envs(notes()).env("HARBORMINT_PROGRAM", program());
     let outcome = step("tests", with_tools(&mut tests));
     let [skipped, known_bugs] =
         notes().map(|(_, path)| fs::read_to_string(path).unwrap_or_default());
     eprint!("{skipped}{known_bugs}");
     eprintln!("Tests of open bugs, which are expected to fail: {}", known_bugs.lines().count());
+    eprintln!("HARBORMINT_SEED={}", env::var("HARBORMINT_SEED").unwrap_or("0".into()));
     outcome
 }
 

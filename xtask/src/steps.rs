@@ -11,14 +11,11 @@ use std::{
 
 use crate::Outcome;
 
-/// The longest steps, building and testing, take about half of this on two cores.
-const STEP_TIME_MAX: Duration = Duration::from_secs(60 * 60);
-
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn step(name: &str, command: &mut Command) -> Outcome {
     eprintln!("==> {name}");
-    timed(name, || run(name, command, STEP_TIME_MAX))
+    timed(name, || run(name, command, step_time_max()))
 }
 
 /// For a step whose length the user has chosen.
@@ -38,11 +35,17 @@ pub fn quiet_step(name: &str, command: &mut Command) -> Outcome {
     };
     redirect().map_err(|error| format!("{}: {error}", path.display()))?;
     timed(name, || {
-        let outcome = run(name, command, STEP_TIME_MAX);
+        let outcome = run(name, command, step_time_max());
         eprint!("==> {name}\n{}", String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()));
         _ = fs::remove_file(&path);
         outcome
     })
+}
+
+/// It ends a hang: after an hour on a large machine, and after four on two cores.
+fn step_time_max() -> Duration {
+    let cores = thread::available_parallelism().map_or(1, usize::from).min(8);
+    Duration::from_hours(8) / cores as u32
 }
 
 fn timed(name: &str, work: impl FnOnce() -> Outcome) -> Outcome {
