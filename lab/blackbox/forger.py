@@ -4,6 +4,7 @@ import json
 import secrets
 import shutil
 from collections.abc import Callable
+from itertools import zip_longest
 from pathlib import Path
 
 from nacl.signing import SigningKey
@@ -86,13 +87,17 @@ class Forger:
     def add_outcome(self, statement: bytes, signatures: list[bytes] = (), **how):
         self.add(Kind.OUTCOME, self.certify(statement, **how) + listed(signatures))
 
-    def replace_history(self, accepted: list[Acceptance], changes: list[bytes]):
-        """Leaves only these receipts, from the opening on, and the head after these changes."""
+    def replace_history(self, accepted: list[Acceptance], changes: list[bytes], eras=()):
+        """Leaves only these receipts, from the opening on, and the head after these changes.
+
+        `eras` has the era of each change, if any is not the first."""
         for kind in set(Kind) - {Kind.SENT}:
             self.rewrite(kind, lambda _: None)
         start, head = self.part.opening.position, self.part.opening.head
-        for change in changes:
+        for change, era in zip_longest(changes, eras):
             head = H("head", head + change)
+            if era:
+                head = b"hmnt-era" + era.to_bytes(4, "little") + head[12:]
         for position, fact in enumerate(accepted, start + 1):
             moved = fact.raw[:33] + U64(position) + fact.raw[41:]
             self.add_outcome(moved, mark=(start + len(changes), head))

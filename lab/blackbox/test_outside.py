@@ -16,7 +16,7 @@ from outside.amendments import ACTIVATE
 from outside.digest import digest
 from outside.judge import Verdict, judge
 from outside.record import Kind, now_us
-from outside.wire import U16, U64, listed, sized
+from outside.wire import U16, U64, H, listed, sized
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint")
@@ -155,6 +155,22 @@ class DoctoredRecord(unittest.TestCase):
             changes += [b"\1" + redemptions[it].id for it in order]
             self.forger.replace_history(redemptions, changes)
             self.assertEqual(self.breaches("heads follow from the receipts"), breaches)
+
+    def test_3_heads_are_stamped_after_a_signed_restart(self):
+        cases = ((1, 1, 1), 0), ((0, 1, 1), 0), ((0, 0, 2), 0), ((1, 0, 1), 1)
+        for case, (eras, breaches) in enumerate(cases):
+            self.forger = Forger(original, scratch / f"{self.id()}-{case}", keys)
+            accepted = [it for it in self.forger.accepted if not it.payout][:3]
+            self.forger.replace_history(accepted, [b"\0" + it.id for it in accepted], eras)
+            self.assertEqual(self.breaches("heads follow from the receipts"), breaches, eras)
+
+    def test_a_guardian_may_say_which_era_is_open(self):
+        for said, is_sound in (b"\x09" + bytes(32) + b"\1\0\0\0", True), (b"\x09", False):
+            signed = self.forger.attest(said, HONEST)
+            bulletin = signed[:41] + listed([said]) + signed[-64:]
+            self.forger.add(Kind.FRAME_RECEIVED, bytes([HONEST]) + sized(b"\0" + bulletin))
+            broken = [it.rule for it in check(self.forger.part.folder, NO_SIGNATURE) if it.breaches]
+            self.assertEqual(not broken, is_sound, broken)
 
     def test_3_a_read_from_before_the_receipt(self):
         self.forger.add_absence("check", self.request.notes[0].serial, self.reissue.position - 1)
@@ -385,6 +401,15 @@ class DoctoredRecord(unittest.TestCase):
         lie = said + self.forger.attest(said, HONEST)
         self.forger.add(Kind.PROOF, b"\1" + lie + self.forger.certify(said))
         self.assert_broken("convicts its guardian")
+
+    def test_a_false_era_convicts_only_with_a_fresh_word_on_an_earlier_one(self):
+        said, stamp = self.reissue.raw, b"hmnt-era\1\0\0\0" + bytes(20)
+        lie = said + self.forger.attest(said, CHEAT, (self.forger.end + 1000, stamp))
+        challenge = H("challenge", lie[-64:])
+        for nonce, era, breaches in (challenge, 0, 0), (challenge, 1, 1), (bytes(32), 0, 2):
+            truth = self.forger.certify(b"\x09" + nonce + era.to_bytes(4, "little"))
+            self.forger.add(Kind.PROOF, b"\4" + lie + truth[1:])
+            self.assertEqual(self.breaches("convicts its guardian"), breaches)
 
     def test_proofs_of_another_reason_or_of_no_false_checkpoint(self):
         said = self.forger.loser.raw[:-1] + bytes(

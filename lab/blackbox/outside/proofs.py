@@ -8,6 +8,7 @@ from .wire import (
     Acceptance,
     Attested,
     Certificate,
+    H,
     Heading,
     Reader,
     Reading,
@@ -78,6 +79,19 @@ class Outvoted(NamedTuple):
         )
 
 
+class FalseEra(NamedTuple):
+    lie: Attested
+    truth: Certificate
+
+    def shows_lie(self, federation: Federation) -> bool:
+        fact, attestation = self.truth.fact, self.lie.attestation
+        return (
+            fact.number < attestation.header.era
+            and fact.nonce == H("challenge", attestation.signature)
+            and federation.certifies(self.truth)
+        )
+
+
 class FalseCheckpoint(NamedTuple):
     guardian: int
     lie: Heading
@@ -94,11 +108,11 @@ class FalseCheckpoint(NamedTuple):
         )
 
 
-Proof = BadShare | FalseOutcome | FalseAbsence | Outvoted
+Proof = BadShare | FalseOutcome | FalseAbsence | Outvoted | FalseEra
 
 
 def read(reader: Reader) -> Proof:
-    case, lie = reader.case(4), reader.attested()
+    case, lie = reader.case(5), reader.attested()
     match case:
         case 0:
             return BadShare(lie, reader.summary(), reader.number(2))
@@ -106,7 +120,9 @@ def read(reader: Reader) -> Proof:
             return FalseOutcome(lie, reader.outcome())
         case 2:
             return FalseAbsence(lie, reader.request(), reader.receipt())
-    return Outvoted(lie, reader.answers())
+        case 3:
+            return Outvoted(lie, reader.answers())
+    return FalseEra(lie, reader.certificate(reader.open_era))
 
 
 def accused(proof: Proof) -> int:

@@ -301,8 +301,7 @@ class Reader:
     def statement(self) -> Statement:
         case = self.case(10)
         if case == 9:
-            start = self.at
-            return OpenEra(self.take(32), self.number(4), self._raw(case, start))
+            return self.open_era()
         if case == 8:
             return self.shares(case)
         if case >= 6:
@@ -328,6 +327,10 @@ class Reader:
 
     def certificate(self, fact: Callable) -> Certificate:
         return Certificate(fact(), self.many(self.attestation))
+
+    def open_era(self) -> OpenEra:
+        start = self.at
+        return OpenEra(self.take(32), self.number(4), self._raw(9, start))
 
     def receipt(self) -> Certificate:
         return self.certificate(self.acceptance)
