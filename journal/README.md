@@ -399,8 +399,8 @@ All are mended unless they say otherwise.
 - [432](bug-432-backup-without-state.md): a backup without the record of its anchor passes for the original.
 - [433](bug-433-unsigned-success-of-a-row.md): anyone on the way could say that a row was stored.
 - [440](bug-440-gateway-unready-while-served.md): gateways failed `/ready` while the mint served.
-- [441](bug-441-cheat-claims-room.md): a cheat that claims room keeps gateways ready. **Open.**
-- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. **Partly mended.**
+- [441](bug-441-cheat-claims-room.md): a cheat that claims room kept gateways ready.
+- [442](bug-442-ready-while-shares-are-withheld.md): guardians are ready while withheld shares halt the mint. A limit of the design.
 - [443](bug-443-survivor-and-reserve-moved.md): a signed restart finds nothing once the survivor and the reserve have both moved. **Open.**
 - [450](bug-450-offer-of-nothing.md): a restore's offer outlived its money.
 - [460](bug-460-copy-demoted-its-original.md): a `receive` in a backup made the original a copy.
@@ -442,7 +442,7 @@ All are mended unless they say otherwise.
 - [560](bug-560-old-notes-unasked.md): a copy of a web wallet handed out spent notes online.
 - [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
-- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. It counts as silence.
+- [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. A limit of the design.
 - [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Partly mended.**
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
 - [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Open.**
@@ -452,7 +452,7 @@ All are mended unless they say otherwise.
 - [587](bug-587-draft-fills-the-disk.md): a failed transcript left the disk full.
 - [588](bug-588-zeros-pass-for-a-torn-write.md): an unreadable end of the log passed for a torn write.
 - [589](bug-589-copy-on-an-async-thread.md): a segment was copied on an async thread.
-- [600](bug-600-peers-of-another-era-are-blamed.md): after a signed restart, sound guardians were named as cheats. **Partly mended.**
+- [600](bug-600-peers-of-another-era-are-blamed.md): after a signed restart, sound guardians were named as cheats.
 - [601](bug-601-amendments-saved-only-once.md): a gateway never repeated a failed save of its amendments.
 - [602](bug-602-commands-wait-for-paused-guardians.md): the operators' commands waited out each paused guardian.
 - [603](bug-603-lost-ballot-is-not-sent-again.md): `amend` never sent a lost ballot again.
@@ -518,13 +518,13 @@ All are mended unless they say otherwise.
 - [832](bug-832-token-pasted-twice.md): the command line called a token damaged that was pasted twice.
 - [833](bug-833-check-hid-the-shops-answer.md): `check` did not say what a shop had answered.
 - [840](bug-840-reserve-keeps-a-lost-link.md): a reserve that had a lost amendment missed a later wind-down.
-- [841](bug-841-unready-with-a-cut-link.md): with two guardians down and one link cut, `/ready` fails while the mint serves. **Open.**
+- [841](bug-841-unready-with-a-cut-link.md): with two guardians down and one link cut, `/ready` failed while the mint served.
 - [842](bug-842-ordering-fills-a-thin-line.md): one guardian of seven does not catch up on 0.5 Mbit/s. **Open.**
 - [843](bug-843-needed-thin-line-stalls.md): a mint that comes to need a guardian on 0.5 Mbit/s stalls. **Open.**
 - [850](bug-850-eight-addresses-take-quic.md): clients at eight addresses can keep unlisted gateways on TCP. **Open.**
 - [851](bug-851-moves-in-another-order.md): a new invite dialled dead addresses if operators typed their moves in different orders.
 - [852](bug-852-ten-seconds-of-delay.md): the mint closes while every packet takes over ten seconds. **Open.**
-- [853](bug-853-move-that-nobody-informs.md): `setup move` loses to an amendment that no running server knows. **Open.**
+- [853](bug-853-move-that-nobody-informs.md): `setup move` lost to an amendment that no running server knew.
 - [854](bug-854-password-still-printed.md): a link's password was still printed.
 - [855](bug-855-password-that-is-no-text.md): `status` refused a password that is not UTF-8.
 - [856](bug-856-empty-list-in-a-flag.md): an empty list in a flag or variable stopped a guardian's start.

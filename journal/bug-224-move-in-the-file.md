@@ -1,5 +1,7 @@
 # Bug 224: `setup move` did nothing for a guardian that an amendment had moved
 
+[Bug 853](bug-853-move-that-nobody-informs.md) has since replaced this fix.
+
 **Found by** a separate test of the operator's tools.
 
 **How it showed.** A closed mint needed a guardian at a new address. All followed the guide, and went on dialling where the amendment said.

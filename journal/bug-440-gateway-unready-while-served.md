@@ -16,6 +16,6 @@
 **Fix.** A gateway asks for notice 9 with query 15, once in each session. It is ready while t guardians sign and one of them admits.
 The query has a frame of its own, which a guardian of `c2d3a44` ignores. A gateway of `c2d3a44` is told whether the guardian signs, as before. No existing query could stand for it, since such a gateway sends those too.
 
-**Cost.** A query and a notice more in the protocol. [Bug 441](bug-441-cheat-claims-room.md) remains.
+**Cost.** A query and a notice more in the protocol. [Bug 441](bug-441-cheat-claims-room.md) remained. Its fix asks for f+1 with room, and has replaced this test.
 
 **Test.** `readiness::only_a_guardian_with_room_on_its_disk_says_that_the_mint_is_open`.

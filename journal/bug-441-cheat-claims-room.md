@@ -1,6 +1,6 @@
 # Bug 441: a cheat that claims room keeps gateways ready
 
-**Open.** Found while fixing [bug 440](bug-440-gateway-unready-while-served.md).
+**Mended.** Found while fixing [bug 440](bug-440-gateway-unready-while-served.md).
 
 **How it shows.** Every honest guardian's disk is short. A cheat says that it admits requests, and drops them. Nobody is served, and each gateway's `/ready` is 200.
 A short guardian of `c2d3a44` has the same effect. The honest guardians' own `/ready` and alerts do show the short disks.
@@ -16,4 +16,10 @@ Its tests passed. A separate review found two faults by reading, and it was take
 
 **What no gateway can tell.** Until somebody sends a request, an honest guardian with room and a cheat that would drop everything send the same bytes. After a request has been dropped, a fix is possible.
 
-**The test.** gateway: `a_cheat_that_claims_room_does_not_keep_a_gateway_ready`, which is expected to fail.
+**The fix** changes what is true, where the attempt changed what is believed. Guardians report whether they are short of disk, and admit only while f+1 have room. A gateway needs f+1 claims, of which one is honest.
+Bug 440 stays away, since a mint with fewer claims really is closed. A guardian stops only if it also hears more than f say that they are short, so neither cheats nor a partition can close it this way.
+
+**The cost.** With five or six of seven disks short, the mint used to serve, and now does not. It had little time left: a short guardian must store what its peers admit, and stops at a quarter of its margin.
+
+**The tests.** gateway: `a_cheat_that_claims_room_does_not_keep_a_gateway_ready`. guardian: `a_guardian_admits_only_while_three_of_seven_have_room`.
+federation: `the_mint_serves_and_its_gateway_is_ready_only_while_more_than_f_disks_have_room`, which replaces the test of bug 440.

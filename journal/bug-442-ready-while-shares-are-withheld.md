@@ -1,6 +1,6 @@
 # Bug 442: the mint was called open while withheld shares halted it
 
-**Mended at gateways. Not built for guardians.** Known since [bug 10](bug-10-status-says-open.md).
+**Mended at gateways. For guardians it is [a limit of the design](../docs/security.md#what-cannot-be-told).** Known since [bug 10](bug-10-status-says-open.md).
 
 **How it showed.** One of seven guardians was down, and two voted but withheld their shares, which makes more than f faults. No note was issued, and every guardian and gateway said that the mint was open.
 
@@ -21,5 +21,7 @@ An honest guardian hears the same in both. To believe the gateway would let anyb
 **What was not built.** That pair covers only cheats that give shares to guardians. A guardian that collected its peers' shares would notice those that withhold from everybody, as in the open test.
 It could also heed listed gateways, which prove their keys. And at a gateway any served request ends the doubt, so cheats that serve a few of their own hide that they withhold from the rest.
 
+**The safe default.** A guardian now claims only what it can see, that ordering works. Its JSON, metrics and exit codes are as before, since operators' programs read them.
+
 **The tests.** client: `missing_or_bad_shares_close_the_mint_until_they_come_though_nobody_asks_any_more`. cheats: `a_gateway_notices_that_withheld_shares_halt_the_mint_and_that_it_is_back`.
-`guardians_notice_that_withheld_shares_halt_the_mint` is expected to fail.
+`while_withheld_shares_halt_the_mint_guardians_say_only_that_ordering_works` asserts the default.

@@ -1,4 +1,4 @@
-# Bug 841: with two guardians down and one link cut, `/ready` fails while the mint serves (open)
+# Bug 841: with two guardians down and one link cut, `/ready` failed while the mint served
 
 **Found by** a separate test of the core.
 
@@ -6,10 +6,15 @@
 
 **The cause.** A guardian is ready only if it hears t voters itself. Ordering needs no full mesh, so the two at the cut still sign, but nobody counts them.
 
-**What is left to try.** None has been run.
+**Options that were not built.**
 
 - Take the word of f+1 ready peers for a quorum. By our reading, four survivors would then keep each other ready in a true outage, though each would count only four.
 - Take progress for a quorum. An idle mint shows none, and one that a load balancer has closed stays idle.
 - Report whom each guardian hears voting. That changes the protocol.
 
-**The test** is expected to fail. cheats: `five_guardians_that_serve_with_one_link_cut_say_that_the_mint_is_open`.
+**The fix** takes progress for a quorum, and makes that progress itself. A guardian that has heard fewer than t voters for 2 s sends a canary each second. While one has been ordered within 3 s, it counts as many unheard voters as a quorum needs.
+No peer's word is involved, so survivors cannot keep each other ready.
+
+**The cost.** An idle mint in that state makes a block or two a second. The unheard voter is taken to be ready, so if its ledger is stuck, the guardian at the cut does not notice. Gateways count for themselves, and do.
+
+**The tests.** cheats: `five_guardians_that_serve_with_one_link_cut_are_ready_until_one_of_them_stops`. guardian: `a_guardian_that_hears_no_quorum_is_ready_while_its_batches_are_ordered`.

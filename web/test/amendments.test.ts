@@ -138,7 +138,7 @@ test("the other gateways are asked once an hour, and by no payment", async (t) =
   }
 });
 
-test("a backup's invite says that the file overrides a move by amendment", async (t) => {
+test("an invite and a file with the override of an earlier release are taken", async (t) => {
   const world = new Simulation(t);
   const { charter } = world.mint.federation;
   const amended = { ...charter.guardians[0]!, url: "https://amended" };
@@ -152,10 +152,8 @@ test("a backup's invite says that the file overrides a move by amendment", async
   const invite = InviteText.format({ ...InviteText.parse(world.mint.invite), guardians });
   const wallet = await world.run(Wallet.join(phone.disk, invite, phone.options()));
   const printed = InviteText.parse((await wallet.backup()).invite).guardians;
-  assert.deepEqual(printed, guardians);
-
-  const earlier = (await world.member()).wallet;
-  assert.deepEqual([await wallet.uses(invite), await earlier.uses(invite)], [true, false]);
+  assert.deepEqual(printed, guardians.slice(0, -1));
+  assert.ok(await wallet.uses(invite));
 });
 
 test("a page on HTTPS says that its browser blocks a reserve without it", async (t) => {

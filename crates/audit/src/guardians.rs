@@ -9,8 +9,8 @@ use harbormint_checkpoint::{
 };
 use harbormint_ledger::Credit;
 use harbormint_protocol::{
-    Digest, Eras, Federation, GuardianId, Nonce, Pin, PinReport, Position, RequestId, decode,
-    encode,
+    Digest, Eras, Federation, Guardian, GuardianId, Nonce, Pin, PinReport, Position, RequestId,
+    decode, encode,
 };
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
@@ -38,21 +38,21 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Calls guardians, each for at most `timeout`.
 pub fn client(federation: &Federation, timeout: Duration) -> Result<Client, Error> {
-    let http = tls::client_for(Vec::from_iter(urls(federation)).iter().map(String::as_str));
+    let http = tls::client_for(federation.all_sites().iter().map(|it| it.url.as_str()));
     Ok(http.timeout(timeout).build()?)
 }
 
 /// At least t answers. Whoever carries them can withhold one, but cannot alter or replay it.
 pub async fn ask(http: &Client, federation: &Federation) -> Result<Vec<Answer>, Error> {
-    let (urls, nonce) = (urls(federation), Nonce(rand::random()));
-    let call = |(guardian, url): (_, String)| async move {
+    let nonce = Nonce(rand::random());
+    let call = move |guardian, url: String| async move {
         let answer = ask_one(http, federation, guardian, &url, nonce).await;
         answer.map_err(|failure| format!("guardian {guardian}: {}", root_cause(&*failure)))
     };
     let is_quorum =
         |all: &[Option<Result<_, _>>]| all.iter().flatten().flatten().count() >= federation.t();
     // The first t may be f liars and a guardian that lags, who would outvote the rest.
-    let calls = federation.guardian_ids().zip(urls).map(call);
+    let calls = call_each(federation, call);
     let outcomes = hear_enough(calls, STRAGGLERS_TIMEOUT, is_quorum).await;
     if !is_quorum(&outcomes) {
         let failures = outcomes.into_iter().flatten().filter_map(Result::err);
@@ -68,13 +68,13 @@ pub fn credits(
     range: Range<u64>,
 ) -> impl Stream<Item = Vec<Credit>> {
     let Range { start, end } = range;
-    let call = move |(guardian, url)| async move {
+    let call = move |guardian, url| async move {
         let url = format!("{url}/credits/{start}/{end}");
-        let page: Credits = get(http, url, CREDITS_BYTES_MAX).await.ok()?;
-        page.verify(federation, guardian, start..end).then_some(page.credits)
+        let page: Credits = get(http, url, CREDITS_BYTES_MAX).await.map_err(drop)?;
+        page.verify(federation, guardian, start..end).then_some(page.credits).ok_or(())
     };
-    let calls = federation.guardian_ids().zip(urls(federation)).map(call);
-    calls.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+    let calls = call_each(federation, call);
+    calls.collect::<FuturesUnordered<_>>().filter_map(|it| std::future::ready(it.ok()))
 }
 
 /// Each guardian's fresh word on where its ledger has these redemptions, up to `end`.
@@ -84,14 +84,14 @@ pub fn redemptions(
     end: Position,
     ids: &[RequestId],
 ) -> impl Stream<Item = Vec<Option<Position>>> {
-    let call = move |(guardian, url)| async move {
+    let call = move |guardian, url| async move {
         let query = RedemptionsQuery { nonce: Nonce(rand::random()), end, ids: ids.to_vec() };
         let request = http.post(format!("{url}/redemptions")).body(encode(&query));
-        let page: Redemptions = send(request, REDEMPTIONS_BYTES_MAX).await.ok()?;
-        page.verify(federation, guardian, &query).then_some(page.positions)
+        let page: Redemptions = send(request, REDEMPTIONS_BYTES_MAX).await.map_err(drop)?;
+        page.verify(federation, guardian, &query).then_some(page.positions).ok_or(())
     };
-    let calls = federation.guardian_ids().zip(urls(federation)).map(call);
-    calls.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+    let calls = call_each(federation, call);
+    calls.collect::<FuturesUnordered<_>>().filter_map(|it| std::future::ready(it.ok()))
 }
 
 /// Each guardian's fresh word on what it holds, or why there is none, in roster order.
@@ -103,10 +103,7 @@ pub async fn inventories(
     is_enough: impl Fn(BTreeMap<GuardianId, Inventory>) -> bool,
 ) -> Result<Vec<Result<Inventory, String>>, Error> {
     let http = &client(federation, timeout)?;
-    let call = |(guardian, url): (_, String)| async move {
-        inventory(http, federation, guardian, &url).await
-    };
-    let calls = federation.guardian_ids().zip(urls(federation)).map(call);
+    let calls = federation.guardian_ids().map(|guardian| inventory(http, federation, guardian));
     let outcomes = hear_enough(calls, UNNEEDED_TIMEOUT, |all: &[Option<Result<_, String>>]| {
         let all = federation.guardian_ids().zip(all.iter().cloned());
         is_enough(all.filter_map(|(id, it)| Some((id, it?.ok()?))).collect())
@@ -115,28 +112,29 @@ pub async fn inventories(
     Ok(outcomes.await.into_iter().map(or_late).collect())
 }
 
-/// The fresh word of the guardian at `url` on what it holds, or why there is none.
+/// The fresh word of one guardian on what it holds, or why there is none.
 pub async fn inventory(
     http: &Client,
     federation: &Federation,
     guardian: GuardianId,
-    url: &str,
 ) -> Result<Inventory, String> {
     let nonce = Nonce(rand::random());
-    let signed = get(http, format!("{url}/inventory/{nonce}"), INVENTORY_BYTES_MAX).await;
-    let signed: SignedInventory = signed.map_err(|failure| root_cause(&*failure))?;
-    signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
+    let call = |site| async move {
+        let signed =
+            get(http, format!("{}/inventory/{nonce}", url(site)), INVENTORY_BYTES_MAX).await;
+        let signed: SignedInventory = signed.map_err(|failure| root_cause(&*failure))?;
+        signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
+    };
+    federation.reach(guardian, call).await
 }
 
 /// The longest valid eras that the guardians show, once t have answered.
 pub async fn eras(federation: &Federation, timeout: Duration) -> Result<Eras, Error> {
     let http = &client(federation, timeout)?;
-    let call = |url| async move {
-        get::<Eras>(http, format!("{url}/eras"), CHECKPOINT_BYTES_MAX).await.ok()
-    };
+    let call = |_, url| get::<Eras>(http, format!("{url}/eras"), CHECKPOINT_BYTES_MAX);
     let is_quorum =
-        |all: &[Option<Option<_>>]| all.iter().flatten().flatten().count() >= federation.t();
-    let shown = hear_enough(urls(federation).map(call), UNNEEDED_TIMEOUT, is_quorum).await;
+        |all: &[Option<Result<_, _>>]| all.iter().flatten().flatten().count() >= federation.t();
+    let shown = hear_enough(call_each(federation, call), UNNEEDED_TIMEOUT, is_quorum).await;
     let longer = |known, it: Eras| if it.extends(&known, federation) { it } else { known };
     Ok(shown.into_iter().flatten().flatten().fold(Eras::default(), longer))
 }
@@ -145,13 +143,11 @@ pub async fn eras(federation: &Federation, timeout: Duration) -> Result<Eras, Er
 pub async fn has_left_generation(federation: &Federation, generation: Option<Digest>) -> bool {
     let Ok(http) = &client(federation, STRAGGLERS_TIMEOUT) else { return false };
     let nonce = Nonce(rand::random());
-    let call = |(guardian, url): (_, String)| async move {
-        pin(http, federation, guardian, &url, nonce)
-            .await
-            .is_some_and(|it| it.generation != generation)
+    let call = move |guardian, url: String| async move {
+        pin(http, federation, guardian, &url, nonce).await.ok_or(())
     };
-    let answers = join_all(federation.guardian_ids().zip(urls(federation)).map(call)).await;
-    answers.into_iter().filter(|has_left| *has_left).count() > federation.f()
+    let answers = join_all(call_each(federation, call)).await;
+    answers.into_iter().flatten().filter(|it| it.generation != generation).count() > federation.f()
 }
 
 async fn pin(
@@ -165,8 +161,16 @@ async fn pin(
     report.open(federation, guardian, nonce)
 }
 
-fn urls(federation: &Federation) -> impl Iterator<Item = String> + Clone {
-    federation.roster().into_iter().map(|guardian| guardian.url.trim_end_matches('/').into())
+/// A call to each guardian, wherever it answers, in roster order.
+fn call_each<T, E, F: Future<Output = Result<T, E>>>(
+    federation: &Federation,
+    call: impl Fn(GuardianId, String) -> F + Copy,
+) -> impl Iterator<Item = impl Future<Output = Result<T, E>>> {
+    federation.guardian_ids().map(move |id| federation.reach(id, move |site| call(id, url(site))))
+}
+
+fn url(site: Guardian) -> String {
+    site.url.trim_end_matches('/').into()
 }
 
 async fn ask_one(

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use harbormint_protocol::{Federation, Link, decode, limits::AMENDMENT_BYTES_MAX};
+use harbormint_protocol::{Federation, Guardian, Link, decode, limits::AMENDMENT_BYTES_MAX};
 use harbormint_transport::{proxy::Proxy, read_body};
 use reqwest::StatusCode;
 use tokio::time::timeout;
@@ -61,16 +61,14 @@ async fn follow_quorum(
     patience: Duration,
     grace: Option<Duration>,
 ) -> Heard {
-    let ask = async |(guardian, url): (usize, String)| match timeout(
-        patience,
-        follow(federation, &url, proxy),
-    )
-    .await
-    .ok()?
-    {
-        Ok(()) => Some((guardian, true)),
-        Err(failure) => is_behind(&failure).then_some((guardian, false)),
+    let ask_at = |site: Guardian| async move {
+        match timeout(patience, follow(federation, &site.url, proxy)).await {
+            Ok(Ok(())) => Ok(true),
+            Ok(Err(failure)) if is_behind(&failure) => Ok(false),
+            _ => Err(()),
+        }
     };
+    let ask = |id| async move { Some((id, federation.reach(id, ask_at).await.ok()?)) };
     // A round may run out of patience in the middle of a long chain.
     loop {
         let known = federation.amendments().0.len();
@@ -79,8 +77,9 @@ async fn follow_quorum(
         let mut calls = FuturesUnordered::new();
         while current.len() < federation.t() {
             // Each answer may say where the guardians are that have not answered.
-            let roster = federation.roster().into_iter().map(|it| it.url).enumerate();
-            calls.extend(roster.filter(|it| asked.insert(it.clone())).map(ask));
+            let roster =
+                federation.guardian_ids().map(|id| (id, federation.sites(id)[0].url.clone()));
+            calls.extend(roster.filter(|it| asked.insert(it.clone())).map(|(id, _)| ask(id)));
             let links = federation.amendments().0.len();
             let next = match grace.filter(|_| answered.len() >= federation.t()) {
                 Some(grace) => timeout(grace, calls.next()).await,

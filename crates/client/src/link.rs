@@ -112,12 +112,22 @@ impl Link {
         let mut warned = None;
         loop {
             let (mut dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
-            let listed =
-                || self.federation.roster().swap_remove(self.guardian.index()).client_address;
-            let address = self.address.clone().unwrap_or_else(listed);
             let me =
                 self.identity.clone().unwrap_or_else(|| SigningKey::random(&mut dialer).into());
-            match session::dial_as(dialer, &namespace, &me, &address, identity, bytes_max).await {
+            let me = &me;
+            let dial = |address: String| {
+                let dialer = dialer.child("site");
+                async move {
+                    let dialled =
+                        session::dial_as(dialer, &namespace, me, &address, identity, bytes_max);
+                    dialled.await.map_err(|error| (address.clone(), error))
+                }
+            };
+            let dialled = match self.address.clone() {
+                Some(address) => dial(address).await,
+                None => self.federation.reach(guardian, |site| dial(site.client_address)).await,
+            };
+            match dialled {
                 Ok((sender, receiver)) => {
                     warned = None;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;
@@ -129,7 +139,7 @@ impl Link {
                         delay = REDIAL_DELAY_MIN;
                     }
                 }
-                Err(error) => {
+                Err((address, error)) => {
                     debug!(%guardian, %error, "cannot reach guardian");
                     if let Some(warning) = lasting(guardian, &address, &error)
                         && warned.replace(warning.clone()).as_ref() != Some(&warning)

@@ -122,7 +122,7 @@ impl Quorum {
         self.0.ready.borrow().signers()
     }
 
-    /// How many of those also take new requests. The mint needs one.
+    /// How many of those also take new requests. The mint needs f + 1.
     pub fn admitting(&self) -> usize {
         self.0.ready.borrow().admitting.len()
     }

@@ -153,10 +153,11 @@ impl Desk {
         let (quorum, t) = (&self.quorum, self.quorum.federation().t());
         let (connected, ready) = (quorum.connected(), quorum.ready());
         self.tls.as_ref().map_or(Ok(()), Tls::check_expiry)?;
-        if ready >= t && quorum.admitting() > 0 {
+        // One of the claims of room must be an honest guardian's.
+        if ready >= t && quorum.federation().committee().includes_honest(quorum.admitting()) {
             Ok(())
         } else if ready >= t {
-            Err("the mint does not serve: every guardian that is ready turns requests away".into())
+            Err("the mint does not serve: it turns requests away, since too few guardians have room".into())
         } else if connected < t {
             Err(format!("this gateway reaches {connected} guardians, and it takes {t}"))
         } else {

@@ -303,17 +303,14 @@ fn a_gateway_with_all_its_sessions_is_not_ready_while_the_mint_is_stalled_or_sil
 
 #[test]
 fn a_cheat_that_claims_room_does_not_keep_a_gateway_ready() {
-    harbormint_known_bug::fails(441, "it believes the cheat", || {
-        run(async |scene| {
-            (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::OnlySigns));
-            until(async || scene.get("/ready").await.contains("turns requests away")).await;
-            scene.fakes.set(0, Conduct::Censors);
-            let fooled = until(async || scene.gateway.ready().await.is_ok());
-            assert!(
-                timeout(Duration::from_secs(20), fooled).await.is_err(),
-                "it believes the cheat"
-            );
-        });
+    run(async |scene| {
+        (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::OnlySigns));
+        until(async || scene.get("/ready").await.contains("turns requests away")).await;
+        (0..2).for_each(|guardian| scene.fakes.set(guardian, Conduct::Censors));
+        let fooled = until(async || scene.gateway.ready().await.is_ok());
+        assert!(timeout(Duration::from_secs(20), fooled).await.is_err(), "it believes the cheats");
+        scene.fakes.set(2, Conduct::Honest);
+        until(async || scene.gateway.ready().await.is_ok()).await;
     });
 }
 

@@ -69,18 +69,17 @@ pub(crate) fn addresses(
     roster.map(address).collect()
 }
 
-/// Dials each guardian that an amendment moves at its new address.
-fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>, mut oracle: peers::Oracle) {
-    let (federation, overrides) = (setup.federation.clone(), setup.peers.clone());
-    let ledger = setup.monitor.ballots.ledger.clone();
-    let mut known = addresses(&federation, overrides.as_deref());
-    context.child("moves").spawn(|_| async move {
+/// Dials each guardian that an amendment moves at its new address too.
+fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>) {
+    let (federation, is_overridden) = (setup.federation.clone(), setup.peers.is_some());
+    let (ledger, links) = (setup.monitor.ballots.ledger.clone(), setup.monitor.links.clone());
+    context.child("moves").spawn(move |_| async move {
         loop {
             let changed = ledger.changed();
             federation.follow(&ledger.get().chain.0);
-            let before = std::mem::replace(&mut known, addresses(&federation, overrides.as_deref()));
-            for (identity, address) in known.iter().filter(|it| !before.contains(it)) {
-                if let Err(error) = peers::readdress(&mut oracle, identity, address) {
+            for sites in federation.guardian_ids().filter(|_| !is_overridden).map(|it| federation.sites(it)) {
+                let addresses = Vec::from_iter(sites.iter().map(|it| it.peer_address.clone()));
+                if let Err(error) = links.readdress(sites[0].identity, &addresses) {
                     tracing::warn!(%error, "a guardian has moved to an address that cannot be dialled");
                 }
             }
@@ -102,10 +101,8 @@ pub fn connect<E: Runtime, R>(
         message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
     };
     let networks = peers::networks(context.child("peers"), config, &setup.monitor.links)?;
-    let mut networks: [_; 2] = networks.map(|(network, oracle)| {
-        follow_moves(context, setup, oracle);
-        network
-    });
+    let mut networks: [_; 2] = networks.map(|(network, _)| network);
+    follow_moves(context, setup);
     let me = keys::to_peer(&setup.keys.identity.public())?;
     let others: Vec<_> = harbormint_ordering::roster(&setup.federation)?
         .into_iter()

@@ -41,6 +41,8 @@ pub struct Monitor {
     pub(crate) links: Links,
     /// While this is set, new requests are turned away.
     pub(crate) is_short_of_disk: Arc<AtomicBool>,
+    /// Set while no more than f guardians have room.
+    pub(crate) are_peers_short_of_disk: Arc<AtomicBool>,
     pub(crate) ballots: Ballots,
     /// While this is set, nothing is kept for peers that are behind.
     pub(crate) is_disk_tight: watch::Sender<bool>,
@@ -201,6 +203,7 @@ impl Monitor {
             pulse: Arc::default(),
             links: Links::default(),
             is_short_of_disk: Arc::default(),
+            are_peers_short_of_disk: Arc::default(),
             ballots: Ballots::default(),
             is_disk_tight: watch::Sender::default(),
             instruments: Arc::default(),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use harbormint_audit::hear_enough;
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{Federation, Nonce, Receipt, Serial, Statement, decode};
+use harbormint_protocol::{Federation, Guardian, Nonce, Receipt, Serial, Statement, decode};
 use harbormint_runtime as runtime;
 use tokio::time::{sleep, timeout};
 
@@ -55,7 +55,9 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
         let open = all.iter().filter(|it| it.is_none()).count();
         past(all) >= federation.t() || past(all) + open < federation.t()
     };
-    let calls = roster.iter().map(|it| pages::ask(&it.url, "/status", None, pages::TIMEOUT));
+    let ask =
+        |it: Guardian| async move { pages::ask(&it.url, "/status", None, pages::TIMEOUT).await };
+    let calls = federation.guardian_ids().map(|id| federation.reach(id, ask));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let statuses = runtime.block_on(hear_enough(calls, PATIENCE, is_decided));
     let past = past(&statuses);

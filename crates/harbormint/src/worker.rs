@@ -68,18 +68,20 @@ impl Command {
         let mut worker = Remote {
             federation: federation.id(),
             guardian: guardian.identity,
-            address,
+            address: address.clone(),
+            other_address: None,
             key: Arc::new(key),
             cores: self.threads.unwrap_or_else(all_cores),
         };
         match harbormint_runtime::without_disk(1, async |context| {
             loop {
-                let address = tokio::select! {
+                let moved = tokio::select! {
                     never = worker.clone().run(context.child("worker")) => return never,
-                    address = next_address(&federation, &worker), if self.address.is_none() => address,
+                    moved = next_address(&federation, &worker), if self.address.is_none() => moved,
                 };
-                tracing::info!(address, "the guardian has moved");
-                worker.address = address;
+                tracing::info!(address = moved, "the guardian has moved");
+                worker.other_address = Some(address.clone()).filter(|listed| *listed != moved);
+                worker.address = moved;
             }
         })? {}
     }

@@ -116,6 +116,13 @@ impl<C> Handle<C> {
         self.wishes.send_if_modified(|wishes| std::mem::replace(&mut wishes.ready, ready) != ready);
     }
 
+    /// Sets what peers see as this guardian's [`Heard::is_short_of_disk`].
+    pub fn set_short_of_disk(&self, is_short: bool) {
+        self.wishes.send_if_modified(|wishes| {
+            std::mem::replace(&mut wishes.is_short_of_disk, is_short) != is_short
+        });
+    }
+
     /// The height after which [`Events`] begins.
     pub fn first_height(&self) -> u64 {
         self.first_height
@@ -178,6 +185,8 @@ pub struct Status {
     /// The sequence number of this guardian's oldest batch that is not ordered, if there is one.
     /// When a peer's batch is overdue we make one, so that a halt shows here at every guardian.
     pub awaited: Option<u64>,
+    /// When one of its batches was last ordered. While it hears no quorum it makes one each second.
+    pub ordered_at: Option<SystemTime>,
     /// Peers no longer hold the next block that we need. Only [`Handle::jump`] helps.
     pub needs_jump: bool,
     /// We vote for no new block until [`Handle::slide_window`] makes room.
@@ -202,6 +211,8 @@ pub struct Heard {
     pub voting: bool,
     /// What the peer last gave to [`Handle::set_ready`].
     pub ready: bool,
+    /// What it last gave to [`Handle::set_short_of_disk`].
+    pub is_short_of_disk: bool,
 }
 
 /// The size of a run of blocks.
@@ -280,6 +291,7 @@ pub struct Batch<C> {
 pub(crate) struct Wishes {
     pub prune: u64,
     pub certified: u64,
+    pub is_short_of_disk: bool,
     pub ready: bool,
     pub jump: Option<Anchor>,
     pub is_open: bool,

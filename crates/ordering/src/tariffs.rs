@@ -10,6 +10,7 @@ use commonware_utils::NZU32;
 use harbormint_transport::policer::Tariff;
 
 use crate::{
+    era_tag::TAG_BYTES_MAX,
     limits::{
         ANSWER_BATCHES_MAX, CHANNEL_COUNT, CONTROL_BYTES_MAX, MESSAGE_BYTES_MAX,
         SMALL_QUEUE_BYTES_MAX, UNSENT_ANSWER_BYTES_MAX, VOTE_BYTES_MAX, certificate_bytes_max,
@@ -45,9 +46,9 @@ pub fn tariffs(guardians: usize, lane_window_bytes: usize) -> [Tariff; CHANNEL_C
         price: bulk_price,
     };
     [
-        small(VOTE_BYTES_MAX, Tariff::FREE),
-        small(certificate_bytes_max(guardians), Tariff::FREE),
-        small(certificate_bytes_max(guardians), |_| RESOLVER_PRICE),
+        small(TAG_BYTES_MAX + VOTE_BYTES_MAX, Tariff::FREE),
+        small(TAG_BYTES_MAX + certificate_bytes_max(guardians), Tariff::FREE),
+        small(TAG_BYTES_MAX + certificate_bytes_max(guardians), |_| RESOLVER_PRICE),
         bulk,
         small(CONTROL_BYTES_MAX, control_price),
     ]

@@ -110,6 +110,8 @@ pub struct Report {
     pub voting: bool,
     /// Whether it finds itself fit to serve. That is shown to operators, and decides nothing.
     pub ready: bool,
+    /// Whether its disk is too full for it to admit requests.
+    pub is_short_of_disk: bool,
     /// The term whose leader it wants replaced.
     pub complaint: Option<u64>,
     /// The peers that have fallen silent towards it, with a bit for each.

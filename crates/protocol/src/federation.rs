@@ -159,8 +159,7 @@ struct File {
     charter: Charter,
     keysets: Vec<KeysetSpec>,
     /// Each guardian that has moved, as it was before. The latest move comes first. No hash covers
-    /// these: they lead back to the files that older invites pin. An entry that is given twice in a
-    /// row sets aside one amendment that moved the guardian there.
+    /// these: they lead back to the files that older invites pin.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     former: Vec<Guardian>,
@@ -173,28 +172,19 @@ impl Federation {
     }
 
     /// The file after `guardian` has moved to these addresses, if it is on the roster.
-    ///
-    /// The move beats the amendments that have been followed, and no later one.
     pub fn after_move(mut self, guardian: Guardian) -> Option<Self> {
-        let id = self.charter().find(&guardian.identity)?;
-        if let Some((amended, count)) = self.amended(id).filter(|(it, _)| *it != guardian) {
-            self.file.list(amended.clone())?;
-            self.file.former.splice(..0, vec![amended; count]);
+        let was = self.file.relist(guardian.clone())?;
+        if was != guardian {
+            self.file.former.insert(0, was);
+            self.file.former.truncate(MOVES_MAX);
         }
-        self.file.list(guardian)?;
-        self.file.former.truncate(MOVES_MAX);
         Some(self)
     }
 
     /// The file with this fingerprint, if it is this one or this one before some moves.
     pub fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
-        self.file = self.file.pinned_by(fingerprint, &[])?;
+        self.file = self.file.pinned_by(fingerprint)?;
         Some(self)
-    }
-
-    /// The URLs of the moves by amendment that the file has set aside.
-    pub(crate) fn overridden_urls(&self) -> impl Iterator<Item = String> {
-        overridden_urls(&self.file.former).cloned()
     }
 
     /// The name that every request and statement is bound to.
@@ -261,26 +251,45 @@ impl Federation {
         ROTATIONS_BYTES_MAX / (DENOMINATIONS * (t * (96 * t + 32 * n) + 96 * (n + 1)))
     }
 
-    /// The guardians, at the addresses that they have now.
+    /// The guardians, each at the first of its [`sites`](Self::sites).
     pub fn roster(&self) -> Vec<Guardian> {
-        let listed = self.guardian_ids().zip(&self.charter().guardians);
-        listed.map(|(id, it)| self.amended(id).map_or_else(|| it.clone(), |(it, _)| it)).collect()
+        self.guardian_ids().map(|id| self.sites(id).swap_remove(0)).collect()
     }
 
-    /// Where amendments have last moved a guardian, and how many that name that place still count.
-    fn amended(&self, id: GuardianId) -> Option<(Guardian, usize)> {
-        let chain = self.amendments();
-        let last = chain.sites(id).next_back()?;
-        let guardian = Guardian {
-            peer_address: last.peer_address.to_string(),
-            client_address: last.client_address.to_string(),
-            url: last.url.to_string(),
-            ..self.guardian(id)?.clone()
-        };
-        let is_twice = |pair: &&[Guardian]| pair.iter().all(|it| *it == guardian);
-        let set_aside = self.file.former.windows(2).filter(is_twice).count();
-        let count = chain.sites(id).filter(|it| *it == last).count().saturating_sub(set_aside);
-        (count > 0).then_some((guardian, count))
+    /// Where a guardian may be: where amendments have last moved it, and where the file has it.
+    ///
+    /// Neither has a date, so whoever calls the guardian tries both.
+    pub fn sites(&self, id: GuardianId) -> Vec<Guardian> {
+        let Some(listed) = self.guardian(id) else { return Vec::new() };
+        let amended = self.amendments().sites(id).next_back().map(|site| Guardian {
+            peer_address: site.peer_address.to_string(),
+            client_address: site.client_address.to_string(),
+            url: site.url.to_string(),
+            ..listed.clone()
+        });
+        amended.filter(|it| it != listed).into_iter().chain([listed.clone()]).collect()
+    }
+
+    /// The [`sites`](Self::sites) of all guardians.
+    pub fn all_sites(&self) -> Vec<Guardian> {
+        self.guardian_ids().flat_map(|id| self.sites(id)).collect()
+    }
+
+    /// Calls a guardian of the roster at each of its [`sites`](Self::sites) in turn, until a call
+    /// succeeds. Otherwise the error is that of the first.
+    pub async fn reach<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        id: GuardianId,
+        mut call: impl FnMut(Guardian) -> F,
+    ) -> Result<T, E> {
+        let mut failure = None;
+        for site in self.sites(id) {
+            match call(site).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        Err(failure.expect("a guardian of the roster has a site"))
     }
 
     /// Where the reserve is now.
@@ -460,11 +469,8 @@ impl Default for EpochRules {
 
 impl UncheckedFederation {
     /// [`Federation::pinned_by`]. The keys, which take seconds in a large file, are checked last.
-    ///
-    /// It sets aside the amendments that both the file and `invite` say are overridden.
     pub fn pinned_by(self, invite: &Invite) -> Option<Result<Federation, FederationError>> {
-        let overridden = invite.guardians.get(self.0.charter.guardians.len()..).unwrap_or_default();
-        self.0.pinned_by(invite.fingerprint, overridden).map(Federation::try_from)
+        self.0.pinned_by(invite.fingerprint).map(Federation::try_from)
     }
 }
 
@@ -473,28 +479,12 @@ impl File {
         hash("harbormint/1/federation-file", self)
     }
 
-    fn pinned_by(mut self, fingerprint: Digest, overridden: &[String]) -> Option<Self> {
+    fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
         let mut former = mem::take(&mut self.former).into_iter().take(MOVES_MAX);
         while self.fingerprint() != fingerprint {
             self.relist(former.next()?)?;
         }
-        // No hash covers these, so whoever serves the file could void any move with them.
-        let earlier = Vec::from_iter(former);
-        let mut urls = [Vec::from_iter(overridden_urls(&earlier)), Vec::from_iter(overridden)];
-        // Operators may have typed the same moves in different orders.
-        urls.iter_mut().for_each(|list| list.sort());
-        if !overridden.is_empty() && urls[0] == urls[1] {
-            self.former = earlier;
-        }
         Some(self)
-    }
-
-    fn list(&mut self, guardian: Guardian) -> Option<()> {
-        let was = self.relist(guardian.clone())?;
-        if was != guardian {
-            self.former.insert(0, was);
-        }
-        Some(())
     }
 
     /// Returns the entry that `guardian` replaces. Only addresses change, so the id does not.
@@ -504,10 +494,6 @@ impl File {
         let entry = self.charter.guardians.iter_mut().find(is_it)?;
         Some(mem::replace(entry, guardian))
     }
-}
-
-fn overridden_urls(former: &[Guardian]) -> impl Iterator<Item = &String> {
-    former.chunk_by(Guardian::eq).filter_map(|same| Some(&same.get(1)?.url))
 }
 
 /// The version comes first in the file, so it is refused before any field that it may have changed.

@@ -49,7 +49,7 @@ impl Network<Route, HttpReserve> {
         let mut ways: Vec<_> =
             gateways.iter().map(|url| gateway(url).unwrap_or_else(Way::Barred)).collect();
         let question_routes = ways.len().max(1);
-        let mut guardians = federation.roster().into_iter();
+        let mut guardians = federation.all_sites().into_iter();
         if !guardians.any(|it| proxy.covers(&format!("http://{}", it.client_address))) {
             ways.push(Way::Direct(Config::new(federation.clone()), OnceLock::new()));
         } else if ways.is_empty() {

@@ -28,6 +28,8 @@ pub struct Remote {
     pub guardian: PublicKey,
     /// Where that guardian listens for clients, as `host:port`.
     pub address: String,
+    /// Where else it may be. The two are tried by turns.
+    pub other_address: Option<String>,
     /// The key that the guardian's operator has listed.
     pub key: Arc<SigningKey>,
     /// How many jobs it runs at once.
@@ -37,10 +39,10 @@ pub struct Remote {
 impl Remote {
     /// Works for the guardian, and dials it again whenever the link fails.
     pub async fn run(
-        self,
+        mut self,
         context: impl Spawner + Clock + Network + Resolver + CryptoRng,
     ) -> Infallible {
-        let mut last_failure = String::new();
+        let (mut last_failure, mut other_failure) = (String::new(), String::new());
         loop {
             let Err(failure) = self.work(&context, &mut last_failure).await;
             if last_failure != failure.to_string() {
@@ -49,6 +51,10 @@ impl Remote {
                     address = self.address,
                     "not working, and will try again: {failure}"
                 );
+            }
+            if let Some(other) = &mut self.other_address {
+                std::mem::swap(&mut self.address, other);
+                std::mem::swap(&mut last_failure, &mut other_failure);
             }
             context.sleep(REDIAL_INTERVAL).await;
         }

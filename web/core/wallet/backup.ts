@@ -15,12 +15,11 @@ export interface Backup {
 }
 
 export function backupOf(mint: Federation, purse: Purse): Backup {
-  const { words, operations, formerWords, overridden = [] } = purse;
+  const { words, operations, formerWords } = purse;
   // A browser cannot use the guardians, but the command line can.
   const { gateways, guardians: amended } = amendedFor(mint, purse);
-  const guardians = amended
-    .map((url, i) => (overridden.includes(url) ? mint.charter.guardians[i]!.url : url))
-    .concat(overridden);
+  const listed = mint.charter.guardians.map(({ url }) => url);
+  const guardians = amended.concat(listed.filter((url, i) => url !== amended[i]));
   const payees = operations.flatMap(({ payee, status, lacksMemo }) =>
     payee && lacksMemo && (status === "unclaimed" || status === "pending")
       ? [PayeeText.format(payee)]

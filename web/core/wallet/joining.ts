@@ -39,7 +39,6 @@ export async function join(
   const connection = connectionTo(InviteText.parse(invite).gateways, options);
   const gateways = await Gateways.invitedBy(connection, invite);
   const { mint, urls } = gateways;
-  const overridden = InviteText.parse(invite).guardians.slice(mint.n);
   const payees = findAll(backup ?? "", "hmpayee").map((address) => parsePayee(mint, address));
   const fresh = newPurse(words ?? newWords(), mint.file, urls);
   if (words) Object.assign(fresh, drawSeries(new Set()));
@@ -80,7 +79,7 @@ export async function join(
     }
     shareLinks(purse, mint);
     if (words) beginRestore(purse, { payees, feeMax });
-    return { ...purse, file: mint.file, gateways: urls, overridden };
+    return { ...purse, file: mint.file, gateways: urls };
   });
 }
 

@@ -25,8 +25,6 @@ export interface Purse extends Counters {
   file: FederationFile;
   /** Those of the invite, before any amendment. */
   gateways: string[];
-  /** The URLs of the moves by amendment that the file sets aside, which its invite lists after the guardians. */
-  overridden?: string[];
   /** The chain that it has verified, oldest first. */
   /** How many links of the mint's chain its past holds. */
   linkCount?: number;

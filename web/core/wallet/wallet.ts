@@ -173,9 +173,8 @@ export class Wallet {
 
   /** Whether `join` with this invite would change nothing. */
   async uses(invite: string): Promise<boolean> {
-    const { fingerprint, gateways, guardians } = InviteText.parse(invite);
+    const { fingerprint, gateways } = InviteText.parse(invite);
     const purse = await this.#read();
-    if (!areSame(purse.overridden ?? [], guardians.slice(this.mint.n))) return false;
     const known = [purse.gateways, amendedFor(this.mint, purse).gateways];
     return fingerprint === this.mint.fingerprint && known.some((urls) => areSame(urls, gateways));
   }

@@ -1,16 +1,19 @@
 //! The rules of readiness, in two steps.
 //!
 //! First a guardian looks for an [`Obstacle`] of its own. It has none if it is live, hears a quorum
-//! that votes, and no work has waited [`STALL_PATIENCE`] without any of it getting done. The work is
-//! its own batches and the blocks that are final, so no f cheats can invent it or hide it. It tells
-//! its peers the result. Then it counts: the mint is open if t guardians have no obstacle.
+//! that votes or sees its batches ordered all the same, and no work has waited [`STALL_PATIENCE`]
+//! without any of it getting done. The work is its own batches and the blocks that are final, so no
+//! f cheats can invent it or hide it. It tells its peers the result. Then it counts: ordering works
+//! if t guardians have no obstacle.
 //!
-//! So n-f sound guardians read as open whatever the rest say. If ordering stops, every honest
-//! guardian meets an obstacle, and f liars are not t. The first step never uses a peer's result, so
-//! an outage cannot keep itself alive.
+//! So n-f sound guardians read as working whatever the rest say. If ordering stops, every honest
+//! guardian meets an obstacle, and f liars are not t. Whether a guardian can sign never depends on
+//! a peer's result, so an outage cannot keep itself alive.
+//!
+//! No guardian sees another's shares, so none can tell that the mint is open. Only a gateway can.
 //!
 //! A guardian that only turns new requests away still signs those that its peers admit, so they
-//! count it. But it cannot tell whether any of them admits, and does not call the mint open.
+//! count it. But it cannot tell whether any of them admits, and does not say that ordering works.
 
 use std::time::SystemTime;
 
@@ -28,7 +31,7 @@ use crate::{
 pub struct Readiness {
     /// What keeps this guardian from serving, if anything does.
     pub obstacle: Option<Obstacle>,
-    /// What keeps the mint from serving, unless it is open.
+    /// What keeps the mint from serving, unless ordering works.
     pub outage: Option<Outage>,
     /// The counts behind both.
     pub census: Census,
@@ -42,7 +45,7 @@ pub enum Obstacle {
     NotLive,
     /// Blocks are final, and its ledger stands still.
     NotApplying,
-    /// It hears fewer than t guardians that vote.
+    /// It hears fewer than t guardians that vote, and none of its batches is ordered.
     NoQuorum,
     /// It votes for no new block until a checkpoint is certified.
     WindowFull,
@@ -54,6 +57,8 @@ pub enum Obstacle {
     Behind,
     /// It turns new requests away, since its disk is nearly full.
     ShortOfDisk,
+    /// It turns new requests away, since no more than f guardians have room on their disks.
+    PeersShortOfDisk,
     /// It turns new requests away for another shortage, and its ledger stands still.
     TurningAway,
     /// Its tasks stand still, the one that judges among them.
@@ -100,6 +105,8 @@ pub(super) struct Observation {
     pub is_voting: bool,
     /// The oldest of its own batches that is not ordered.
     pub awaited_batch: Option<u64>,
+    /// When the last one was.
+    pub ordered_at: Option<SystemTime>,
     pub is_window_full: bool,
     pub is_disk_stuck: bool,
     pub is_short_of_disk: bool,
@@ -148,6 +155,19 @@ impl Judge {
         let voters = heard.clone().filter(|peer| peer.voting);
         let voting = voters.clone().count() + usize::from(seen.is_voting);
 
+        // Each ordered batch shows a quorum of voters, some of which may be behind a cut link.
+        let is_ordering = seen.ordered_at.is_some_and(|at| age(at) <= STALL_PATIENCE);
+        let unheard = if is_ordering { quorum.saturating_sub(voting) } else { 0 };
+        let has_quorum = voting + unheard >= quorum;
+
+        // A gateway believes that requests are admitted only if more than f guardians say so. Fewer
+        // must then admit none, or it would be unready while the mint serves. Neither f liars nor
+        // silence can make a guardian stop.
+        let faults = guardians - quorum;
+        let short = heard.clone().filter(|peer| peer.is_short_of_disk).count();
+        let roomy = voters.clone().filter(|peer| peer.ready && !peer.is_short_of_disk).count() + 1;
+        let is_room_scarce = short > faults && roomy <= faults;
+
         let unapplied = (seen.applied.0 < seen.finalized_height).then_some(seen.applied);
         let is_apply_stalled = self.applying.is_stalled(unapplied, now);
         let is_order_stalled = self.ordering.is_stalled(seen.awaited_batch, now);
@@ -159,7 +179,7 @@ impl Judge {
             Some(Obstacle::NotLive)
         } else if is_apply_stalled {
             Some(Obstacle::NotApplying)
-        } else if voting < quorum {
+        } else if !has_quorum {
             Some(Obstacle::NoQuorum)
         } else if is_paused {
             Some(Obstacle::WindowFull)
@@ -167,10 +187,12 @@ impl Judge {
             Some(Obstacle::NotOrdered)
         } else if seen.is_disk_stuck {
             Some(Obstacle::DiskStuck)
-        } else if ahead.count() > guardians - quorum {
+        } else if ahead.count() > faults {
             Some(Obstacle::Behind)
         } else if seen.is_short_of_disk {
             Some(Obstacle::ShortOfDisk)
+        } else if is_room_scarce {
+            Some(Obstacle::PeersShortOfDisk)
         } else {
             is_shut.then_some(Obstacle::TurningAway)
         };
@@ -180,11 +202,11 @@ impl Judge {
         let census = Census { guardians, heard: heard.count() + 1, voting, ready, quorum };
         let outage = if seen.is_keyset_closed {
             Some(Outage::KeysetClosed)
-        } else if ready >= quorum {
+        } else if ready + unheard >= quorum {
             (signs && obstacle.is_some()).then_some(Outage::Unknown)
         } else if age(self.started) < PEER_SILENCE_MAX || census.is_isolated() {
             Some(Outage::Unknown)
-        } else if voting < quorum {
+        } else if !has_quorum {
             Some(Outage::NoQuorum)
         } else if is_paused {
             Some(Outage::NotCertifying)
@@ -209,7 +231,10 @@ impl<T: PartialEq> Queue<T> {
 impl Obstacle {
     /// Whether a guardian does its part for the requests that others admit.
     pub(super) fn lets_sign(obstacle: Option<Self>) -> bool {
-        matches!(obstacle, None | Some(Self::ShortOfDisk | Self::TurningAway))
+        matches!(
+            obstacle,
+            None | Some(Self::ShortOfDisk | Self::PeersShortOfDisk | Self::TurningAway)
+        )
     }
 }
 
@@ -259,6 +284,9 @@ impl Readiness {
                 "This guardian turns requests away: its disk is nearly full. Make room on it. "
                     .into()
             }
+            (Some(Obstacle::PeersShortOfDisk), _) => {
+                "This guardian turns requests away: too many others' disks are nearly full. ".into()
+            }
             (Some(Obstacle::TurningAway), _) => "This guardian turns requests away: \
                 `harbormint_shortages_total` has the cause. "
                 .into(),
@@ -281,9 +309,9 @@ impl Readiness {
             "No quorum is in reach: {voting} of {guardians} guardians vote, and it takes {quorum}."
         );
         match self.outage {
-            None => "The mint is open.".into(),
+            None => "Ordering works.".into(),
             Some(Outage::Unknown) if self.obstacle == Some(Obstacle::NoQuorum) => format!(
-                "{no_quorum} This one hears too few to know whether the mint is open: it may be \
+                "{no_quorum} This one hears too few to know whether ordering works: it may be \
                  cut off."
             ),
             Some(Outage::Unknown) if ready >= quorum => {
@@ -292,7 +320,7 @@ impl Readiness {
             Some(Outage::KeysetClosed) => "More was spent than was issued, so a keyset is closed: \
                 see \"An overdraft\" in the guide for operators."
                 .into(),
-            Some(Outage::Unknown) => "It is not known yet whether the mint is open.".into(),
+            Some(Outage::Unknown) => "It is not known yet whether ordering works.".into(),
             Some(Outage::NoQuorum) if heard > voting => {
                 format!("{no_quorum} {} more are starting or recovering.", heard - voting)
             }

@@ -1,7 +1,7 @@
 //! Whether this guardian and the mint serve, judged by progress.
 //!
-//! `judge.rs` has the rules. This file feeds it, and passes on what it says. The verdict is only
-//! ever shown: no vote or answer depends on it.
+//! `judge.rs` has the rules. This file feeds it, and passes on what it says. No vote or answer
+//! depends on the verdict. It is shown, and stops admissions while too few disks have room.
 
 mod judge;
 #[cfg(test)]
@@ -47,6 +47,7 @@ pub(crate) async fn run<E: Runtime>(
             is_live: before.phase == Phase::Live,
             is_voting: lanes.role == Role::Voting,
             awaited_batch: lanes.awaited,
+            ordered_at: lanes.ordered_at,
             is_window_full: lanes.is_window_full,
             is_disk_stuck: monitor.pulse.is_disk_stuck.load(Relaxed),
             is_short_of_disk: monitor.is_short_of_disk.load(Relaxed),
@@ -58,6 +59,9 @@ pub(crate) async fn run<E: Runtime>(
         };
         let readiness = judge.observe(&observation, context.current());
         ordering.set_ready(Obstacle::lets_sign(readiness.obstacle));
+        ordering.set_short_of_disk(observation.is_short_of_disk);
+        let is_room_scarce = readiness.obstacle == Some(Obstacle::PeersShortOfDisk);
+        monitor.are_peers_short_of_disk.store(is_room_scarce, Relaxed);
         monitor.update(|status| status.readiness = readiness);
         gauges.show(&readiness);
         log_change(&before, readiness);
@@ -72,7 +76,7 @@ pub(crate) async fn run<E: Runtime>(
 
 fn log_change(before: &Status, readiness: Readiness) {
     match (before.readiness.is_ready(), readiness.is_ready()) {
-        (false, true) => tracing::info!("ready: the mint is open"),
+        (false, true) => tracing::info!("ready: ordering works"),
         (true, false) => tracing::warn!("not ready: {}", readiness.explain(&before.phase)),
         _ => {}
     }
@@ -101,6 +105,7 @@ impl Gauges {
             (Obstacle::DiskStuck, "disk_stuck"),
             (Obstacle::Behind, "behind"),
             (Obstacle::ShortOfDisk, "short_of_disk"),
+            (Obstacle::PeersShortOfDisk, "peers_short_of_disk"),
             (Obstacle::TurningAway, "turning_away"),
             (Obstacle::Frozen, "frozen"),
         ] {

@@ -47,6 +47,7 @@ impl Scene {
             is_live: true,
             is_voting: true,
             awaited_batch: None,
+            ordered_at: None,
             is_window_full: false,
             is_disk_stuck: false,
             is_short_of_disk: false,
@@ -54,7 +55,16 @@ impl Scene {
             is_keyset_closed: false,
             finalized_height: 9,
             applied: (9, Position(90)),
-            peers: vec![Heard { at: now, height: 9, voting: true, ready: true }; 6],
+            peers: vec![
+                Heard {
+                    at: now,
+                    height: 9,
+                    voting: true,
+                    ready: true,
+                    is_short_of_disk: false
+                };
+                6
+            ],
         };
         let mut scene = Self { judge: Judge::new(7, 5, now), now, seen, peers: [Ready; 6] };
         scene.stays(OPEN, A_WHILE);
@@ -112,6 +122,40 @@ fn three_silent_guardians_are_no_quorum_until_one_is_back() {
 }
 
 #[test]
+fn a_guardian_that_hears_no_quorum_is_ready_while_its_batches_are_ordered() {
+    let mut scene = Scene::healthy();
+    scene.peers[..3].fill(Nothing);
+    let order = |scene: &mut Scene, verdict| {
+        for _ in 0..5 {
+            scene.seen.ordered_at = Some(scene.now);
+            scene.stays(verdict, STALL_PATIENCE);
+        }
+    };
+    order(&mut scene, OPEN);
+    // Votes show no more than that a quorum votes.
+    scene.peers[3] = Unready;
+    order(&mut scene, (None, Some(Outage::TooFewReady)));
+    scene.stays((Some(Obstacle::NoQuorum), Some(Outage::NoQuorum)), A_WHILE);
+}
+
+#[test]
+fn a_guardian_admits_only_while_three_of_seven_have_room() {
+    let mut scene = Scene::healthy();
+    scene.seen.peers[..4].iter_mut().for_each(|peer| peer.is_short_of_disk = true);
+    scene.stays(OPEN, A_WHILE);
+    // One that is down has no room to offer.
+    scene.peers[4] = Nothing;
+    let words = scene.becomes((Some(Obstacle::PeersShortOfDisk), Some(Outage::Unknown)));
+    assert!(words.contains("others' disks"), "{words}");
+    assert_eq!(scene.tick().notice(true), harbormint_protocol::Notice::OnlySigns);
+
+    // Two liars cannot close it, though it hears no other guardian that is ready.
+    scene.seen.peers[2..].iter_mut().for_each(|peer| peer.is_short_of_disk = false);
+    scene.peers[2..].fill(Unready);
+    scene.becomes((None, Some(Outage::TooFewReady)));
+}
+
+#[test]
 fn three_recovering_guardians_are_no_quorum() {
     let mut scene = Scene::healthy();
     scene.peers[..3].fill(Recovering);
@@ -164,7 +208,7 @@ fn a_guardian_that_does_not_apply_is_unready_and_three_halt_the_mint() {
     scene.seen.finalized_height += 1;
     scene.peers[0] = Unready;
     let words = scene.becomes((Some(Obstacle::NotApplying), None));
-    assert!(words.contains("disk may be stuck") && words.ends_with("The mint is open."), "{words}");
+    assert!(words.contains("disk may be stuck") && words.ends_with("Ordering works."), "{words}");
     scene.peers[1] = Nothing;
     scene.becomes((Some(Obstacle::NotApplying), Some(Outage::TooFewReady)));
 }
@@ -185,12 +229,12 @@ fn queues_that_never_empty_are_no_stall_while_they_move() {
 }
 
 #[test]
-fn a_guardian_that_is_not_live_gives_its_phase_and_says_that_the_mint_is_open() {
+fn a_guardian_that_is_not_live_gives_its_phase_and_says_that_ordering_works() {
     let mut scene = Scene::healthy();
     scene.seen.is_live = false;
     scene.stays((Some(Obstacle::NotLive), None), A_WHILE);
     let words = scene.tick().explain(&Phase::Recovering);
-    assert_eq!(words, format!("This guardian is {}. The mint is open.", Phase::Recovering));
+    assert_eq!(words, format!("This guardian is {}. Ordering works.", Phase::Recovering));
 }
 
 #[test]
@@ -247,6 +291,6 @@ fn turning_requests_away_is_an_obstacle_only_while_none_is_decided() {
         scene.stays(OPEN, STALL_PATIENCE);
     }
     let words = scene.becomes((Some(Obstacle::TurningAway), Some(Outage::Unknown)));
-    assert!(!words.contains("open"), "{words}");
+    assert!(!words.contains("works"), "{words}");
     assert_eq!(scene.tick().census.ready, 7);
 }

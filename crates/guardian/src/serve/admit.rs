@@ -249,6 +249,7 @@ pub(crate) fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static st
         (guardian.lag.is_window_full(), "checkpoints"),
         (guardian.lag.is_congested(), "links"),
         (guardian.monitor.is_short_of_disk.load(Relaxed), "disk"),
+        (guardian.monitor.are_peers_short_of_disk.load(Relaxed), "disk"),
     ];
     causes.into_iter().find_map(|(is_short, cause)| is_short.then_some(cause))
 }

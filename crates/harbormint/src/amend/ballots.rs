@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use futures::{FutureExt as _, StreamExt, future::ready, stream::FuturesUnordered};
 use harbormint_client::amendments::{CARRIED_HEADER, follow_guardians};
 use harbormint_ledger::Amendments;
 use harbormint_protocol::{
-    Amendment, Ballot, Digest, GuardianId, decode, encode, limits::AMENDMENT_BYTES_MAX,
+    Amendment, Ballot, Digest, Guardian, GuardianId, decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{proxy::Proxy, read_body, tls};
 use reqwest::{Client, Method};
@@ -45,7 +45,7 @@ pub struct Guardians<'a> {
 
 impl<'a> Guardians<'a> {
     pub fn of(operator: &'a Operator) -> Result<Self> {
-        let roster = operator.federation.roster();
+        let roster = operator.federation.all_sites();
         let http = tls::client_for(roster.iter().map(|it| it.url.as_str())).timeout(PATIENCE);
         Ok(Self { operator, http: http.build()? })
     }
@@ -136,9 +136,11 @@ impl<'a> Guardians<'a> {
             let body = read_body(&mut response, 2 * federation.n() * AMENDMENT_BYTES_MAX).await;
             Some((carried, body.ok()??))
         };
+        let ask = |site: Guardian| ask(site.url).map(|answer| answer.ok_or(()));
         let calls: FuturesUnordered<_> =
-            federation.roster().into_iter().map(|it| ask(it.url)).collect();
-        let answers: Vec<_> = calls.filter_map(ready).take(federation.t()).collect().await;
+            federation.guardian_ids().map(|id| federation.reach(id, ask)).collect();
+        let answers: Vec<_> =
+            calls.filter_map(|it| ready(it.ok())).take(federation.t()).collect().await;
         ensure!(
             federation.committee().includes_honest(answers.len()),
             "only {} of the {} guardians answer, and have caught up",

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use harbormint_audit::{hear_enough, inventories, inventory};
 use harbormint_guardian::era::{Choices, Inventory, Objection, Provenance, Survey};
 use harbormint_protocol::{
-    Digest, Eras, Federation, GuardianId, Link, Motion, ReserveInfo, Restart, Succession, decode,
-    encode, limits::AMENDMENT_BYTES_MAX,
+    Digest, Eras, Federation, Guardian, GuardianId, Link, Motion, ReserveInfo, Restart, Succession,
+    decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_reserve::{Board, Minutes, RowKeeper};
 use harbormint_transport::{read_body, tls};
@@ -91,15 +91,17 @@ pub async fn replace_reserve(operator: &Signatory, new: ReserveInfo) -> Result<(
 /// The head of the reserve's amendments, as far as this operator's ledger has them or can take them in.
 async fn amendments_head(operator: &Signatory) -> Result<Digest> {
     let Signatory { federation, guardian, reserve, .. } = operator;
-    let url = federation.roster().swap_remove(guardian.index()).url;
-    let http = tls::client_for([&*url]).timeout(TIMEOUT).build()?;
+    let sites = federation.sites(*guardian);
+    let http = tls::client_for(sites.iter().map(|it| it.url.as_str())).timeout(TIMEOUT).build()?;
     let mut head = Digest(federation.id().0);
     for number in 1.. {
         let Some(link) = reserve.link(number).await.context(NO_RESERVE)? else { break };
         let is_next = link.amendment.previous == head && link.verify(federation);
         ensure!(is_next, "the reserve shows an amendment that nobody signed");
-        let mut page =
-            http.get(format!("{}/amendments/{number}", url.trim_end_matches('/'))).send().await?;
+        let get = |site: Guardian| {
+            http.get(format!("{}/amendments/{number}", site.url.trim_end_matches('/'))).send()
+        };
+        let mut page = federation.reach(*guardian, get).await?;
         let own = read_body(&mut page, AMENDMENT_BYTES_MAX)
             .await?
             .and_then(|it| decode::<Link>(&it).ok());
@@ -114,23 +116,25 @@ async fn amendments_head(operator: &Signatory) -> Result<Digest> {
 /// Hands the seal to the guardians, who may be out of the reserve's reach, and waits until t have
 /// saved it. The others are then too few for a receipt, even with the cheats among those t.
 async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
-    let roster = federation.roster();
-    let urls = || roster.iter().map(|it| it.url.trim_end_matches('/'));
-    let http = tls::client_for(urls()).timeout(TIMEOUT).build()?;
+    let sites = federation.all_sites();
+    let http = tls::client_for(sites.iter().map(|it| it.url.as_str())).timeout(TIMEOUT).build()?;
     let has_left =
         |it: Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
     let deadline = Instant::now() + SEALING_PATIENCE;
     let seal = encode(&eras.parts().last().unwrap_or_default());
-    let hand_over = async |(guardian, url): (GuardianId, &str)| loop {
-        _ = http.post(format!("{url}/eras")).body(seal.clone()).send().await;
+    let hand_over = async |guardian: GuardianId| loop {
+        for Guardian { url, .. } in federation.sites(guardian) {
+            let page = format!("{}/eras", url.trim_end_matches('/'));
+            _ = http.post(page).body(seal.clone()).send().await;
+        }
         sleep(POLL_GAP).await;
-        let has_it = inventory(&http, federation, guardian, url).await.is_ok_and(has_left);
+        let has_it = inventory(&http, federation, guardian).await.is_ok_and(has_left);
         if has_it || Instant::now() >= deadline {
             break has_it;
         }
     };
     let count = |all: &[Option<bool>]| all.iter().filter(|it| **it == Some(true)).count();
-    let (calls, quorum) = (federation.guardian_ids().zip(urls()).map(hand_over), federation.t());
+    let (calls, quorum) = (federation.guardian_ids().map(hand_over), federation.t());
     let count = count(&hear_enough(calls, POLL_GAP, |all| count(all) >= quorum).await);
     ensure!(
         count >= quorum,

@@ -160,19 +160,12 @@ impl FederationFile {
         let guardian = old.charter().guardians.iter().find(|guardian| guardian.name == name);
         let guardian = guardian.with_context(|| format!("no guardian is called {name}"))?;
         let moved = site.guardian(name, guardian.identity);
-        follow_amendments(&old, self.reserve_url.as_deref())?;
         let new = old.after_move(moved).expect("it is on the roster");
         files::write_json(&self.federation, &new)?;
 
         println!("{name} is now at {site}. The federation is still\n\n  {}\n", new.id());
         println!("Its file has a new fingerprint:\n\n  {}\n", new.fingerprint());
         println!("Restart guardians and gateways with it, and publish a new invite code.");
-        // The reserve may have missed an amendment, so its answer proves nothing.
-        println!(
-            "\nIf an amendment has moved {name} before, and no server has shown it just now, it still \
-             counts. So if the mint stays closed, run this again while the guardians and the reserve \
-             run, and restart once more. If the reserve has moved too, add `--reserve-url`."
-        );
         Ok(())
     }
 }

@@ -323,7 +323,7 @@ fn a_move_in_the_file_beats_an_older_amendment() {
 }
 
 #[test]
-fn a_move_in_the_file_learns_of_older_amendments_from_a_reserve_that_has_moved() {
+fn an_invite_learns_of_amendments_from_a_reserve_that_has_moved() {
     with_federation(4, async |local, _| {
         let amended = amend_last(local)[2];
         let (reserve, mint) = (move_reserve(local), local.federation().id());
@@ -332,15 +332,17 @@ fn a_move_in_the_file_learns_of_older_amendments_from_a_reserve_that_has_moved()
         let (file, site) = (local.layout().federation(), local.ports().guardian(GuardianId(6))[0]);
         let setup =
             |step| Shell::new().succeed(&format!("setup {step} --federation {}", file.display()));
-        setup(format!("move --name {} --address {site} --reserve-url {reserve}", last_name(local)));
-        let invite: Invite = setup("invite".into()).parse().unwrap();
-        assert_eq!(invite.guardians[4..], [format!("http://{amended}")]);
+        setup(format!("move --name {} --address {site}", last_name(local)));
+        let invite: Invite = setup(format!("invite --reserve-url {reserve}")).parse().unwrap();
+        let moved = local.ports().guardian(GuardianId(6))[2];
+        assert_eq!(invite.guardians[3..], [amended, moved].map(|it| format!("http://{it}")));
     });
 }
 
 #[test]
 fn a_move_in_the_file_beats_an_amendment_that_the_reserve_has_missed() {
-    with_federation(4, async |local, _| {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
         let [amended, moved] = [4, 5].map(|it| local.ports().guardian(GuardianId(it))[0]);
         let (file, name) = (local.layout().federation(), last_name(local));
         let read = || serde_json::from_slice::<Federation>(&fs::read(&file).unwrap()).unwrap();
@@ -356,12 +358,24 @@ fn a_move_in_the_file_beats_an_amendment_that_the_reserve_has_missed() {
 
         let line =
             format!("setup move --federation {} --name {name} --address {moved}", file.display());
-        assert!(Shell::new().succeed(&line).contains("run this again"));
-        let new = read();
-        new.follow(&informed.amendments().0);
-        harbormint_known_bug::fails(853, "the amendment counts", || {
-            assert_eq!(new.roster()[3].peer_address, moved.to_string(), "the amendment counts");
-        });
+        Shell::new().succeed(&line);
+        // Some other server has taken the address of the amendment, and answers no call.
+        let _squatter = std::net::TcpListener::bind(amended).unwrap();
+        for node in local.guardians().chain([Node::Gateway(0)]) {
+            set(local, node, "--federation", file.to_str().unwrap());
+        }
+        (0..4).for_each(|number| local.start(guardian(number)).unwrap());
+        move_guardian(local, 3, 5);
+        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+        // From here on nothing is ordered, signed or audited without the one that has moved.
+        local.kill(guardian(0)).unwrap();
+        local.restart(guardian(1)).unwrap();
+        local.restart(Node::Gateway(0)).unwrap();
+        wait_until(|| get(&(local.url(Node::Gateway(0)) + "/amendments/1")).is_some());
+        move_guardian(local, 3, 5);
+        member.reissue(&notes).await;
+        let invite = Shell::new().succeed(&format!("setup invite --federation {}", file.display()));
+        Shell::new().succeed(&format!("audit {}", invite.trim()));
     });
 }
 

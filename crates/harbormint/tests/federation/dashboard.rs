@@ -35,7 +35,7 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
         local.kill(guardian(3)).unwrap();
         let degraded = until_shown(local, &[], " 3  down");
         assert!(degraded.contains("silent for"), "{degraded}");
-        until_shown(local, &[], "open with 3 of 4 guardians");
+        until_shown(local, &[], "works with 3 of 4 guardians");
 
         // The reserve comes back with its key and none of its money.
         local.kill(Node::Reserve).unwrap();
@@ -251,7 +251,7 @@ fn status_names_a_closed_client_port_and_fails_once_too_few_can_be_called() {
         local.kill(guardian(3)).unwrap();
         set(local, guardian(3), "--listen-clients", &elsewhere);
         local.start_all().unwrap();
-        let shown = until_shown(local, &[], "open, but only 3 of 4 guardians take calls");
+        let shown = until_shown(local, &[], "works, but only 3 of 4 guardians take calls");
         assert!(shown.contains("guardian 3 takes no call from here"), "{shown}");
 
         local.kill(guardian(2)).unwrap();

@@ -24,7 +24,7 @@ fn a_blank_variable_counts_as_not_set_unless_it_names_a_file() {
             local.start_all().unwrap();
         }
         member.deposit(&[0]).await;
-        wait_until(|| log(local, guardian(0)).contains("the mint is open"));
+        wait_until(|| log(local, guardian(0)).contains("ordering works"));
     });
     let shell = Shell::new();
     let line = "setup code --name Quay --address quay.example";

@@ -78,7 +78,7 @@ fn one_guardian_that_is_cut_off_is_not_ready_and_three_that_are_muted_halt_the_m
 }
 
 #[test]
-fn only_a_guardian_with_room_on_its_disk_says_that_the_mint_is_open() {
+fn the_mint_serves_and_its_gateway_is_ready_only_while_more_than_f_disks_have_room() {
     with_federation(4, async |local, member| {
         let run_short = async |local: &mut Local, number| {
             let margin = margin_above_free(local.layout().root());
@@ -86,17 +86,18 @@ fn only_a_guardian_with_room_on_its_disk_says_that_the_mint_is_open() {
             local.restart(guardian(number)).unwrap();
             until_unready(local, number, "turns requests away: its disk is nearly full").await;
         };
-        for number in 1..4 {
+        for number in 2..4 {
             run_short(local, number).await;
         }
         member.deposit(&[0]).await;
-        until("the mint to be open", || status(local, 0).1.contains("The mint is open")).await;
+        until("the mint to be open", || status(local, 0).1.contains("Ordering works")).await;
         // A new gateway has heard nothing from before the disks ran short.
         local.restart(Node::Gateway(0)).unwrap();
         until("the gateway to be ready", || ready(local, Node::Gateway(0)).0 == 200).await;
 
-        run_short(local, 0).await;
-        assert!((0..4).all(|number| !status(local, number).1.contains("The mint is open")));
+        run_short(local, 1).await;
+        until_unready(local, 0, "turns requests away: too many others' disks").await;
+        assert!((0..4).all(|number| !status(local, number).1.contains("Ordering works")));
         until("the gateway to be unready", || {
             let (code, why) = ready(local, Node::Gateway(0));
             code == 503 && why.contains("turns requests away")
@@ -152,7 +153,7 @@ async fn until_open(local: &Local, guardians: impl Iterator<Item = u8>) {
         until(&format!("guardian {number} to be ready"), || {
             let (exit, shown) = status(local, number);
             (ready(local, guardian(number)).0, exit) == (200, Some(0))
-                && shown.contains("The mint is open")
+                && shown.contains("Ordering works")
         })
         .await;
     }

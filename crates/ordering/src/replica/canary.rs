@@ -3,6 +3,9 @@
 //! A peer's batch that waits proves nothing, since a cheat can send us one that nobody else will
 //! ever see. A batch of our own does. So when a peer's is overdue and none of ours is under way, we
 //! put an empty one in our lane: a *canary*. Its fate shows in the status, as `awaited`.
+//!
+//! Ordering needs no full mesh, so it may work for a guardian that hears fewer than t voters. Such a
+//! one sends a canary each second, and the status shows when the last was ordered.
 
 use std::time::SystemTime;
 
@@ -11,14 +14,14 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Sender;
 
 use super::{Replica, lane::Lane};
-use crate::Validator;
+use crate::{Validator, elapsed, limits::QUIET_REPORT_GAP};
 
 /// A batch is overdue after this many leader timeouts, and the time that the leader is given to
 /// fetch a burst. An earlier canary would wait behind that burst, and be held against the leader.
 const OVERDUE_TIMEOUTS: u32 = 2;
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
-    /// Sends a canary if a batch that we could order is overdue.
+    /// Sends a canary if a batch that we could order is overdue, or if we hear no quorum.
     ///
     /// One canary answers for all batches that came before it, and an empty batch calls for none.
     /// So an idle mint comes to rest, however slow it is and whatever is left in its lanes.
@@ -30,8 +33,11 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             let mut batches = overdue.iter().filter_map(|tip| lane.get(tip));
             batches.any(|held| !held.batch.payload.is_empty() && held.since > self.canary_sent)
         };
+        // Even an idle peer reports once in each gap.
+        let is_in_doubt = elapsed(self.canary_sent, now) >= QUIET_REPORT_GAP
+            && !self.peers.hears_quorum(2 * QUIET_REPORT_GAP, now);
         if self.own.awaited().is_none()
-            && self.lanes.iter().zip(&self.head().tips).any(calls_for_one)
+            && (is_in_doubt || self.lanes.iter().zip(&self.head().tips).any(calls_for_one))
         {
             self.canary_sent = now;
             self.append(Bytes::new(), None, now);

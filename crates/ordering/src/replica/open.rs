@@ -136,6 +136,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             has_news: false,
             canary_sent: SystemTime::UNIX_EPOCH,
             is_ready: false,
+            is_short_of_disk: false,
+            ordered_at: None,
             convicted: Vec::new(),
             timing: config.timing,
             roster,

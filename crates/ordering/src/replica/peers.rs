@@ -126,6 +126,7 @@ impl Peers {
             height: report.committed_height,
             voting: report.voting,
             ready: report.ready,
+            is_short_of_disk: report.is_short_of_disk,
         };
         self.reports.iter().map(|last| last.as_ref().map(heard)).collect()
     }
@@ -171,6 +172,13 @@ impl Peers {
     pub fn quorum_is_up(&self, within: Duration, now: SystemTime) -> bool {
         let up = (0..).take(self.reports.len()).filter(|peer| self.is_up(*peer, within, now));
         up.count() + 1 >= Committee::of(self.reports.len()).quorum()
+    }
+
+    /// Like [`Self::quorum_is_up`], but by when the reports came. Being idle excuses nobody.
+    pub(super) fn hears_quorum(&self, within: Duration, now: SystemTime) -> bool {
+        let recent = self.reports.iter().flatten().filter(|(_, at)| *at + within >= now);
+        let voters = recent.filter(|(report, _)| report.voting).count();
+        Committee::of(self.reports.len()).is_quorum(voters + 1)
     }
 
     /// The greatest value that an honest guardian reports or exceeds.

@@ -34,6 +34,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             tips,
             voting,
             ready: self.is_ready,
+            is_short_of_disk: self.is_short_of_disk,
             complaint,
             missing: self.peers.missing(),
             full: self.full_lanes(),

@@ -116,80 +116,70 @@ fn deny_voting(world: &World) {
 
 #[test]
 #[should_panic = "honest guardians were muted"]
-fn a_story_fails_if_an_honest_guardian_is_muted_without_being_named() {
+fn a_story_fails_if_an_honest_guardian_is_muted() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
-        deny_voting(world);
         send(world, CERTIFICATES, vec![0xff]);
         world.context.sleep(MUTE_DURATION + ms(500)).await;
-        world.network.links().tamper = Box::new(|_| true);
         world.settle(10, &[CHEAT]).await;
-        assert_eq!(world.named(), BTreeSet::new());
         world.settle(1, &[]).await;
     });
 }
 
 #[test]
-fn a_cheat_that_says_that_it_does_not_vote_is_named_if_it_goes_on() {
+fn a_cheat_that_says_that_it_does_not_vote_is_named_at_once() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
         deny_voting(world);
-        for named in [None, None, Some(CHEAT)] {
-            send(world, CERTIFICATES, vec![0xff]);
-            world.context.sleep(MUTE_DURATION + ms(500)).await;
-            assert_eq!(world.muted(), BTreeSet::from([CHEAT]));
-            assert_eq!(world.named(), BTreeSet::from_iter(named));
-        }
+        send(world, CERTIFICATES, vec![0xff]);
+        world.wait(200).await;
+        assert_eq!((world.muted(), world.named()), ([CHEAT].into(), [CHEAT].into()));
     });
 }
 
-/// A guardian that has missed a restart can verify nothing of the others' engines, nor they of its.
+/// Starts all, of which the first `count` know of a signed restart.
+fn start_after_a_restart(world: &mut World, count: usize) {
+    let block = Digest([0; 32]);
+    let ledger = LedgerHead { position: Position(0), head: block };
+    let restart = Restart {
+        previous: Era::FIRST,
+        height: 0,
+        block,
+        ledger,
+        writes_off: false,
+        amendments: None,
+    };
+    world.nodes[..count].iter_mut().for_each(|node| node.restart = Some(restart));
+    world.start_all();
+}
+
 #[test]
-fn nobody_is_named_while_a_guardian_may_be_in_another_era() {
+fn nobody_is_muted_while_a_sound_guardian_goes_on_voting_in_another_era() {
+    for count in [3, 1] {
+        simulate(0, 4, async |world| {
+            start_after_a_restart(world, count);
+            for _ in 0..20 {
+                world.wait(1000).await;
+                assert_eq!((world.muted(), world.named()), Default::default());
+            }
+            assert!(world.height() > 0, "the three of one era make no block");
+        });
+    }
+}
+
+#[test]
+fn a_false_vote_of_a_later_era_mutes_its_sender() {
     simulate(0, 4, async |world| {
-        world.warm_up().await;
-        let is_its = |packet: &Packet| [packet.from, packet.to].contains(&CHEAT);
-        world.network.links().tamper = Box::new(move |packet| !is_its(packet));
-        world.wait(5000).await;
-        world.network.links().tamper = Box::new(move |packet| {
-            if is_its(packet) && packet.channel < BULK {
+        start_after_a_restart(world, 4);
+        world.wait_until(10, "blocks", |world| world.height() > 0).await;
+        world.network.links().tamper = Box::new(|packet| {
+            if (packet.from, packet.channel) == (CHEAT, VOTES) {
                 packet.bytes = spoil(&packet.bytes);
             }
             true
         });
-        world.wait(4000).await;
-        assert!(sum(world, "peer_discarded_total") > 0, "nothing false was read");
-        assert_eq!(world.named(), BTreeSet::new());
-        // By now a sound guardian has learnt of the era, so it names those who go on.
-        world.wait_until(10, "they are named", |world| !world.named().is_empty()).await;
-    });
-}
-
-#[test]
-fn nobody_is_named_while_a_sound_guardian_goes_on_voting_in_an_ended_era() {
-    let named = simulate(0, 4, async |world| {
-        let block = Digest([0; 32]);
-        let ledger = LedgerHead { position: Position(0), head: block };
-        let restart = Restart {
-            previous: Era::FIRST,
-            height: 0,
-            block,
-            ledger,
-            writes_off: false,
-            amendments: None,
-        };
-        world.nodes[..3].iter_mut().for_each(|node| node.restart = Some(restart));
-        world.start_all();
-        let mut named = BTreeSet::new();
-        for _ in 0..20 {
-            world.wait(1000).await;
-            named.extend(world.named());
-        }
-        assert!(world.height() > 0, "the new era has not begun");
-        named
-    });
-    harbormint_known_bug::fails(600, "are named", || {
-        assert!(named.is_empty(), "{named:?} are named")
+        world.wait(1000).await;
+        assert_eq!((world.muted(), world.named()), ([CHEAT].into(), [CHEAT].into()));
     });
 }
 

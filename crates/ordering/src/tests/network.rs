@@ -21,7 +21,7 @@ use commonware_utils::sync::{Mutex, MutexGuard};
 use rand::RngExt as _;
 use tokio::sync::{Notify, mpsc};
 
-use crate::{CHANNEL_COUNT, Channels, MESSAGE_BYTES_MAX, Vote};
+use crate::{CHANNEL_COUNT, Channels, MESSAGE_BYTES_MAX, Vote, split_era_tag};
 
 pub const VOTES: usize = 0;
 pub const CERTIFICATES: usize = 1;
@@ -212,8 +212,9 @@ impl CheckedSender for Port {
         let (recipients, from, channel) = (self.recipients(), self.node, self.channel);
         let mut links = self.network.links();
         if channel == VOTES {
-            let view = Vote::decode(bytes.clone()).unwrap().view().get();
-            links.votes.entry((from, view)).or_default().insert(bytes.clone());
+            let vote = bytes.slice_ref(split_era_tag(&bytes).1);
+            let view = Vote::decode(vote.clone()).unwrap().view().get();
+            links.votes.entry((from, view)).or_default().insert(vote);
         }
         let own = &links.nodes[&from].0;
         let nodes =

@@ -295,7 +295,7 @@ impl World {
         }
     }
 
-    /// The guardians that some running node has ever muted, whether or not it named them.
+    /// The guardians that some running node has ever muted.
     pub fn muted(&self) -> BTreeSet<usize> {
         self.counted_in("peer_ignored_total{")
     }

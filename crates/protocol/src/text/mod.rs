@@ -27,8 +27,7 @@ pub struct Invite {
     pub fingerprint: Digest,
     /// URLs of gateways. Each serves `GET /federation` and the members' API.
     pub gateways: Vec<String>,
-    /// URLs of guardians. Each serves `GET /federation`. Any beyond the roster's are of moves by
-    /// amendment that the file has overridden.
+    /// URLs of guardians. Each serves `GET /federation`. One that has moved may have two.
     pub guardians: Vec<String>,
 }
 
@@ -67,8 +66,10 @@ impl Invite {
     ///
     /// It names every guardian too, so that it works for as long as any has not moved.
     pub fn new(federation: &Federation, gateways: Vec<String>) -> Self {
-        let roster = federation.roster().into_iter().map(|guardian| guardian.url);
-        let guardians = roster.chain(federation.overridden_urls()).collect();
+        let mut guardians = Vec::from_iter(federation.roster().into_iter().map(|it| it.url));
+        let others =
+            federation.guardian_ids().filter_map(|id| federation.sites(id).into_iter().nth(1));
+        guardians.extend(others.map(|it| it.url));
         Self { fingerprint: federation.fingerprint(), gateways, guardians }
     }
 

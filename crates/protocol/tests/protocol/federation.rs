@@ -146,31 +146,45 @@ fn a_key_file_names_its_owner_only_if_it_is_whole() {
     assert_eq!(owner(&bytes, other.federation()), None);
 }
 
-#[test]
-fn of_moves_by_amendment_and_in_the_file_the_latest_counts() {
-    let federation = after_moves("AbAbBAacAAbbC");
-    assert!(federation.rely_on(&Chain::default()) && !federation.rely_on(&Chain::default()));
-    assert_eq!(federation.roster()[0].url, "b");
+fn urls(federation: &Federation) -> Vec<String> {
+    federation.sites(GuardianId(0)).into_iter().map(|it| it.url).collect()
 }
 
 #[test]
-fn a_new_invite_knows_that_a_move_in_the_file_is_the_latest() {
+fn a_guardian_is_sought_where_the_last_amendment_has_it_and_where_the_file_does() {
+    let federation = after_moves("AbAbBAacAAbbC");
+    assert_eq!(urls(&federation), ["c", "b"]);
+    assert!(federation.rely_on(&Chain::default()) && !federation.rely_on(&Chain::default()));
+    assert_eq!(urls(&federation), ["b"]);
+    assert_eq!(urls(&after_moves("bB")), ["b"]);
+}
+
+#[test]
+fn a_new_invite_names_both_places() {
     for places in ["Ab", "AbC", "AbA", "AbCd", "AbAc"] {
         let served = after_moves(places);
         let invite = Invite::new(&served, Vec::new());
+        assert!(urls(&served).iter().all(|url| invite.guardians.contains(url)));
         let joined = join(&served, &invite);
-        assert_eq!(joined.roster(), served.roster(), "{places}");
-        assert_eq!(Invite::new(&joined, Vec::new()).guardians, invite.guardians);
+        assert_eq!(joined.all_sites(), served.all_sites(), "{places}");
+        assert_eq!(Invite::new(&joined, Vec::new()), invite);
     }
+}
 
-    // The file alone voids no amendment.
-    let served = after_moves("Ab");
+/// Earlier releases noted in both that `setup move` had set an amendment aside.
+#[test]
+fn a_file_and_an_invite_with_an_override_still_lead_to_the_guardian() {
+    let (founded, moved) = (after_moves(""), after_moves("Ab"));
+    let (mut file, amended) = (json!(moved), &moved.roster()[0]);
+    file["former"] = json!([amended, amended, founded.roster()[0]]);
+    let served: Federation = serde_json::from_value(file).unwrap();
+    served.follow(&moved.amendments().0);
+    assert_eq!(urls(&served), ["a", "b"]);
+
     let mut invite = Invite::new(&served, Vec::new());
-    invite.guardians[4] = "another".into();
-    for count in [5, 4] {
-        invite.guardians.truncate(count);
-        assert_eq!(join(&served, &invite).roster()[0].url, "a");
-    }
+    invite.guardians.swap(0, 4);
+    assert_eq!(urls(&join(&served, &invite)), ["a", "b"]);
+    assert_eq!(join(&served, &Invite::new(&founded, Vec::new())).id(), founded.id());
 }
 
 /// Bug 851.
@@ -178,8 +192,8 @@ fn a_new_invite_knows_that_a_move_in_the_file_is_the_latest() {
 fn an_invite_fits_a_file_whose_moves_were_typed_in_another_order() {
     let [ours, served] = [[(0, 'c'), (1, 'd')], [(1, 'd'), (0, 'c')]]
         .map(|typed| after_moves_of([(0, 'A'), (1, 'B')].into_iter().chain(typed)));
-    assert_eq!(join(&served, &Invite::new(&ours, Vec::new())).roster(), ours.roster());
-    assert_eq!(join(&ours, &Invite::new(&served, Vec::new())).roster(), ours.roster());
+    assert_eq!(join(&served, &Invite::new(&ours, Vec::new())).all_sites(), ours.all_sites());
+    assert_eq!(join(&ours, &Invite::new(&served, Vec::new())).all_sites(), ours.all_sites());
 }
 
 fn join(served: &Federation, invite: &Invite) -> Federation {
@@ -226,7 +240,7 @@ fn after_moves_of(moves: impl Iterator<Item = (u8, char)>) -> Federation {
                 federation.guardian_ids().zip(&dealt.guardians).map(endorse).collect();
             federation.follow(&[Link { amendment, endorsements }]);
         }
-        assert_eq!(federation.roster()[usize::from(number)].url, at);
+        assert!(federation.sites(GuardianId(number)).iter().any(|it| it.url == at));
         assert!(federation.clone().pinned_by(first).is_some());
     }
     federation

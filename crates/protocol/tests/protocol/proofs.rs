@@ -348,10 +348,12 @@ fn an_era_that_has_begun_cannot_be_made_to_look_false() {
     }
 }
 
-/// An honest guardian that was cut off through a lossy restart signs the very same.
+/// A guardian that was cut off through a lossy restart signs the same as a cheat.
 #[test]
-fn a_lie_that_names_an_era_which_has_ended_counts_as_silence() {
-    proofs_across(LIAR, 0, [1; 7]).into_iter().for_each(assert_fails);
+fn a_statement_that_names_an_era_which_has_ended_counts_as_silence() {
+    for guardian in [LIAR, HONEST] {
+        proofs_across(guardian, 0, [1; 7]).into_iter().for_each(assert_fails);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! So commonware never sees a stranger. Every call is accepted, and waits in a [`Quota`] for its
 //! knock. A peer's knock comes right behind its call, long before newer calls can push it out.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -19,7 +20,8 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
 
 use super::knock::{KNOCK_BYTES, Knocks};
-use crate::limits::{HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
+use super::links::Links;
+use crate::limits::{ADDRESS_HEAD_START, HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
 use crate::race::race;
 use crate::version::{self, Complaints};
 use crate::{Holder, Quota, descriptors_max};
@@ -30,14 +32,15 @@ pub struct Gate<E: Network> {
     /// Until it is bound.
     knocked: Mutex<Option<mpsc::Receiver<Connection<E>>>>,
     is_first: bool,
-    /// The addresses of the name that is about to be dialled.
-    resolved: Mutex<Option<Vec<IpAddr>>>,
+    /// How often each guardian has been dialled.
+    attempts: Mutex<BTreeMap<u8, usize>>,
 }
 
 struct Shared<E: Network> {
     context: E,
     knocks: Arc<Knocks>,
     complaints: Arc<Complaints>,
+    links: Links,
     classes: Vec<mpsc::Sender<Connection<E>>>,
 }
 
@@ -61,20 +64,21 @@ impl<E: Network> Gate<E> {
         context: E,
         knocks: Arc<Knocks>,
         complaints: Arc<Complaints>,
+        links: Links,
     ) -> impl Iterator<Item = Self> {
         let (classes, knocked): (_, Vec<_>) =
             (0..N).map(|_| mpsc::channel(UNKNOWN_CALLERS_MAX)).unzip();
-        let shared = Arc::new(Shared { context, knocks, complaints, classes });
+        let shared = Arc::new(Shared { context, knocks, complaints, links, classes });
         knocked.into_iter().enumerate().map(move |(class, knocked)| Self {
             shared: shared.clone(),
             knocked: Mutex::new(Some(knocked)),
             is_first: class == 0,
-            resolved: Mutex::default(),
+            attempts: Mutex::default(),
         })
     }
 }
 
-impl<E: Network + Clock> Network for Gate<E> {
+impl<E: Network + Clock + Resolver> Network for Gate<E> {
     type Listener = GateListener<E>;
 
     async fn bind(&self, address: SocketAddr) -> Result<GateListener<E>, Error> {
@@ -93,23 +97,38 @@ impl<E: Network + Clock> Network for Gate<E> {
         })
     }
 
-    /// commonware resolves a name, and at once dials one of its addresses at random. The others
-    /// are raced with that one.
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-        let mut sockets = vec![socket];
-        let named = self.resolved.lock().take_if(|all| all.contains(&socket.ip()));
-        for ip in named.into_iter().flatten().filter(|ip| *ip != socket.ip()) {
-            sockets.push((ip, socket.port()).into());
+    /// commonware knows a peer only by its [`alias`]. This races the peer's real addresses.
+    ///
+    /// Another server may answer at one of them, so each attempt begins with a different one.
+    async fn dial(&self, alias: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
+        let IpAddr::V4(alias) = alias.ip() else { return Err(Error::ConnectionFailed) };
+        let ([_, _, peer, _], Shared { context, links, .. }) = (alias.octets(), &*self.shared);
+        let attempt = *self.attempts.lock().entry(peer).and_modify(|it| *it += 1).or_default();
+        let addresses = links.addresses(peer.into());
+        let count = addresses.len();
+        let call = async |place: usize| {
+            if place > 0 {
+                context.sleep(ADDRESS_HEAD_START).await;
+            }
+            let address = &addresses[(attempt + place) % count];
+            let mut sockets = Vec::from_iter(address.resolve(context).await?);
+            let first = attempt / count % sockets.len();
+            sockets.rotate_left(first);
+            race(context, sockets).await
+        };
+        let mut calls: FuturesUnordered<_> = (0..count).map(call).collect();
+        while let Some(ended) = calls.next().await {
+            if ended.is_ok() {
+                return ended;
+            }
         }
-        race(&self.shared.context, sockets).await
+        Err(Error::ConnectionFailed)
     }
 }
 
 impl<E: Network + Resolver> Resolver for Gate<E> {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        let addresses = self.shared.context.resolve(host).await?;
-        *self.resolved.lock() = Some(addresses.clone());
-        Ok(addresses)
+        self.shared.context.resolve(host).await
     }
 }
 
@@ -185,6 +204,6 @@ async fn next_knocked<T>(waiting: &mut FuturesUnordered<BoxFuture<'static, Optio
 
 /// A made-up address in a subnet of the peer's own. It turns commonware's limits for an address
 /// into limits for a peer, so that a cheat behind the same proxy can use up only its own.
-fn alias(peer: usize) -> Option<SocketAddr> {
+pub(super) fn alias(peer: usize) -> Option<SocketAddr> {
     Some((Ipv4Addr::new(10, 0, peer.try_into().ok()?, 1), 0).into())
 }

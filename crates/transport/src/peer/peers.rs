@@ -6,7 +6,7 @@
 //! far behind, or the channel's quota is used up. So a dead or paused peer cannot hold up the
 //! others, and whatever must arrive has to be sent again or fetched.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 
@@ -18,13 +18,13 @@ use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_runtime::Overlay;
 use rand_core::CryptoRng;
 
-use super::gate::Gate;
+use super::gate::{Gate, alias};
 use super::knock::Knocks;
 pub use super::links::Links;
 use super::watchdog::Watchdog;
 use crate::handshake::handshake;
 use crate::keys::{self, PeerKey};
-use crate::{Error, address, limits, version};
+use crate::{Error, limits, version};
 
 /// One guardian's view of the network.
 #[derive(Clone, Debug)]
@@ -79,6 +79,9 @@ where
     E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
 {
     let peers = tracked_peers(&config)?;
+    for (peer, address) in &config.roster {
+        links.readdress(*peer, std::slice::from_ref(address))?;
+    }
     let namespace = version::bind(
         &[b"harbormint peers ", config.namespace.as_slice()].concat(),
         version::PEER_VERSION,
@@ -93,7 +96,8 @@ where
         links: links.clone(),
     };
     let (knocks, complaints) = (watchdog.knocks.clone(), watchdog.complaints.clone());
-    let mut gates = Gate::for_classes::<N>(context.child("gate"), knocks, complaints);
+    let mut gates =
+        Gate::for_classes::<N>(context.child("gate"), knocks, complaints, links.clone());
     let guardians = NonZeroUsize::new(config.roster.len()).ok_or(Error::Roster)?;
     let mut contexts: Vec<_> = (1..N).map(|_| context.child("more")).collect();
     // The first keeps the names of its metrics.
@@ -144,18 +148,6 @@ fn settings<E: Clock>(
     }
 }
 
-/// From now on the guardian with this key is dialled at `address`. Its connection is closed.
-pub fn readdress(oracle: &mut Oracle, key: &PublicKey, address: &str) -> Result<(), Error> {
-    oracle.overwrite(Map::from_iter_dedup([(keys::to_peer(key)?, dialled_at(address)?)]));
-    Ok(())
-}
-
-fn dialled_at(address: &str) -> Result<Address, Error> {
-    // The egress address is only for the IP check, which is off.
-    let egress = (Ipv4Addr::UNSPECIFIED, 0).into();
-    Ok(Address::Asymmetric { ingress: address::parse(address)?, egress })
-}
-
 /// Of each pair, only the guardian with the lower key dials.
 ///
 /// commonware refuses a peer's call while it is calling that peer. If both dialled, and dialled
@@ -170,9 +162,9 @@ fn tracked_peers(config: &Config) -> Result<AddressableTrackedPeers<PeerKey>, Er
     }
 
     let (mut dialled, mut awaited) = (Vec::new(), Vec::new());
-    for (key, address) in roster {
+    for (number, (key, _)) in roster.into_iter().enumerate() {
         let side = if *key < me { &mut awaited } else { &mut dialled };
-        side.push((keys::to_peer(key)?, dialled_at(address)?));
+        side.push((keys::to_peer(key)?, Address::Symmetric(alias(number).ok_or(Error::Roster)?)));
     }
     Ok(AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(awaited)))
 }

@@ -98,6 +98,7 @@ impl Omissions {
 
 impl<R> Lossy<R> {
     fn loses(&self, bytes: &[u8]) -> bool {
+        let (_, bytes) = harbormint_ordering::split_era_tag(bytes);
         let is_it = |(channel, first): &Kind| {
             *channel == self.channel && first.is_none_or(|it| bytes.first() == Some(&it))
         };

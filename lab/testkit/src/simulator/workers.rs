@@ -35,6 +35,7 @@ impl Workers {
         let worker = |(id, owner): (MachineId, &GuardianId)| {
             let guardian = &federation.charter().guardians[owner.index()];
             let remote = Remote {
+                other_address: None,
                 federation: federation.id(),
                 guardian: guardian.identity,
                 address: guardian.client_address.clone(),

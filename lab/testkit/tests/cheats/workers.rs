@@ -22,6 +22,7 @@ fn key(number: u8) -> SigningKey {
 async fn start_worker(world: &mut World, number: u8, guardian: usize) -> usize {
     let roster = &world.federation.charter().guardians;
     let remote = Remote {
+        other_address: None,
         federation: world.federation.id(),
         guardian: roster[guardian].identity,
         address: behind_proxy(0),

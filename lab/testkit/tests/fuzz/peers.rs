@@ -105,6 +105,7 @@ fn control_messages() {
             tips,
             voting: true,
             ready: true,
+            is_short_of_disk: true,
             complaint: Some(3),
             missing: 4,
             view_ms: 5,

@@ -270,22 +270,22 @@ fn gravest(
         let doubt = "The reserve may not cover the payouts that wait: run `harbormint audit`.";
         (Health::Degraded, doubt.into())
     } else if !status.closed.is_empty() {
-        (
-            Health::Degraded,
-            "The mint is open with new keys, after an overdraft of older ones.".into(),
-        )
+        (Health::Degraded, "Ordering works with new keys, after an overdraft of older ones.".into())
     } else if !status.convicted.is_empty() {
-        (Health::Degraded, "The mint is open, but there is proof of cheating.".into())
+        (Health::Degraded, "Ordering works, but there is proof of cheating.".into())
     } else if guardians.iter().any(|peer| peer.muted) {
-        (Health::Degraded, "The mint is open, but a guardian is muted for invalid messages.".into())
+        (Health::Degraded, "Ordering works, but a guardian is muted for invalid messages.".into())
     } else if closed > 0 {
-        (Health::Degraded, format!("The mint is open, but {ports}. It takes {quorum}."))
+        (Health::Degraded, format!("Ordering works, but {ports}. It takes {quorum}."))
+    } else if ready < quorum {
+        let count = format!("only {ready} of {n} guardians are heard here");
+        (Health::Degraded, format!("Ordering works, but {count}. A link may be cut."))
     } else if ready < n {
         let count = format!("{ready} of {n} guardians. It takes {quorum}");
-        (Health::Degraded, format!("The mint is open with {count}."))
+        (Health::Degraded, format!("Ordering works with {count}."))
     } else if guardians.iter().any(|peer| peer.state == PeerState::Lagging) {
-        (Health::Degraded, "The mint is open, but not every guardian keeps up.".into())
+        (Health::Degraded, "Ordering works, but not every guardian keeps up.".into())
     } else {
-        (Health::Well, format!("The mint is open, and all {n} guardians are up."))
+        (Health::Well, format!("Ordering works, and all {n} guardians are up."))
     }
 }

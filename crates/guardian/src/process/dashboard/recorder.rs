@@ -11,7 +11,7 @@ use commonware_utils::{SystemTimeExt, sync::Mutex};
 use futures::future::{join, join_all};
 use harbormint_ledger::Credit;
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Digest, Federation, GuardianId, Nonce};
+use harbormint_protocol::{Digest, Federation, Guardian, GuardianId, Nonce};
 use harbormint_reserve::{Error, HttpReserve, Rejection};
 use harbormint_runtime::Context;
 use rand_core::Rng;
@@ -28,7 +28,7 @@ use super::{
     workers::{self, Looks},
 };
 use crate::{
-    Conviction, Monitor, Phase, Setup, Status,
+    Conviction, Monitor, Obstacle, Phase, Setup, Status,
     channels::{Class, addresses},
     limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, DISK_DAYS_MIN, INQUIRY_INTERVAL, SAMPLE_INTERVAL},
     lost_history::roll_call::RollCall,
@@ -199,11 +199,12 @@ impl Recorder {
         let peers = self.guardians(&self.monitor.status());
         // Many routers do not let a machine call its own public address.
         let has_clients = !self.monitor.links.clients().is_empty();
-        let roster = self.federation.roster().into_iter().zip(peers).enumerate();
-        let tries = roster.map(async |(number, (guardian, peer))| {
-            let is_in_doubt = peer.state.is_ready() && !(number == self.me.index() && has_clients);
-            let address = guardian.client_address;
-            (is_in_doubt && !self.client_ports.is_open(&address).await).then_some(address)
+        let knock = |Guardian { client_address: address, .. }| async move {
+            self.client_ports.is_open(&address).await.then_some(()).ok_or(address)
+        };
+        let tries = self.federation.guardian_ids().zip(peers).map(|(id, peer)| async move {
+            let is_in_doubt = peer.state.is_ready() && !(id == self.me && has_clients);
+            is_in_doubt.then(|| self.federation.reach(id, knock))?.await.err()
         });
         join_all(Vec::from_iter(tries)).await
     }
@@ -370,7 +371,9 @@ impl Recorder {
         let mut heard = heard.unwrap_or_default();
         heard.resize(self.federation.n(), None);
         let (voting, ready) = (status.phase == Phase::Live, status.readiness.obstacle.is_none());
-        heard[self.me.index()] = Some(Heard { at: now, height: status.height, voting, ready });
+        let is_short_of_disk = status.readiness.obstacle == Some(Obstacle::ShortOfDisk);
+        heard[self.me.index()] =
+            Some(Heard { at: now, height: status.height, voting, ready, is_short_of_disk });
 
         // Up to f may claim any height, which must not make the others look late.
         let mut heights: Vec<_> = heard.iter().map(|it| it.map_or(0, |it| it.height)).collect();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use commonware_utils::sync::Mutex;
 use futures::future::join_all;
-use harbormint_protocol::Federation;
+use harbormint_protocol::{Federation, GuardianId};
 use harbormint_transport::{read_body, tls};
 use tokio::time::{Instant, timeout};
 
@@ -35,16 +35,16 @@ impl Versions {
     /// In the roster's order. A slow answer is kept for the next look.
     pub async fn get(&self) -> Vec<Option<String>> {
         if self.begin_round() {
-            let ask = |(number, url)| {
-                let known = self.known.clone();
+            let ask = |id: GuardianId| {
+                let (federation, known) = (self.federation.clone(), self.known.clone());
                 tokio::spawn(async move {
-                    if let Some(version) = ask(url).await {
-                        known.lock()[number] = Some(version);
+                    let asked = federation.reach(id, |it| async { ask(it.url).await.ok_or(()) });
+                    if let Ok(version) = asked.await {
+                        known.lock()[id.index()] = Some(version);
                     }
                 })
             };
-            let urls = self.federation.roster().into_iter().map(|guardian| guardian.url);
-            _ = timeout(VERSIONS_WAIT_MAX, join_all(urls.enumerate().map(ask))).await;
+            _ = timeout(VERSIONS_WAIT_MAX, join_all(self.federation.guardian_ids().map(ask))).await;
         }
         self.known.lock().clone()
     }

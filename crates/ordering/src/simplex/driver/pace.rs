@@ -45,7 +45,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let heartbeat = self.timing.heartbeat * self.timeouts.network_slowdown();
         self.replica.call_roll(heartbeat * 3 / 2, self.quiescence.excused_until(heartbeat), now);
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
-        let is_muted = |guardian| self.absentees.suspects.is_muted(guardian);
+        let is_muted = |guardian| self.absentees.is_muted(guardian);
         if self.standing.role() == Role::Voting
             && self.failure_detector.gives_up(
                 &self.roster,

@@ -16,9 +16,9 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::{NZUsize, channel::ring, ordered::Set, sync::Mutex};
+use harbormint_transport::policer::Muter;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::suspects::Suspects;
 use crate::{
     Digest, Evidence,
     simplex::votes::{Finalization, Vote, term_of},
@@ -213,7 +213,8 @@ impl Reporter for Bridge {
 /// certificate that it lacks, and would otherwise wait out a timeout for every dead one that it picks.
 #[derive(Clone)]
 pub(crate) struct Absentees {
-    pub suspects: Suspects,
+    /// For the engine's votes, certificates and resolver.
+    muters: [Muter; 3],
     roll: Arc<Mutex<Roll>>,
 }
 
@@ -224,8 +225,14 @@ struct Roll {
 }
 
 impl Absentees {
-    pub fn new(suspects: Suspects) -> Self {
-        Self { suspects, roll: Arc::default() }
+    pub fn new(muters: [Muter; 3]) -> Self {
+        Self { muters, roll: Arc::default() }
+    }
+
+    /// Whether the engine hears neither proposals nor votes of `guardian` for now.
+    pub fn is_muted(&self, guardian: u8) -> bool {
+        let [votes, ..] = &self.muters;
+        votes.is_muted(guardian.into())
     }
 
     pub fn set(&self, absent: Set<PublicKey>) {
@@ -243,9 +250,11 @@ impl Blocker for Absentees {
     type PublicKey = PublicKey;
 
     /// The engine takes a vote only from its signer, and passes on only certificates that it has
-    /// verified. So the peer that it blames is at fault, unless it is in another era.
+    /// verified. So the peer that it blames is at fault. It does not say on which channel.
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        self.suspects.charge_for_engine(peer);
+        for muter in &self.muters {
+            muter.mute(&peer, "a false or contradictory vote or certificate");
+        }
         Feedback::Ok
     }
 

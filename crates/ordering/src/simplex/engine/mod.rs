@@ -8,7 +8,6 @@ pub(super) mod own_votes;
 pub(super) mod questions;
 pub(super) mod reminder;
 pub(super) mod slowed;
-pub(super) mod suspects;
 
 use std::time::Duration;
 
@@ -37,7 +36,7 @@ use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
     leap::Leaping,
-    observer::CertificateObserver,
+    observer::{CertificateObserver, FALSE_FINALIZATION},
     own_votes::OwnVotes,
     slowed::Slowed,
 };
@@ -85,7 +84,6 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
         let observer = CertificateObserver {
             receiver: self.certificates.1,
             scheme: self.scheme.clone(),
-            suspects: self.absentees.suspects.clone(),
             progress: self.bridge.progress.clone(),
             rng: ChaCha20Rng::from_rng(&mut context),
         };
@@ -144,8 +142,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             if finalization.verify(context, &self.scheme, &Sequential) {
                 self.bridge.finalized(finalization);
             } else {
-                // It may be true, in an era that this guardian has yet to learn of.
-                self.certificates.1.muter().ignore(&peer);
+                self.certificates.1.muter().mute(&peer, FALSE_FINALIZATION);
             }
         }
     }

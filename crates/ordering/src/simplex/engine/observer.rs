@@ -18,17 +18,18 @@ use harbormint_transport::policer::Inbox;
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::watch;
 
-use super::{bridge::Progress, suspects::Suspects};
+use super::bridge::Progress;
 use crate::{
     limits::{ENGINE_LAG_VIEWS_MAX, OPTIMISTIC_VIEWS},
     simplex::votes::Finalization,
 };
 
+pub(super) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
+
 /// The certificate channel, with an observer on it.
 pub(crate) struct CertificateObserver {
     pub receiver: Inbox,
     pub scheme: Scheme,
-    pub suspects: Suspects,
     pub progress: watch::Sender<Progress>,
     pub rng: ChaCha20Rng,
 }
@@ -46,7 +47,7 @@ impl Receiver for CertificateObserver {
                 && self.is_far_ahead(&finalization)
             {
                 if !finalization.verify(&mut self.rng, &self.scheme, &Sequential) {
-                    self.suspects.charge_for_finalization(peer);
+                    self.receiver.muter().mute(&peer, FALSE_FINALIZATION);
                     continue;
                 }
                 self.progress.send_modify(|progress| {

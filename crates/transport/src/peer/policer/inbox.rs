@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::SystemTime;
-use std::{fmt, io};
+use std::{fmt, future, io};
 
 use commonware_p2p::{Message, Receiver};
 use commonware_runtime::{Clock, IoBuf, Spawner};
@@ -109,6 +109,16 @@ impl Inbox {
     /// Mutes peers on this channel.
     pub fn muter(&self) -> &Muter {
         &self.muter
+    }
+
+    /// Yields what `open` makes of each message. The sender pays for those that it drops, too.
+    pub fn filter_map(
+        self,
+        open: impl Fn(IoBuf) -> Option<IoBuf> + Clone + Send + 'static,
+    ) -> Self {
+        let open = move |(peer, bytes)| future::ready(open(bytes).map(|bytes| (peer, bytes)));
+        let peers = self.peers.into_iter().map(|peer| peer.filter_map(open.clone()).boxed());
+        Self { peers: peers.collect(), ..self }
     }
 
     /// An inbox for each guardian, in no particular order, for work that takes a task for each.

@@ -80,7 +80,7 @@ impl Policer {
             Counters {
                 discarded: peer.counter("discarded", "Its messages too long, too many or muted"),
                 delayed: peer.counter("delayed", "Times that it had used up its allowance"),
-                ignored: peer.counter("ignored", "Times that a channel shut it out, named or not"),
+                ignored: peer.counter("ignored", "Times that a channel shut it out"),
                 mutes: peer.counter("mutes", "Times that it was muted for invalid signed data"),
             }
         };
@@ -97,9 +97,8 @@ impl Policer {
         self.0.muted_until.subscribe()
     }
 
-    /// Tells the operator that `peer` is muted for `offence`.
-    pub fn blame(&self, peer: &PeerKey, offence: &str) {
-        let Some(guardian) = self.number(peer) else { return };
+    /// Tells the operator that `guardian` is muted for `offence`.
+    fn blame(&self, guardian: usize, offence: &str) {
         let Shared { now, counters, muted_until, .. } = &*self.0;
         let now = now();
         // One offence may close several channels, and is told once.
@@ -121,16 +120,10 @@ impl Muter {
     /// The `offence` must be one that only the sender can be blamed for. Signed data that honest
     /// guardians pass on unchecked is not, or a cheat could have them muted.
     pub fn mute(&self, peer: &PeerKey, offence: &str) {
-        self.ignore(peer);
-        self.policer.blame(peer, offence);
-    }
-
-    /// Like [`Self::mute`], but blames nobody. Returns whether `peer` was heard until now.
-    pub fn ignore(&self, peer: &PeerKey) -> bool {
-        let Some(guardian) = self.policer.number(peer) else { return false };
-        let now = (self.policer.0.now)();
+        let Some(guardian) = self.policer.number(peer) else { return };
         self.policer.0.counters[guardian].ignored.inc();
-        std::mem::replace(&mut self.muted_until.lock()[guardian], now + MUTE_DURATION) <= now
+        self.muted_until.lock()[guardian] = (self.policer.0.now)() + MUTE_DURATION;
+        self.policer.blame(guardian, offence);
     }
 
     /// Whether the guardian at this place in the roster is muted on this channel.

@@ -112,6 +112,7 @@ fn play(
     let mut servers = Servers::start(setup, machine, folder, watch, local)?;
     for worker @ (guardian, _) in setup.workload.all_workers() {
         let remote = Remote {
+            other_address: None,
             federation: federation.id(),
             guardian: federation.charter().guardians[guardian.index()].identity,
             address: servers.address_for_workers(
