@@ -534,4 +534,4 @@ All are mended unless they say otherwise.
 - [873](bug-873-short-copy-gives-nothing.md): a segment that was cut short gave nothing of its last chunk.
 - [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
 - [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again.
-- [876](bug-876-clients-keep-a-lost-rotation.md): a client that has followed a lost rotation follows no later one. **Open.**
+- [876](bug-876-clients-keep-a-lost-rotation.md): a client that had followed a lost rotation followed no later one.

@@ -15,7 +15,7 @@
 **The fix.** `Restart` has that head behind a flag, so the bytes and ids of earlier restarts do not change. Until their ledger has it, guardians fetch the links from the reserve, order them, and take no other step but to endorse.
 The ledger appends such a link without doing again what its carrying did, since the reserve may have paid those fees already.
 
-A lost rotation cannot come back, since the shares of its keyset were lost with it. The restart then names the head before it, and the reserve drops the rest. [Clients keep it](bug-876-clients-keep-a-lost-rotation.md).
+A lost rotation cannot come back, since the shares of its keyset were lost with it. The restart then names the head before it, and the reserve drops the rest. [So do clients](bug-876-clients-keep-a-lost-rotation.md).
 Anybody who has such a link can post it again before the next amendment. The reserve then takes no deposit after that one, since the heads differ, until another restart.
 
 **The tests.** federation: `a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down`. reserve-server: `a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments`.

@@ -8,7 +8,8 @@ import { JOBS, type Crew } from "../core/crew.ts";
 import { Code } from "../core/errors.ts";
 import { PAGE_NOTICES } from "../core/limits.ts";
 import { Balance, Paid, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
-import { endorsed, extend, Link, type Amendment } from "../core/protocol/amendments.ts";
+import { endorsed, extend, HeadReports, Link, reportedHead } from "../core/protocol/amendments.ts";
+import type { Amendment } from "../core/protocol/amendments.ts";
 import { bytes32, decode, decodeJson, list, struct, u32, u64, u8 } from "../core/protocol/borsh.ts";
 import type { Codec, Hex } from "../core/protocol/borsh.ts";
 import { Federation } from "../core/protocol/federation.ts";
@@ -25,6 +26,7 @@ import { exampleKeyset, exampleMint, MINT_SECRETS, repeated } from "./example.ts
 
 export class MemoryMint {
   readonly federation: Federation;
+  #lostKeysets = 0;
   readonly invite: string;
   /** By their tags. */
   readonly records = new Map<Hex, Record>();
@@ -101,7 +103,7 @@ export class MemoryMint {
 
   /** Returns the id of the new keyset. */
   announce(noteFee = this.federation.noteFee): Hex {
-    const keyset = exampleKeyset(this.federation.keysets.count);
+    const keyset = exampleKeyset(this.federation.keysets.count + this.#lostKeysets);
     this.#amend({ kind: "rotateKeys", value: { noteFee, noticeS: 3, overlapS: 0 } });
     this.#amend({ kind: "announceKeyset", value: { keyset, noteFee } });
     return keysetId(keyset);
@@ -113,6 +115,25 @@ export class MemoryMint {
     this.#amend({ kind: "activateKeyset", value });
     this.#amend({ kind: "retireBefore", value });
     return value;
+  }
+
+  /** As a signed restart does that goes back to before the first amendment. */
+  loseAmendments(): void {
+    this.#lostKeysets += this.federation.keysets.count - 1;
+    this.federation.forgetLinks();
+    this.links.length = 0;
+    this.#retired.clear();
+  }
+
+  headReports(nonce: Hex, signers = [0, 1, 3]): Uint8Array {
+    const head = this.federation.chain.at(-1)?.id ?? this.federation.id;
+    const digest = reportedHead(this.federation, nonce, head);
+    const report = (guardian: number) => ({
+      head,
+      guardian,
+      signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
+    });
+    return HeadReports.write(signers.map(report));
   }
 
   #amend(change: Amendment["changes"][0]): void {
@@ -133,6 +154,7 @@ export class MemoryMint {
     const bytes = body as Uint8Array;
     if (path === "federation") return json(this.federation.file);
     if (path === "amendments") return this.links[Number(account) - 1] ?? new Uint8Array();
+    if (path === "head") return this.headReports(account!);
     if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));
     if (path === "collect") return Issued.write(this.#issue(decode(Summary, bytes)));
     if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));

@@ -235,3 +235,49 @@ async function withNotesOfThreeKeysets(world: Simulation, fee: bigint) {
 async function keysetsOf(device: Device): Promise<string[]> {
   return [...new Set((await device.purse()).notes.map(({ keyset }) => keyset))];
 }
+
+for (const rotations of [0, 1, 2]) {
+  test(`a wallet drops a rotation that a restart has lost, before ${rotations} more`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await world.member(1000n);
+    const tab = await phone.newTab();
+    const lost = world.mint.announce();
+    await world.run(phone.wallet.checkOvertaken());
+    await tab.overview();
+    assert.equal((await phone.purse()).links?.length, 2);
+
+    world.mint.loseAmendments();
+    for (let i = 0; i < rotations; i++) assert.notEqual(world.mint.rotate(), lost);
+    await world.run(phone.wallet.checkOvertaken());
+    // The other tab still has the lost links, and must not write them back.
+    assert.equal((await world.run(tab.send(300n))).status, "unclaimed");
+    assert.equal((await phone.purse()).links?.length ?? 0, 4 * rotations);
+
+    const payer = await world.member(500n);
+    const { token } = await world.run(payer.wallet.send(300n));
+    assert.equal((await world.run(phone.wallet.receive(token!))).status, "done");
+    assert.equal(await phone.spendable(), 1000n);
+  });
+}
+
+test("a gateway cannot make a wallet drop its links without the fresh word of t guardians", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  world.mint.announce();
+  await world.run(phone.wallet.checkOvertaken());
+  world.mint.loseAmendments();
+  for (const forge of [
+    (nonce: string) => world.mint.headReports(nonce, [0, 1]),
+    (nonce: string) => world.mint.headReports(nonce, [0, 1, 1]),
+    () => world.mint.headReports("00".repeat(32)),
+  ]) {
+    let isAsked = false;
+    phone.network = async (call) => {
+      const [, nonce] = call.url.split("/head/");
+      isAsked ||= !!nonce;
+      return nonce ? forge(nonce) : SOUND(call);
+    };
+    await world.run(phone.wallet.checkOvertaken());
+    assert.deepEqual([isAsked, (await phone.purse()).links?.length], [true, 2]);
+  }
+});

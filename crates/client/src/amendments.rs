@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use harbormint_protocol::{Federation, Guardian, Link, decode, limits::AMENDMENT_BYTES_MAX};
+use borsh::BorshDeserialize;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use harbormint_protocol::{
+    Chain, Federation, Guardian, HeadReport, Link, Nonce, decode, limits::AMENDMENT_BYTES_MAX,
+};
 use harbormint_transport::{proxy::Proxy, read_body};
-use reqwest::StatusCode;
+use reqwest::{Client, StatusCode};
 use tokio::time::timeout;
 
 use crate::gateway::Failure;
@@ -15,25 +18,116 @@ pub const CARRIED_HEADER: &str = "harbormint-carried";
 
 /// How long the last guardians of a closed mint may take, before the reserve is asked in their place.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long a guardian may take to state its head. Whoever waits has other guardians to hear in the time left.
+const HEAD_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Has `federation` follow every later link that the server at `url` shows. It needs a Tokio runtime.
 ///
 /// It fails if the server does not answer, or shows a false link. The links before that stay.
 pub async fn follow(federation: &Federation, url: &str, proxy: &Proxy) -> Result<(), Failure> {
-    let http = proxy.client_for(url).build()?;
+    follow_with(&proxy.client_for(url).build()?, federation, url).await
+}
+
+/// [`follow`] at a gateway. It also drops the links that a signed restart has lost, on the word of t guardians.
+pub async fn follow_gateway(
+    federation: &Federation,
+    url: &str,
+    proxy: &Proxy,
+) -> Result<(), Failure> {
+    let http = &proxy.client_for(url).build()?;
+    let reports =
+        |nonce| async move { get(http, url, format!("head/{nonce}")).await.ok().flatten() };
+    follow_and_drop(http, federation, url, reports).await
+}
+
+/// The same at one guardian. It asks the others only if that one lacks a link.
+pub async fn follow_guardian(
+    federation: &Federation,
+    url: &str,
+    proxy: &Proxy,
+) -> Result<(), Failure> {
+    let reports = |nonce| head_reports(federation, nonce, proxy).map(Some);
+    follow_and_drop(&proxy.client_for(url).build()?, federation, url, reports).await
+}
+
+/// What the guardians say of their last amendment, as soon as t agree.
+pub async fn head_reports(federation: &Federation, nonce: Nonce, proxy: &Proxy) -> Vec<HeadReport> {
+    let ask_at = |id, site: Guardian| async move {
+        let http = proxy.client_for(&site.url).timeout(HEAD_TIMEOUT).build().map_err(drop)?;
+        let report = get::<HeadReport>(&http, &site.url, format!("head/{nonce}")).await;
+        report.ok().flatten().filter(|it| it.guardian() == id).ok_or(())
+    };
+    let ask = |id| federation.reach(id, move |site| ask_at(id, site));
+    let mut calls = FuturesUnordered::from_iter(federation.guardian_ids().map(ask));
+    let mut reports = Vec::new();
+    while let Some(report) = calls.next().await {
+        reports.extend(report);
+        if reports.len() >= federation.t()
+            && HeadReport::agreed(&reports, federation, nonce).is_some()
+        {
+            break;
+        }
+    }
+    reports
+}
+
+async fn follow_with(http: &Client, federation: &Federation, url: &str) -> Result<(), Failure> {
     loop {
         let number = federation.amendments().0.len() + 1;
-        let page = format!("{}/amendments/{number}", url.trim_end_matches('/'));
-        let response = http.get(page).send().await?;
-        if response.status() == StatusCode::NOT_FOUND {
+        let Some(link) = get(http, url, format!("amendments/{number}")).await? else {
             return Ok(());
-        }
-        let bytes = read_body(&mut response.error_for_status()?, AMENDMENT_BYTES_MAX).await?;
-        federation.follow(&[decode::<Link>(&bytes.ok_or("its amendment is too large")?)?]);
+        };
+        federation.follow(&[link]);
         if federation.amendments().0.len() < number {
             return Err("it shows an amendment that the guardians have not endorsed".into());
         }
     }
+}
+
+/// If the server at `url` lacks our last link, takes its whole chain in place of ours, provided that
+/// `reports` prove it. A server that only lags or withholds can prove nothing of the kind.
+async fn follow_and_drop<F: Future<Output = Option<Vec<HeadReport>>>>(
+    http: &Client,
+    federation: &Federation,
+    url: &str,
+    reports: impl FnOnce(Nonce) -> F,
+) -> Result<(), Failure> {
+    let (mint, ours) = (federation.id(), federation.amendments());
+    let followed = follow_with(http, federation, url).await;
+    let is_unchanged = || federation.amendments().head(mint) == ours.head(mint);
+    let proven = async {
+        let last = ours.0.last().filter(|_| is_unchanged())?;
+        let shown = get::<Link>(http, url, format!("amendments/{}", ours.0.len())).await.ok()?;
+        shown.is_none_or(|it| it.amendment != last.amendment).then_some(())?;
+
+        let nonce = Nonce(rand::random());
+        let head = HeadReport::agreed(&reports(nonce).await?, federation, nonce)?;
+        let theirs = federation.clone();
+        theirs.rely_on(&Chain::default());
+        follow_with(http, &theirs, url).await.ok()?;
+        // The server could add lost links after the head, or leave out true ones before it.
+        let all = theirs.amendments();
+        let kept = all.0.iter().take_while(|link| link.amendment.previous != head);
+        let chain = Chain(kept.cloned().collect());
+        (chain.head(mint) == head && is_unchanged()).then_some(chain)
+    };
+    let Some(chain) = proven.await else { return followed };
+    federation.rely_on(&chain);
+    Ok(())
+}
+
+/// `None` if the server has no such page.
+async fn get<T: BorshDeserialize>(
+    http: &Client,
+    url: &str,
+    page: String,
+) -> Result<Option<T>, Failure> {
+    let response = http.get(format!("{}/{page}", url.trim_end_matches('/'))).send().await?;
+    if response.status() == StatusCode::NOT_FOUND {
+        return Ok(None);
+    }
+    let bytes = read_body(&mut response.error_for_status()?, AMENDMENT_BYTES_MAX).await?;
+    Ok(Some(decode(&bytes.ok_or("its amendment is too large")?)?))
 }
 
 /// [`follow`] at all guardians at once, until t have answered. It waits for each for at most `patience`.
@@ -62,7 +156,7 @@ async fn follow_quorum(
     grace: Option<Duration>,
 ) -> Heard {
     let ask_at = |site: Guardian| async move {
-        match timeout(patience, follow(federation, &site.url, proxy)).await {
+        match timeout(patience, follow_guardian(federation, &site.url, proxy)).await {
             Ok(Ok(())) => Ok(true),
             Ok(Err(failure)) if is_behind(&failure) => Ok(false),
             _ => Err(()),

@@ -11,9 +11,9 @@ use std::{
 
 use harbormint_client::{
     Error,
-    amendments::{follow, follow_guardians, follow_mint},
+    amendments::{follow_guardian, follow_guardians, follow_mint},
 };
-use harbormint_protocol::{Chain, Federation, decode, encode};
+use harbormint_protocol::{Chain, Digest, Federation, decode, encode};
 use harbormint_transport::proxy::Proxy;
 use tokio::{
     sync::{Notify, watch},
@@ -83,7 +83,8 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
         let (federation, heard) = (federation.clone(), heard.clone());
         // A guardian that hangs must not hold up the news of a rotation from the next.
         tokio::spawn(async move {
-            let answer = timeout(AMENDMENTS_INTERVAL * 5, follow(&federation, &url, &proxy)).await;
+            let answer =
+                timeout(AMENDMENTS_INTERVAL * 5, follow_guardian(&federation, &url, &proxy)).await;
             // All guardians may have moved, or be in reach only at the addresses that it was given.
             let hears = matches!(answer, Ok(Ok(())))
                 || follow_mint(&federation, None, AMENDMENTS_INTERVAL).await;
@@ -96,19 +97,18 @@ pub async fn keep_up(federation: Arc<Federation>, receipt_file: Option<PathBuf>)
     }
 }
 
-/// Reads the file, and then saves each longer chain until that succeeds. One step follows another,
-/// so a slow disk never puts a shorter chain over a longer one.
+/// Reads the file, and then saves each new chain until that succeeds. One step follows another,
+/// so a slow disk never puts an older chain over a newer one.
 async fn keep(file: PathBuf, federation: Arc<Federation>) -> Result<(), JoinError> {
     let (path, followed) = (file.clone(), federation.clone());
-    spawn_blocking(move || load(&path, &followed)).await?;
-    let mut saved = 0;
+    let mut saved = spawn_blocking(move || load(&path, &followed)).await?;
     loop {
         let chain = federation.amendments();
-        let length = chain.0.len();
-        if length > saved {
+        let head = chain.head(federation.id());
+        if head != saved {
             let path = file.clone();
             match spawn_blocking(move || receipt_file::replace(&path, &encode(&*chain))).await? {
-                Ok(()) => saved = length,
+                Ok(()) => saved = head,
                 Err(error) => {
                     tracing::warn!(file = %file.display(), %error, "cannot save the amendments");
                     sleep(AMENDMENTS_INTERVAL).await;
@@ -119,8 +119,10 @@ async fn keep(file: PathBuf, federation: Arc<Federation>) -> Result<(), JoinErro
     }
 }
 
-/// A file that is missing or damaged costs only the links that it held.
-fn load(file: &Path, federation: &Federation) {
+/// Returns the head of what it held. A file that is missing or damaged costs only its links.
+fn load(file: &Path, federation: &Federation) -> Digest {
     let chain = fs::read(file).ok().and_then(|bytes| decode::<Chain>(&bytes).ok());
-    federation.follow(&chain.unwrap_or_default().0);
+    let chain = chain.unwrap_or_default();
+    federation.follow(&chain.0);
+    chain.head(federation.id())
 }

@@ -26,18 +26,20 @@ use commonware_runtime::{
 use futures::StreamExt;
 use harbormint_client::{
     Answer, Attempt, Error, Mint, Quorum, Route,
+    amendments::head_reports,
     gateway::{
         Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     },
 };
 use harbormint_protocol::{
-    GuardianId, Rejection, Summary, decode, encode,
+    GuardianId, Nonce, Rejection, Summary, decode, encode,
     limits::{FRAME_BYTES_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
     price,
 };
 use harbormint_transport::{
     fair::Rewarded,
     http::{CallProgress, Site},
+    proxy::Proxy,
     tls::Tls,
     version::VERSION,
 };
@@ -108,6 +110,7 @@ pub fn site(
     let mut router = Router::new()
         .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))
         .route("/amendments/{number}", get(amendment))
+        .route("/head/{nonce}", get(head))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
     use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Recall, Submit};
@@ -135,6 +138,18 @@ fn turned_out(effect: CallProgress) -> Response {
 async fn amendment(State(desk): State<Arc<Desk>>, Path(number): Path<u64>) -> Response {
     let link = desk.quorum.federation().amendments().link(number).map(encode);
     link.ok_or(StatusCode::NOT_FOUND).into_response()
+}
+
+/// It costs a call to each guardian, so it is paid for like a question.
+async fn head(
+    State(desk): State<Arc<Desk>>,
+    Extension(payer): Extension<Arc<Payer>>,
+    Path(nonce): Path<Nonce>,
+) -> Response {
+    let federation = desk.quorum.federation();
+    let reports = async { Ok(head_reports(federation, nonce, &Proxy::default()).await) };
+    let reports = payer.ask(Kind::Other, price::PAGE * federation.n() as u32, reports).await;
+    encoded(reports).map_or_else(|error| problem(&error), IntoResponse::into_response)
 }
 
 async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {

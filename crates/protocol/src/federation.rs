@@ -1,6 +1,7 @@
 //! The federation file: who the guardians are and which keys they hold. A wallet trusts nothing else.
 
 use std::{
+    collections::BTreeSet,
     fmt, mem,
     sync::{Arc, PoisonError, RwLock},
 };
@@ -31,6 +32,8 @@ pub struct Federation {
     file: File,
     keysets: Keysets,
     amendments: RwLock<Arc<Chain>>,
+    /// The ids of the amendments that [`Self::rely_on`] has taken back.
+    dropped: RwLock<BTreeSet<Digest>>,
     /// The reserves that operators have named. They take over before the amendment that says so.
     successors: RwLock<Vec<ReserveInfo>>,
 }
@@ -226,9 +229,21 @@ impl Federation {
             lost.for_each(|id| self.keysets.lose(id));
             // A keyset that is here already is refused as a repeat, and stays.
             ledger.0.iter().for_each(|link| _ = self.add_keyset(link));
+            let ids = chain.0.iter().map(|link| link.amendment.id());
+            let mut dropped = self.dropped.write().unwrap_or_else(PoisonError::into_inner);
+            dropped.extend(ids.filter(|id| !ledger.passes(self.id, *id)));
             *chain = Arc::new(ledger.clone());
         }
         is_other
+    }
+
+    /// Whether its amendments should replace a `saved` chain, which another process may have written:
+    /// they are more, or it has taken back the last of those.
+    pub fn supersedes(&self, saved: &Chain) -> bool {
+        let (chain, head) = (self.amendments(), saved.head(self.id));
+        let is_dropped =
+            self.dropped.read().unwrap_or_else(PoisonError::into_inner).contains(&head);
+        chain.0.len() > saved.0.len() || is_dropped && !chain.passes(self.id, head)
     }
 
     /// Adds the keyset that `link` announces. Returns false if it names one that cannot be used.
@@ -525,6 +540,7 @@ impl TryFrom<File> for Federation {
             file,
             keysets,
             amendments: RwLock::default(),
+            dropped: RwLock::default(),
             successors: RwLock::default(),
         })
     }
@@ -540,6 +556,7 @@ impl Clone for Federation {
             file,
             keysets,
             amendments: RwLock::new(chain.clone()),
+            dropped: RwLock::default(),
             successors: RwLock::new(self.successors()),
         }
     }

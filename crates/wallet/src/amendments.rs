@@ -9,9 +9,8 @@ impl Wallet {
     ///
     /// A network that is made afterwards from [`Self::gateways`] has the new ones.
     pub fn keep_amendments(&self) -> Result<(), Error> {
-        let chain = self.federation.amendments();
-        if chain.0.len() > self.store.amendments()?.0.len() {
-            self.store.set_amendments(&chain)?;
+        if self.federation.supersedes(&self.store.amendments()?) {
+            self.store.set_amendments(&self.federation.amendments())?;
         }
         Ok(())
     }

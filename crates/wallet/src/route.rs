@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use harbormint_client::{
     Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings,
-    amendments::{follow, follow_guardians},
+    amendments::{follow_gateway, follow_guardians},
     gateway::Gateway,
 };
 use harbormint_protocol::{
@@ -131,7 +131,7 @@ impl Route {
     /// Whether this is a gateway, and it has answered about amendments in time.
     async fn follow_gateway(&self, federation: &Federation, patience: Duration) -> bool {
         let Way::Gateway(_, url, proxy) = &self.0 else { return false };
-        matches!(timeout(patience, follow(federation, url, proxy)).await, Ok(Ok(())))
+        matches!(timeout(patience, follow_gateway(federation, url, proxy)).await, Ok(Ok(())))
     }
 }
 
@@ -196,7 +196,7 @@ macro_rules! by_way {
 impl Mint for Route {
     async fn follow_amendments(&self, federation: &Federation) -> bool {
         match &self.0 {
-            Way::Gateway(_, url, proxy) => follow(federation, url, proxy).await.is_ok(),
+            Way::Gateway(_, url, proxy) => follow_gateway(federation, url, proxy).await.is_ok(),
             Way::Direct(..) => {
                 let patience = Duration::from_millis(AMENDMENTS_PATIENCE_MS);
                 follow_guardians(federation, &Proxy::default(), patience).await;

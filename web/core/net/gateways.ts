@@ -10,7 +10,7 @@ import {
   READS_AT_ONCE_MAX,
   SURVEY_PATIENCE_MS,
 } from "../limits.ts";
-import { Link, verifyLink } from "../protocol/amendments.ts";
+import { agreedHead, amendmentId, HeadReports, Link, verifyLink } from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Listing, Question, ReadKind } from "../protocol/readings.ts";
@@ -118,6 +118,25 @@ export class Gateways {
     for (const answer of await Promise.allSettled(answers))
       if (answer.status === "fulfilled" && answer.value) return answer.value;
     return Promise.any(answers).catch(() => answers[0]);
+  }
+
+  /** The guardians' fresh word on their last amendment, if the gateway lacks the wallet's last. */
+  async rivalHead(): Promise<Hex | undefined> {
+    const { mint, urls } = this;
+    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_PATIENCE_MS);
+    const [connection, last] = [{ ...this.connection, patienceMs }, mint.chain.at(-1)];
+    if (!last) return undefined;
+    const hasIt = await ask(connection, urls, {
+      path: `/amendments/${mint.chain.length}`,
+      mayBeAbsent: true,
+      verify: (bytes) => bytes.length > 0 && amendmentId(decode(Link, bytes).amendment) === last.id,
+    });
+    if (hasIt) return undefined;
+    const nonce = random32();
+    return ask(connection, urls, {
+      path: `/head/${nonce}`,
+      verify: (bytes) => agreedHead(mint, nonce, decode(HeadReports, bytes)),
+    });
   }
 
   #nextLinkAt(urls: string[], patienceMs: number, known?: "exists"): Promise<Link | undefined> {

@@ -40,6 +40,8 @@ export const Link = struct({
   endorsements: list(struct({ guardian: u8, signature: Signature })),
 });
 
+export const HeadReports = list(struct({ head: bytes32, guardian: u8, signature: Signature }));
+
 export type WindDown = Value<typeof WindDown>;
 export type Amendment = Value<typeof Amendment>;
 export type Link = Value<typeof Link>;
@@ -100,6 +102,25 @@ export function extend(mint: Federation, link: Link): boolean {
   return true;
 }
 
+/** What a guardian signs to say, in answer to `nonce`, that its last amendment has this id. */
+export function reportedHead(mint: Federation, nonce: Hex, head: Hex): Hex {
+  const subject = hash("amendments-head", bytes32.write(nonce), bytes32.write(head));
+  return hash("endorsement", bytes32.write(mint.id), bytes32.write(subject));
+}
+
+/** The head that t different guardians state in answer to `nonce`. It throws if there is none. */
+export function agreedHead(mint: Federation, nonce: Hex, reports: Value<typeof HeadReports>): Hex {
+  const heads = mint.charter.guardians.flatMap(({ identity }, number) => {
+    const it = reports.find(({ guardian }) => guardian === number);
+    return it && isSigned(identity, reportedHead(mint, nonce, it.head), it.signature)
+      ? it.head
+      : [];
+  });
+  const agreed = heads.find((head) => heads.filter((it) => it === head).length >= mint.t);
+  believe(agreed !== undefined, "too few guardians state one head");
+  return agreed;
+}
+
 export function hasFollowed(mint: Federation, { amendment }: Link): boolean {
   const id = amendmentId(amendment);
   return mint.chain.some((it) => it.id === id);
@@ -124,5 +145,5 @@ export function amended({ charter }: Federation, invited: string[], chain: Amend
   return now;
 }
 
-const idAfter = (mint: Federation, count: number) => mint.chain[count - 1]?.id ?? mint.id;
+export const idAfter = (mint: Federation, count: number) => mint.chain[count - 1]?.id ?? mint.id;
 const bare = (url: string) => url.replace(/\/+$/, "");

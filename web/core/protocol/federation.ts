@@ -93,6 +93,8 @@ export class Federation {
   readonly keysets = new Keysets();
   /** Oldest first, each with its amendment's id. */
   readonly chain: { id: Hex; link: Link }[] = [];
+  /** The purse's `chainCuts` when `chain` was last taken from it. */
+  chainCuts = 0;
   readonly n: number;
   readonly f: number;
   readonly t: number;
@@ -111,10 +113,18 @@ export class Federation {
       list(Keyset).write(keysets.slice(0, 1)),
       omittable(Unit).write(charter.unit),
     );
-    for (const it of keysets) this.keysets.activate(this.keysets.announce(it, charter.note_fee));
+    this.forgetLinks();
     this.n = charter.guardians.length;
     this.f = Math.floor((this.n - 1) / 3);
     this.t = this.n - this.f;
+  }
+
+  /** Goes back to the file alone. */
+  forgetLinks(): void {
+    const { keysets, file, charter } = this;
+    this.chain.length = 0;
+    keysets.clear();
+    for (const it of file.keysets) keysets.activate(keysets.announce(it, charter.note_fee));
   }
 
   get roster(): Roster {

@@ -41,6 +41,11 @@ export class Keysets {
     if (!this.#activated.includes(id)) this.#activated.push(id);
   }
 
+  clear(): void {
+    this.#known.clear();
+    this.#activated.length = 0;
+  }
+
   has(id: Hex): boolean {
     return this.#known.has(id);
   }

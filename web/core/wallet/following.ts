@@ -2,9 +2,11 @@
 
 import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { Gateways } from "../net/gateways.ts";
-import { extend, hasFollowed, verifyLink, type Link } from "../protocol/amendments.ts";
+import { extend, hasFollowed, idAfter, verifyLink, type Link } from "../protocol/amendments.ts";
+import { Federation } from "../protocol/federation.ts";
 import { UpdateText } from "../protocol/text.ts";
 import { reroute, type Context } from "./context.ts";
+import { replaceLinks } from "./past.ts";
 
 /** Fetches and keeps the links that are new. Gateways that give no answer hold up nothing else. */
 export async function follow(context: Context, source?: Gateways): Promise<void> {
@@ -12,8 +14,9 @@ export async function follow(context: Context, source?: Gateways): Promise<void>
 }
 
 /** The same of every gateway, since nobody signs that there is no further link. It throws if all are silent. */
-export function survey(context: Context): Promise<void> {
-  return followBy(context, () => context.gateways.anyNextLink());
+export async function survey(context: Context): Promise<void> {
+  const drops = context.gateways.urls.map((url) => dropLost(context, url).catch(ignoreSilence));
+  await Promise.all([...drops, followBy(context, () => context.gateways.anyNextLink())]);
 }
 
 /** For a link that may exist. One gateway could withhold it, so each is asked until the wallet `hasLearned`. */
@@ -46,6 +49,22 @@ export async function takeUpdate(context: Context, text: string): Promise<void> 
     extend(mint, link);
   }
   await write(context);
+}
+
+/** Takes a gateway's chain in place of one that a signed restart has lost, on the word of t guardians. */
+async function dropLost(context: Context, url: string): Promise<void> {
+  const { connection, mint } = context.gateways;
+  const headOf = (it: Federation) => idAfter(it, it.chain.length);
+  const ours = headOf(mint);
+  const head = await new Gateways(connection, mint, [url]).rivalHead();
+  if (head === undefined || head === ours) return;
+  const theirs = new Federation(mint.file);
+  const source = new Gateways(connection, theirs, [url]);
+  while (headOf(theirs) !== head) extend(theirs, (await source.nextLink("exists"))!);
+  const links = theirs.chain.map(({ link }) => link);
+  // A link that has come since the guardians were asked may be newer than their word.
+  await context.store.update((purse) => headOf(mint) === ours && replaceLinks(purse, links));
+  reroute(context, await context.store.read());
 }
 
 async function followBy(context: Context, next: () => Promise<Link | undefined>): Promise<void> {

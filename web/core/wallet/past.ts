@@ -121,6 +121,9 @@ export function markSeen({ past }: Purse, serials: Iterable<Hex>, isSeen = true)
  * knows every keyset that another has used, and no draft or note is stored without its keyset.
  */
 export function shareLinks(purse: Purse, mint: Federation): void {
+  const { chainCuts = 0 } = purse;
+  if (mint.chainCuts !== chainCuts) mint.forgetLinks();
+  mint.chainCuts = chainCuts;
   for (const link of linksFrom(purse, mint.chain.length)) extend(mint, link);
   for (const { link } of mint.chain.slice(purse.linkCount)) {
     addLink(purse, link);
@@ -128,6 +131,14 @@ export function shareLinks(purse: Purse, mint: Federation): void {
       purse.isKeysetClosed = false;
     if (purse.linkCount === purse.amendments?.length) delete purse.amendments;
   }
+}
+
+/** Stores these links in place of the purse's. Each tab's mint takes them with its next transaction. */
+export function replaceLinks(purse: Purse, links: Link[]): void {
+  purse.chainCuts = (purse.chainCuts ?? 0) + 1;
+  purse.isKeysetClosed = false;
+  delete purse.linkCount;
+  for (const link of links) addLink(purse, link);
 }
 
 /** The purse in records of today's version. */

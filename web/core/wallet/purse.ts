@@ -28,6 +28,8 @@ export interface Purse extends Counters {
   /** The chain that it has verified, oldest first. */
   /** How many links of the mint's chain its past holds. */
   linkCount?: number;
+  /** How often it has dropped links that a signed restart had lost. A tab that counts fewer drops its own. */
+  chainCuts?: number;
   /** A chain that was stored without its endorsements. It gives the addresses until the links reach as far. */
   amendments?: Amendment[];
   /** A request for notes in the active keyset has been refused for good, as any other would be. */

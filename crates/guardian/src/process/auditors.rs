@@ -13,7 +13,7 @@ use harbormint_checkpoint::{
     PAGE_CREDITS_MAX, PAGE_REDEMPTIONS_MAX, Redemptions, RedemptionsQuery,
 };
 use harbormint_ledger::{Credited, Settled};
-use harbormint_protocol::{Nonce, PinReport, RequestId, decode, encode, price};
+use harbormint_protocol::{HeadReport, Nonce, PinReport, RequestId, decode, encode, price};
 use harbormint_transport::fair::Allowance;
 
 use crate::{Credits, Monitor, Report, Setup, Status, Totals, era::SignedInventory};
@@ -41,7 +41,17 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
         let may_testify = monitor.lifecycle().may_testify();
         may_testify.then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
+    let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
+    let monitor = setup.monitor.clone();
+    let head = async move |Path(nonce): Path<Nonce>| {
+        let me = federation.charter().find(&keys.identity.public());
+        let me = me.filter(|_| monitor.lifecycle().may_answer());
+        let head = monitor.ballots.ledger.get().chain.head(mint);
+        let sign = |me| encode(&HeadReport::sign(&keys.identity, (mint, me), nonce, head));
+        me.map(sign).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    };
     Router::new()
+        .route("/head/{nonce}", get(head))
         .route("/inventory/{nonce}", get(inventory))
         .route("/pin/{nonce}", get(pin))
         .route("/report/{nonce}", get(report))

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     amended::{carry, get, lose, set},
-    audit::SHORT_EPOCHS,
+    audit::{SHORT_EPOCHS, invite},
     backups::{empty, log},
     gate::{start, stop},
     harness::{Member, guardian, issued, persist, with_rules},
@@ -105,21 +105,57 @@ fn no_guardian_takes_a_keyset_that_a_restart_has_lost_and_a_later_rotation_works
 
 #[test]
 fn a_gateway_that_has_followed_a_lost_rotation_serves_the_next_one() {
-    let mut is_served = false;
     with_rules(4, SHORT_EPOCHS, async |local, member| {
         let (old, _, misled) = lose_a_rotation(local, &member).await;
+        let member = rotate(local, &member).await;
         let (shell, gateway) = (Shell::new(), Node::Gateway(0));
-        fs::write(shell.path("receipt.amendments"), encode(&*misled.federation.amendments()))
-            .unwrap();
+        let (file, lost) = (shell.path("receipt.amendments"), misled.federation.amendments());
+        fs::write(&file, encode(&*lost)).unwrap();
         set(local, gateway, "--receipt-file", shell.path("receipt").to_str().unwrap());
+        // No guardian can put it right before it has read the file.
+        stop(local, 0..4);
         local.start(gateway).unwrap();
         wait_until(|| get(&(local.url(gateway) + "/amendments/3")).is_some());
+        start(local, 0..4);
+        local.guardians().for_each(|it| local.wait_until_ready(it).unwrap());
 
-        let member = rotate(local, &member).await;
         let request = member.replacing(&old).spend(&old);
-        is_served = persist(|| member.gateway.submit(request.clone())).await.is_ok();
+        persist(|| member.gateway.submit(request.clone())).await.unwrap();
+        let head = |chain: &Chain| chain.head(member.federation.id());
+        let saved = || decode::<Chain>(&fs::read(&file).unwrap()).unwrap();
+        wait_until(|| head(&saved()) == head(&member.federation.amendments()));
     });
-    harbormint_known_bug::fails(876, "is rejected", || {
-        assert!(is_served, "a sound request is rejected")
+}
+
+#[test]
+fn a_wallet_that_has_followed_a_lost_rotation_pays_before_and_after_the_next_one() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let shell = Shell::new();
+        let wallet = |name, line: &str| shell.wallet(name, line).unwrap();
+        for name in ["early", "late"] {
+            wallet(name, &format!("join {}", invite(local)));
+            wallet(name, "faucet 100");
+            wallet(name, "deposit 100");
+        }
+        let (_, _, misled) = lose_a_rotation(local, &member).await;
+        let update = MintUpdate(misled.federation.amendments().0.clone());
+        for name in ["early", "late"] {
+            wallet(name, &format!("receive --offline {update}"));
+        }
+        let gateway = local.url(Node::Gateway(0));
+        local.start(Node::Gateway(0)).unwrap();
+        wait_until(|| get(&format!("{gateway}/ready")).is_some());
+
+        // It has no new link to go by yet.
+        wallet("early", "send 3");
+        let member = rotate(local, &member).await;
+        let activation = encode(&member.federation.amendments().0[2]);
+        wait_until(|| get(&format!("{gateway}/amendments/3")).is_some_and(|it| it == activation));
+        for name in ["early", "late"] {
+            wallet(name, "send 5");
+            let MintUpdate(kept) =
+                wallet(name, "mint-update --after 0")["update"].as_str().unwrap().parse().unwrap();
+            assert_eq!(kept[..3], member.federation.amendments().0[..3], "{name}");
+        }
     });
 }

@@ -8,6 +8,7 @@
 //! ballots. An honest guardian endorses only the one that the ledger has carried.
 
 mod chain;
+mod head;
 mod line;
 mod rotation;
 mod step;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain::{Chain, Link};
 use harbormint_crypto::ed25519::PublicKey;
+pub use head::HeadReport;
 pub use line::Line;
 pub use rotation::{
     Act, Dealing, DealingBody, Proposal, RotationStep, RotationTerms, SealedShares,

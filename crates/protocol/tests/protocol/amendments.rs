@@ -128,3 +128,25 @@ fn the_longest_ballot_is_within_the_limit_for_bodies() {
     let longest = ballot(vec![moves(0, &"a".repeat(LINE_BYTES_MAX)); AMENDMENT_CHANGES_MAX]);
     assert!(encode(&longest).len() <= AMENDMENT_BYTES_MAX);
 }
+
+#[test]
+fn a_head_takes_the_fresh_word_of_t_different_guardians() {
+    let (federation, nonce, head) = (SMALL.federation(), Nonce([1; 32]), Digest([2; 32]));
+    let report = |signer: usize, guardian, nonce, head| {
+        let identity = &SMALL.0.guardians[signer].identity;
+        HeadReport::sign(identity, (federation.id(), GuardianId(guardian)), nonce, head)
+    };
+    let agreed = |third| {
+        let reports = [report(0, 0, nonce, head), report(1, 1, nonce, head), third];
+        HeadReport::agreed(&reports, federation, nonce)
+    };
+    assert_eq!(agreed(report(2, 2, nonce, head)), Some(head));
+    for third in [
+        report(1, 1, nonce, head),
+        report(1, 2, nonce, head),
+        report(2, 2, Nonce([9; 32]), head),
+        report(2, 2, nonce, Digest([9; 32])),
+    ] {
+        assert_eq!(agreed(third), None);
+    }
+}
