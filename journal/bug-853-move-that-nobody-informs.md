@@ -15,6 +15,6 @@
 
 To have the command read a stopped guardian's ledger would not have helped at gateways, which have none.
 
-**The cost.** If the amended address swallows packets, each call to that guardian first waits out a timeout, until the mint is amended again.
+**The cost.** If the amended address swallows packets, each call to that guardian first waits out a timeout, until the mint is amended again. A server there that accepts calls and says nothing can hold up a guardian for two handshakes, which is 40 s.
 
 **The tests.** federation: `a_move_in_the_file_beats_an_amendment_that_the_reserve_has_missed`. protocol: `a_file_and_an_invite_with_an_override_still_lead_to_the_guardian`.

@@ -19,7 +19,9 @@ A wallet that has them would ask for notes in the lost keyset, which the guardia
 **The cost.** Once a mint has an amendment, a look for new links that finds none asks for the last one too. Only a mismatch costs signatures.
 The web wallet's head counts its replacements, or another tab would write the lost links back.
 
-**What stays.** Notes of the lost keyset are void, and stay in a wallet's balance until it is restored. A request that was drafted in that keyset is rejected, as before.
+**What the first test of a wallet found.** It moved its notes to the lost keyset before it asked for amendments, and that request was rejected for ever. Both wallets now make such a request anew, or give its notes back.
+
+**What stays.** Notes of the lost keyset are void, and stay in a wallet's balance until it is restored.
 
 **The tests.** federation: `a_gateway_that_has_followed_a_lost_rotation_serves_the_next_one` and `a_wallet_that_has_followed_a_lost_rotation_pays_before_and_after_the_next_one`.
 protocol: `a_head_takes_the_fresh_word_of_t_different_guardians`. web: the last tests of `rotation.test.ts`.

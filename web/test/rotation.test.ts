@@ -281,3 +281,24 @@ test("a gateway cannot make a wallet drop its links without the fresh word of t 
     assert.deepEqual([isAsked, (await phone.purse()).links?.length], [true, 2]);
   }
 });
+
+test("requests that were made in a lost keyset end, and no money is stuck", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(1000n);
+  await world.run(phone.wallet.faucet(300n));
+  world.mint.rotate();
+  phone.network = UNSENT;
+  await world.run(phone.wallet.checkOvertaken());
+  const deposit = await world.run(phone.wallet.deposit(300n));
+  const payment = await world.run(phone.wallet.lock(77n, (await phone.wallet.overview()).address));
+  assert.deepEqual([deposit.status, payment.status], ["pending", "pending"]);
+
+  world.mint.loseAmendments();
+  await world.run(phone.wallet.checkOvertaken());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  assert.equal((await world.run(phone.wallet.finish(deposit))).status, "done");
+  const { status } = await world.run(phone.wallet.finish(payment));
+  assert.notEqual(status, "pending");
+  assert.equal(await phone.spendable(), status === "failed" ? 1300n : 1223n);
+});

@@ -20,7 +20,7 @@ use crate::{
     claims::renewing,
     counters::Counters,
     draft::Wanted,
-    keysets::successor,
+    keysets::{is_lost, successor},
     limits::QUESTIONS_AT_ONCE_MAX,
     locked,
     network::at_once,
@@ -476,7 +476,11 @@ async fn outcome(
             false => Outcome::TagUsed,
         })
     };
-    Ok(match network.submit(request).await? {
+    let (answer, federation) = (network.submit(request).await, network.federation());
+    if answer.is_err() && is_lost(federation, request.terms.keyset) {
+        return Ok(Outcome::Superseded(federation.active_keyset().id()));
+    }
+    Ok(match answer? {
         Answer::Issued(issued) => Outcome::Issued(issued),
         Answer::Refused(refusal) => match refusal.fact.conflict {
             Conflict::TagUsed => tag_used(Vec::new()).await?,

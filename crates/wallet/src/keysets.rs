@@ -21,6 +21,11 @@ pub(crate) fn successor(federation: &Federation, keyset: KeysetId) -> Option<Key
     activated.skip_while(|id| *id != keyset).nth(1)
 }
 
+/// Whether this process has learnt that a signed restart has lost the keyset. No request in it can be accepted.
+pub(crate) fn is_lost(federation: &Federation, keyset: KeysetId) -> bool {
+    federation.keyset(keyset).is_none() && federation.once_known_keyset(keyset).is_some()
+}
+
 impl Wallet {
     /// Makes a request anew that can never be accepted in its own keyset.
     ///
@@ -52,7 +57,7 @@ impl Wallet {
 
     /// What each note of this keyset costs.
     pub(crate) fn fee_of(&self, keyset: KeysetId) -> NoteFee {
-        self.federation.keyset(keyset).map_or(self.fee(), |it| it.note_fee())
+        self.federation.once_known_keyset(keyset).map_or(self.fee(), |it| it.note_fee())
     }
 
     /// Has a deposit paid back that a new fee exceeds. Any keyset serves a request without outputs.

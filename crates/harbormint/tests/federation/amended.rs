@@ -359,14 +359,17 @@ fn a_move_in_the_file_beats_an_amendment_that_the_reserve_has_missed() {
         let line =
             format!("setup move --federation {} --name {name} --address {moved}", file.display());
         Shell::new().succeed(&line);
-        // Some other server has taken the address of the amendment, and answers no call.
-        let _squatter = std::net::TcpListener::bind(amended).unwrap();
+        // Some other server has taken the address of the amendment.
+        let squatter = tokio::net::TcpListener::bind(amended).await.unwrap().into_std().unwrap();
+        squatter.set_nonblocking(false).unwrap();
+        std::thread::spawn(move || squatter.incoming().for_each(drop));
         for node in local.guardians().chain([Node::Gateway(0)]) {
             set(local, node, "--federation", file.to_str().unwrap());
         }
         (0..4).for_each(|number| local.start(guardian(number)).unwrap());
-        move_guardian(local, 3, 5);
-        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+        let [.., pages] = move_guardian(local, 3, 5);
+        wait_until(|| get(&format!("http://{pages}/ready")).is_some());
+        (0..3).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
         // From here on nothing is ordered, signed or audited without the one that has moved.
         local.kill(guardian(0)).unwrap();
         local.restart(guardian(1)).unwrap();

@@ -21,7 +21,8 @@ use futures::{
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{
     Account, Address, Amount, Certificate, Deposit, Federation, Memo, Nonce, Note, Position,
-    Reading, Receipt, Record, Request, Serial, Statement, Summary, Tag, limits::READ_ITEMS_MAX,
+    Reading, Receipt, Record, Rejection, Request, Serial, Statement, Summary, Tag,
+    limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
@@ -171,6 +172,10 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let (summary, request) = (&request.summary(), &Arc::new(request.clone()));
         let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
             let answer = mint.submit_as(request.clone(), attempt).await;
+            // A signed restart may have lost the keyset.
+            if answer.as_ref().is_err_and(|it| it.code() == Rejection::UnknownKeyset.code()) {
+                mint.follow_amendments(&self.federation).await;
+            }
             let answer = answer.map_err(|error| Miss::of_request(request, error))?;
             let (federation, summary) = (self.federation.clone(), summary.clone());
             let is_genuine = move |it: &Answer| it.verify(&federation, &summary, &mut rand::rng());
