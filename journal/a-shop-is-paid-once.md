@@ -36,4 +36,15 @@ A quiet shop's page thus holds one request, so a pointer covers 16 where those a
 
 A gateway's limit counts calls, so a busy shop needs a higher one than before.
 
-**The rate of this design is not measured yet.** The command is `harbormint-lab bench-payments --folder NEW shop`.
+## Runs
+
+`harbormint-lab bench-payments --folder NEW shop --seconds 15` offers 7,500 sales at 80 ms. These are release builds, three runs each in turn, on 32 quiet AMD cores without IFMA, which also ran the seven guardians and the payers.
+
+| | all were paid after, s | p50, s | p99, s |
+|---|---|---|---|
+| before (`0f29b671`), all tokens | 16.1, 16.0, 16.0 | 1.11, 1.08, 1.08 | 1.74, 1.59, 1.60 |
+| after (`bf92fa89`), 90% cheques | 19.3, 16.9, 17.2 | 3.06, 1.70, 1.68 | 6.49, 3.57, 3.10 |
+| after, all tokens | 17.8, 17.1, 17.2 | 2.74, 2.38, 2.25 | 4.00, 3.44, 3.43 |
+
+The host withheld 143 s of CPU during the first run of the last two rows. The whole machine uses about twice the CPU for a sale, since the mint now serves a request for each.
+A sale waits for two requests in turn, and a token at times for a pointer too. We have not traced the rest of the longer wait, nor run this for longer than 15 s.
