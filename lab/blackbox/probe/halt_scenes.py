@@ -10,7 +10,7 @@ from contextlib import closing
 
 from stage import EVERYONE, TINY, scene
 from wallet_scenes import GATEWAY_NAMES, joined
-from wire import F, N
+from wire import F
 
 
 async def back_up(s):
@@ -55,9 +55,9 @@ def gateways_forget(s):
     s.rig.start(*GATEWAY_NAMES)
 
 
-async def all_halt(s, what):
+async def all_halt(s, what, guardians=EVERYONE):
     async def halted():
-        return all([(await s.metrics(port + 2)).get("harbormint_halted") for port in s.ports[:N]])
+        return all([(await s.metrics(s.ports[g] + 2)).get("harbormint_halted") for g in guardians])
 
     return s.ok(33, "guardians halt on a receipt that they lack", await s.until(halted, 45), what)
 
@@ -100,10 +100,13 @@ async def halt_and_back(s):
     s.ok(50, "the audit gives the documented verdict", code == 1, "halted", code, said[-200:])
     s.rig.kill(*EVERYONE)
     gateways_forget(s)
-    s.put_back(s.some(F))
+    s.put_back(forgetful := s.some(F))
     s.rig.start(*EVERYONE)
     await asyncio.gather(s.denies_nothing(33, "a restart after the halt"), s.tells_the_truth(what))
-    await all_halt(s, "a restart after the halt")
+    await all_halt(s, "a restart after the halt", set(EVERYONE) - set(forgetful))
+    # Halted guardians order no block, so a backup that lacks the halt stays at its gate.
+    is_closed = set(await s.rig.unready(within=5)) == set(EVERYONE)
+    s.ok(33, "no backup opens beside halted guardians", is_closed, "a restart after the halt")
     await way_back(s, what, empty=s.some(F))
 
 
