@@ -147,6 +147,7 @@ async fn the_web_wallet_survives_sighup_and_shows_its_certificates_expiry_only_w
     let line = format!("web-wallet --listen {public} --listen-metrics {private}");
     let server = shell.start(&format!("{line} --tls-certificate chain --tls-key key"), &[]);
     let http = Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
+    let http = http.redirect(reqwest::redirect::Policy::none());
     let http = http.pool_max_idle_per_host(0).build().unwrap();
     let get = async |url: String| http.get(url).send().await.unwrap();
     let hang_up = || kill_process(Pid::from_child(&server.0), Signal::HUP).unwrap();
@@ -160,7 +161,7 @@ async fn the_web_wallet_survives_sighup_and_shows_its_certificates_expiry_only_w
     assert!(metrics.contains("tls_expiry_timestamp_seconds 978307200"), "{metrics}");
     assert_eq!(get(format!("https://{public}/metrics")).await.status(), 404);
     let escaped = get(format!("https://{public}/%23hmrequest1q")).await;
-    assert_eq!(escaped.url().fragment(), Some("hmrequest1q"));
+    assert_eq!(escaped.headers()["location"], "./#hmrequest1q");
 
     fs::write(shell.path("key"), renewed.1).unwrap();
     hang_up();
