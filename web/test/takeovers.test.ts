@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { RequestText } from "../core/protocol/payments.ts";
+import { PayeeText } from "../core/protocol/text.ts";
 import { Auditor } from "./auditor.ts";
 import { Simulation, SOUND, without } from "./simulation.ts";
 
@@ -45,26 +47,33 @@ for (const noteFee of [0n, 1n])
       new Auditor(world.mint).auditAtRest(await heir.purse());
     });
 
-test("a wallet that an earlier release restored learns of the claimed locks", async (t) => {
-  const world = new Simulation(t);
-  const [ada, stall] = [await world.member(100n), await world.member()];
-  const request = stall.wallet.request({ amount: 8n });
-  await world.run(stall.wallet.receive((await world.run(ada.wallet.pay(request))).token!));
-  const heir = await world.device(await ada.wallet.words());
-  await world.run(heir.wallet.restore());
-  await heir.disk.write((purse) => {
-    const kept = purse!.operations.filter(({ kind }) => kind !== "lock");
-    const operations = kept.map((it, number) => ({ ...it, number }));
-    return { ...purse!, operations };
+for (const takeover of [undefined, "announced"])
+  test(`a wallet that ${takeover ? "1de76c81" : "c2d3a44"} restored learns of the claimed locks`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, stall] = [await world.member(100n), await world.member()];
+    const request = stall.wallet.request({ amount: 8n });
+    // Those releases paid a request with a lock in their series.
+    const address = PayeeText.format(RequestText.parse(request).terms.payee);
+    await world.run(stall.wallet.receive((await world.run(ada.wallet.lock(8n, address))).token!));
+    const heir = await world.device(await ada.wallet.words());
+    await world.run(heir.wallet.restore());
+    await heir.disk.write((purse) => {
+      const kept = purse!.operations.filter(({ kind }) => kind !== "lock");
+      const operations = kept.map((it, number) => ({ ...it, number }));
+      return { ...purse!, operations, takeover, version: 1, ownership: undefined } as never;
+    });
+    const calls: string[] = [];
+    heir.network = (call) => (calls.push(call.url), SOUND(call));
+    await world.run(heir.wallet.resume());
+    assert.doesNotMatch(calls.join(), /find|recall/, "it has searched unasked");
+    heir.network = without(/recall/);
+    await assert.rejects(world.run(heir.wallet.pay(request)), { code: 721 });
+    heir.network = SOUND;
+    await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
+    heir.network = without(/recall/);
+    const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 92n })));
+    assert.deepEqual([other.progress, (await heir.purse()).notices.own.length], ["done", 1]);
   });
-  const calls: string[] = [];
-  heir.network = (call) => (calls.push(call.url), SOUND(call));
-  await world.run(heir.wallet.resume());
-  assert.doesNotMatch(calls.join(), /find|recall/, "it has searched unasked");
-  await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
-  const other = await world.run(heir.wallet.pay(stall.wallet.request({ amount: 92n })));
-  assert.deepEqual([other.progress, (await heir.purse()).notices.own.length], ["done", 1]);
-});
 
 test("two devices that were restored empty do not both pay a request at once", async (t) => {
   const world = new Simulation(t);

@@ -55,7 +55,8 @@ impl Wallet {
         self.check_payable(request, &Proxy::default())?;
         self.refuse_paid(network, request).await?;
         if self.store.may_lack_locks()? {
-            return Err(Error::MayBePaidElsewhere);
+            self.list_earlier_locks(network).await?;
+            self.check_payable(request, &Proxy::default())?;
         }
         self.get_ready_to_pay(network).await?;
         let (fee, cost) = (self.fee(), self.cost_of_lock(amount)?);

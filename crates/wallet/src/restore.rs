@@ -18,7 +18,7 @@ use crate::{
     network::at_once,
     ownership::{Event, Ownership},
     resume::Round,
-    search::{Collecting, Found, FoundLock, Past, Source, look_up},
+    search::{Collecting, Found, FoundLock, Past, Source, look_up, look_up_outside},
     store::State,
     wallet::worth,
 };
@@ -316,6 +316,39 @@ impl Wallet {
             Found::Untraced(amount) => return Ok(amount),
         }
         Ok(Amount::ZERO)
+    }
+
+    /// Lists the locks that an earlier release's restore may have left out. No request's tag shows them.
+    ///
+    /// It shows the member's past, so only the payment of a request may call it.
+    pub(crate) async fn list_earlier_locks(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        // That device may go on paying in its series.
+        if self.store.other_device()?.is_some() {
+            return Err(Error::MayBePaidElsewhere);
+        }
+        let series = self.store.count(|counters| series_of(counters.next))?;
+        let (network, mut unlisted) = (&network.for_questions(), Vec::new());
+        let outside = look_up_outside(network, &self.keys, series).await?;
+        for past in &outside {
+            if let Some(payee) = past.pointer.and_then(|it| it.payee(self.federation.id()))
+                && self.locks_to(&payee, past.amount()?)?.is_empty()
+            {
+                unlisted.push(past);
+            }
+        }
+        let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid: &[] };
+        let found = collecting.collect_all(network, &unlisted, &BTreeSet::new()).await?;
+        self.store.transact(|| {
+            for found in found {
+                if let Found::Locked(lock) = found {
+                    self.add_lock(lock)?;
+                }
+            }
+            Ok(self.store.set_may_lack_locks(false)?)
+        })
     }
 
     /// One that is claimed counts too, or the request that it has paid could be paid again.

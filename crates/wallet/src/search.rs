@@ -52,17 +52,21 @@ pub(crate) async fn look_up(
         ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
     }
     let mut past = follow(network, keys, ranges, &counters, since).await?;
-    let pointers = pointers_of(
-        network,
-        keys,
-        Vec::from_iter(past.iter().map(|it| (it.tag, it.record.acceptance.position))),
-    )
-    .await?;
-    past.iter_mut().zip(pointers).for_each(|(past, pointer)| past.pointer = pointer);
     let all = Vec::from_iter(known.iter().chain(&past));
     let outside = follow_pointers(network, keys, &all, since).await?;
     past.extend(outside);
     Ok(past)
+}
+
+/// Every request that the ledger has accepted from these words in another `series`.
+pub(crate) async fn look_up_outside(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    keys: &Keys,
+    series: u64,
+) -> Result<Vec<Past>, Error> {
+    let mut ranges = beginnings();
+    ranges.remove(series as usize);
+    follow(network, keys, ranges, &BTreeSet::new(), None).await
 }
 
 /// The counters to ask for first, by series. The guardians will know a tag that was shown when it is used.
@@ -102,6 +106,9 @@ async fn follow(
         let further = |range: &Range<_>| Some(range.end..*ends.get(&series_of(range.start))?);
         ranges = ranges.iter().filter_map(further).collect();
     }
+    let accepted = Vec::from_iter(past.iter().map(|it| (it.tag, it.record.acceptance.position)));
+    let pointers = pointers_of(network, keys, accepted).await?;
+    past.iter_mut().zip(pointers).for_each(|(past, pointer)| past.pointer = pointer);
     Ok(past)
 }
 

@@ -6,7 +6,7 @@ import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { worthOf, type Inputs } from "../protocol/request.ts";
 import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
-import { type Counters } from "./counters.ts";
+import { seriesOf, type Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
 import { beginSearch, makeOffer, openRestore } from "./offers.ts";
 import { cashedOut, isSearch, mayBeDoneElsewhere, paidOut } from "./operation.ts";
@@ -42,6 +42,8 @@ export function upgrade(purse: Purse, version: number | undefined): void {
   freeOffer(purse);
   const flags: Partial<Flags> = purse as object;
   if (!purse.ownership && (flags.hasMetOther ?? showsOtherDevice(purse))) purse.mayLackLocks = true;
+  if (!purse.ownership && (flags.takeover ? flags.takeover !== "done" : wasRestored(purse)))
+    purse.mustListLocks = true;
   if (flags.doubt) {
     const { cause, ...rest } = flags.doubt;
     purse.ownership = { state: STATE_OF[cause], ...rest };
@@ -86,6 +88,11 @@ function showsOtherDevice(purse: Purse): boolean {
     (operationsOvertaken > 0 && operationsOvertaken >= start) ||
     history.slice(start).some(({ kind }) => kind === "overtaken")
   );
+}
+
+function wasRestored(purse: Purse): boolean {
+  if (seriesOf(purse.nextCounter) === 0) return false;
+  return operationsBetween(purse, 0).some((it) => isSearch(it) && hasTakenOver(it));
 }
 
 function hasTakenOver({ search, status, hasLapsed }: Operation): boolean {

@@ -49,6 +49,8 @@ export interface Purse extends Counters {
   ownership: Ownership;
   /** Before its migration it met another device, whose locks are under no request's tag. A restore finds them. */
   mayLackLocks?: boolean;
+  /** An earlier release restored it, and had yet to look for the claimed locks of the devices before it. */
+  mustListLocks?: boolean;
   /** What can be spent, besides the pile. Every other note belongs to an operation. */
   notes: Held[];
   pile?: Pile;

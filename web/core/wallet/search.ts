@@ -43,6 +43,11 @@ export function findRecords(
   return follow(context, countersToAsk(known, skipped), since, (it) => withSerials(context, it));
 }
 
+/** Those of all other series, without the serials, which take most of the time. */
+export function recordsOutside(context: Context, series: number): Promise<Recorded[]> {
+  return follow(context, countersToAsk([], series), 0n, async (round) => round);
+}
+
 /** Those of a series from this counter on. */
 export function recordsFrom(context: Context, counter: number): Promise<Recorded[]> {
   return follow(context, span(counter, counter + RESTORE_GAP_TAGS), 0n, async (round) => round);

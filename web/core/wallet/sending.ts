@@ -19,6 +19,7 @@ import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Held, type Purse } from "./purse.ts";
+import { listEarlierLocks } from "./restore.ts";
 import type { Runner } from "./runner.ts";
 import { handOver } from "./tokens.ts";
 
@@ -102,6 +103,7 @@ export async function beginAnswer(
   // shop's tag would tie the member's network address to that order.
   const isOnline = await catchUpBriefly(context, request.terms.deliverTo ? undefined : look);
   await list();
+  if (isOnline && !request.terms.deliverTo) await listEarlierLocks(context);
   const order = { amount, request, isOnline, ...limits };
   await context.store.look((purse) => refuseUnlessDue(purse, request));
   if (kindFor(request, await context.store.read(), isOnline && isLocked !== false) === "lock")

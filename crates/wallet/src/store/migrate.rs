@@ -132,11 +132,17 @@ enum Status5 {
     Unknown,
 }
 
+fn has_taken_over(operation: &Operation) -> bool {
+    matches!(operation.kind, Kind::Restore(RestoreStep::Reissuing { .. }))
+}
+
 impl Store {
     pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
+        let query = "SELECT takeover != x'00' FROM wallet";
+        let was_to_look = version == 9 && self.read(query, (), |row| row.get(0))?.contains(&true);
         match version {
             6.. => {
-                // Version 9 added only a column that is no longer kept.
+                // Version 9 added only that column.
                 let steps = [FROM_6_TO_7, FROM_7_TO_8];
                 self.connection
                     .lock()
@@ -152,7 +158,9 @@ impl Store {
         if version < 8 {
             self.recall_other_device()?;
         }
-        self.set_may_lack_locks(self.other_device()?.is_some())?;
+        // Before version 9, no restore looked for locks after its notice.
+        let was_restored = version < 9 && self.history(u32::MAX)?.iter().any(has_taken_over);
+        self.set_may_lack_locks(was_to_look || was_restored || self.other_device()?.is_some())?;
         // One that is there already must go on showing any damage.
         if version < 7 {
             self.write_checksum()?;
@@ -163,8 +171,7 @@ impl Store {
     /// Works out whether the wallet has met another device since its last restore's search.
     fn recall_other_device(&self) -> Result<(), Error> {
         let history = self.history(u32::MAX)?;
-        let restore = (history.iter())
-            .position(|op| matches!(op.kind, Kind::Restore(RestoreStep::Reissuing { .. })));
+        let restore = history.iter().position(has_taken_over);
         let since = history[..restore.unwrap_or(history.len())].iter().rev();
         let mut since = since.filter(|op| op.kind != Kind::Gone).peekable();
         // The search writes off spent notes in the next line. The notices tell if a later restore did.

@@ -20,7 +20,7 @@ CREATE TABLE wallet (
     leaps INTEGER NOT NULL DEFAULT 0,
     -- Another device has been at work since this one's last restore: the id of its last notice, or zeros.
     other_device BLOB,
-    -- It met one under an earlier release, whose payments of requests only a restore finds.
+    -- Under an earlier release it met one or took over from one, whose payments no request's tag shows.
     may_lack_locks INTEGER NOT NULL DEFAULT 0,
     -- Of the words and the counters.
     checksum BLOB NOT NULL DEFAULT x''

@@ -151,6 +151,12 @@ pub fn upgraded(member: Member) -> Member {
     member.restart()
 }
 
+/// The same for release `1de76c81`, if it had yet to look for the locks of the devices before it.
+pub fn upgraded_amid_a_takeover(member: Member) -> Member {
+    member.file().execute_batch(&[TO_9, "UPDATE wallet SET takeover = x'02';"].concat()).unwrap();
+    member.restart()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_wallet_that_was_overtaken_before_its_upgrade_pays_no_request_again() {
     for (was_restored, has_sent_all) in [(false, false), (false, true), (true, false), (true, true)]

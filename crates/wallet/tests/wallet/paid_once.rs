@@ -14,7 +14,7 @@ use crate::{
         Conduct::{Honest, Stalls},
         World,
     },
-    migration::upgraded,
+    migration::{upgraded, upgraded_amid_a_takeover},
     notices::others_restore,
     restores::{dies, restored},
     token,
@@ -116,25 +116,28 @@ async fn an_empty_wallet_does_not_pay_what_the_device_after_it_has() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wallet_that_an_earlier_release_restored_learns_of_the_claimed_locks() {
-    let world = World::new(1);
-    let (mut phone, mut stall) = (Member::funded(&world, 100).await, Member::new(&world));
-    let request = stall.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
-    assert_eq!(pay(&world, &mut phone, &request).await, None);
-    let paid = phone.locked_token(phone.last_number().unwrap()).unwrap();
-    stall.accept(&world.honest(), &paid).await.unwrap();
-    let heir = restored(&world, phone.seed(), None).await;
-    let forget = "DELETE FROM operations WHERE number IN (SELECT operation FROM locked_tokens);
-        DELETE FROM locked_tokens;";
-    heir.file().execute_batch(forget).unwrap();
+    for upgrade in [upgraded, upgraded_amid_a_takeover] {
+        let world = World::new(1);
+        let (mut phone, mut stall) = (Member::funded(&world, 100).await, Member::new(&world));
+        let request = stall.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+        // Those releases paid a request with a lock in their series.
+        let (_, paid) =
+            phone.lock(&world.honest(), Amount(8), request.terms().payee).await.unwrap();
+        stall.accept(&world.honest(), &paid).await.unwrap();
+        let heir = restored(&world, phone.seed(), None).await;
+        let forget = "DELETE FROM operations WHERE number IN (SELECT operation FROM locked_tokens);
+            DELETE FROM locked_tokens;";
+        heir.file().execute_batch(forget).unwrap();
 
-    let (mut heir, began) = (upgraded(heir), tokio::time::Instant::now());
-    world.state().stuck.push(Call::Find);
-    heir.read_notices(&world.honest()).await.unwrap();
-    assert!(began.elapsed().is_zero(), "it has searched unasked");
-    world.state().stuck.clear();
-    assert_eq!(pay(&world, &mut heir, &request).await, Some(731));
-    assert_eq!(pay(&world, &mut heir, &request_for(&world, 92)).await, None);
-    assert_eq!(world.state().notices.len(), 1);
+        let (mut heir, began) = (upgrade(heir), tokio::time::Instant::now());
+        world.state().stuck.push(Call::Find);
+        heir.read_notices(&world.honest()).await.unwrap();
+        assert!(began.elapsed().is_zero(), "it has searched unasked");
+        world.state().stuck.clear();
+        assert_eq!(pay(&world, &mut heir, &request).await, Some(731));
+        assert_eq!(pay(&world, &mut heir, &request_for(&world, 92)).await, None);
+        assert_eq!(world.state().notices.len(), 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
