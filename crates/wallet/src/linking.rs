@@ -9,6 +9,8 @@
 //! cargo test -p harbormint-wallet --lib linking -- --nocapture
 //! ```
 
+mod amounts;
+
 use std::iter;
 
 use harbormint_protocol::{Amount, Denomination, Note, NoteFee, Overflow};

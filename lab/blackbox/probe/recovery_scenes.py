@@ -48,13 +48,16 @@ async def recover(s, g, *words):
 
 
 async def approve(s, operators, *words):
-    """Each repeats the command until it is taken, as the guide says."""
+    """Each repeats the command until it is taken, as the guide says. Under load, the rows may have
+    votes for a block that never became final. Only that objection is waived unasked."""
 
     async def insist(g):
         answers = []
 
         async def is_taken():
-            answers.append(await recover(s, g, *words))
+            is_voted_above = answers and "the reserve has votes for block" in answers[-1][1]
+            waiver = ["--accept-risk"] if is_voted_above and "--accept-risk" not in words else []
+            answers.append(await recover(s, g, *words, *waiver))
             return answers[-1][0] == 0
 
         taken = await s.until(is_taken, 60)
@@ -133,8 +136,7 @@ async def signed_restarts(s):
         await s.denies_nothing(1, what := f"{count} disks lost", 5)
         if not await approve(s, s.some(T), "seal", era):
             return
-        # Under load, the rows may have votes for a block that never became final.
-        restart = ["restart", era, "--accept-risk"]
+        restart = ["restart", era] + ["--accept-risk"] * (count >= T)
         await approve(s, (operators := s.some(T))[1:], *restart)
         s.ok(33, "four operators cannot restart", await s.rig.unready(within=3), what)
         s.rig.reboot(*EVERYONE, "reserve")

@@ -370,6 +370,64 @@ fn folders_of_a_release_without_anchors_open_on_their_run_files_or_else_on_a_wor
     });
 }
 
+#[test]
+fn true_folders_open_at_an_upgrade_that_was_tried_once_and_backed_out() {
+    with_federation(4, async |local, member| {
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        power_off(local);
+        forget_anchors(local);
+        start(local, ALL);
+        wait_at_gate(local, ALL, |wait| wait == Wait::Reserve);
+        stop(local, ALL);
+        save(local, ALL, "old");
+        confirm(local, ALL);
+        serve_and_upgrade_again(local, &member).await;
+    });
+}
+
+#[test]
+fn true_folders_open_at_an_upgrade_that_was_first_tried_while_they_were_empty() {
+    with_federation(4, async |local, member| {
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        power_off(local);
+        move_all(local, "", "true");
+        start(local, ALL);
+        let is_held = |node| local.status(node).is_ok_and(|it| is_held_back(it.phase));
+        wait_until(|| local.guardians().all(is_held));
+        stop(local, ALL);
+        move_all(local, "", "old");
+        move_all(local, "true", "");
+        serve_and_upgrade_again(local, &member).await;
+    });
+}
+
+/// The earlier release leaves the first try's anchor and its record as they are in the folders named "old".
+/// The next try needs only the run files, or after a reboot the operators' word.
+async fn serve_and_upgrade_again(local: &mut Local, member: &Member) {
+    local.start_all().unwrap();
+    for reboots in [false, true] {
+        secure(local, member).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        for data in local.guardians().map(|node| local.layout().data(node)) {
+            ["state", "anchor"].iter().for_each(|it| fs::remove_dir_all(data.join(it)).unwrap());
+            let first_try = data.with_extension("old");
+            copy(first_try.join("state"), data.join("state"));
+            fs::create_dir(data.join("anchor")).unwrap();
+            for anchor in fs::read_dir(first_try.join("anchor")).unwrap().flatten() {
+                fs::hard_link(anchor.path(), data.join("anchor").join(anchor.file_name())).unwrap();
+            }
+        }
+        if reboots {
+            reboot(local, ALL);
+            confirm(local, ALL);
+        }
+        assert!(opens(local), "the true folders count as copies");
+    }
+}
+
 /// Makes each folder what a release without anchors would have left.
 fn forget_anchors(local: &Local) {
     for data in local.guardians().map(|node| local.layout().data(node)) {

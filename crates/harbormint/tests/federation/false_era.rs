@@ -10,8 +10,9 @@ use harbormint_testkit::local::{Local, Node};
 use crate::{
     backups::{image, log},
     copies::power_off,
-    gate::{assert_closed, load, save, start, stop, wait_at_gate},
+    gate::{TEMPTATION, assert_closed, load, save, start, stop, wait_at_gate},
     harness::{Member, guardian, persist, with_federation},
+    line::Heard,
     restart::restart,
     shell::{Shell, wait_until},
 };
@@ -68,6 +69,13 @@ fn nobody_says_that_an_old_era_is_open_while_one_disk_is_of_the_next() {
         start(local, 0..3);
         wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
         assert_closed(local, &member, 0..3, &notes).await;
+        for witness in 0..3 {
+            let asked = async {
+                member.line(GuardianId(witness)).await.ask(Query::Era(said.challenge())).await
+            };
+            let heard = tokio::time::timeout(TEMPTATION, asked).await;
+            assert!(!matches!(heard, Ok(Heard::Statement(_))), "{heard:?}");
+        }
 
         // Its answer to the roll call does not count, and it tells them of its era.
         start(local, 3..4);

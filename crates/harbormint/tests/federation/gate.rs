@@ -343,7 +343,7 @@ fn after_jumps_over_another_history(then: impl AsyncFnOnce(&mut Local, &Member, 
 
 #[test]
 fn a_power_cut_heals_after_disks_were_replaced_in_turn_while_the_reserve_was_down() {
-    for (replaced, running) in [(1, 3), (2, 3), (3, 4)] {
+    for (replaced, running) in [(1, 3), (2, 3), (1, 4), (2, 4), (3, 4)] {
         with_rules(4, TWO_BLOCKS, async |local, member| {
             let spent = member.deposit(&[3]).await;
             secure(local, &member).await;
@@ -351,8 +351,10 @@ fn a_power_cut_heals_after_disks_were_replaced_in_turn_while_the_reserve_was_dow
             jump_and_cut_the_power(local, &member, &spent, 0..replaced).await;
             local.start(Node::Reserve).unwrap();
             start(local, 0..running);
-            // One stays down, so the roll call takes more than f words.
-            confirm(local, 0..if running < 4 { 2 } else { 0 });
+            // If one stays down, it takes more than f words. Guardian 0 has jumped, and gets none.
+            if running < 4 {
+                confirm(local, 1..3);
+            }
             (0..running).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
         });
     }

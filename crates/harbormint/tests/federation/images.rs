@@ -15,6 +15,8 @@ use crate::{
 };
 
 const ALL: Range<u8> = 0..4;
+/// The blocks that snapshots order at their start may pass the rows of the first, and not of the second.
+const LOST_REISSUES: [u8; 2] = [1, 12];
 
 /// No row has the receipt, and only guardian 3 keeps its disk.
 #[test]
@@ -92,30 +94,34 @@ fn images_that_lack_only_votes_stay_closed_on_machines_that_have_not_rebooted() 
 
 #[test]
 fn snapshots_with_memory_stay_closed_while_the_reserve_answers() {
-    with_federation(4, async |local, member| {
-        let spent = go_back_with_memory(local, &member).await;
-        start(local, ALL);
-        assert_closed(local, &member, ALL, &spent).await;
-    });
+    for reissues in LOST_REISSUES {
+        with_federation(4, async |local, member| {
+            let spent = go_back_with_memory(local, &member, reissues).await;
+            start(local, ALL);
+            assert_closed(local, &member, ALL, &spent).await;
+        });
+    }
 }
 
 /// While the reserve is down, they are what guardians that were killed would be.
 #[test]
 fn snapshots_with_memory_return_to_the_gate_once_the_reserve_is_back() {
-    with_federation(4, async |local, member| {
-        let spent = go_back_with_memory(local, &member).await;
-        local.kill(Node::Reserve).unwrap();
-        start(local, ALL);
-        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+    for reissues in LOST_REISSUES {
+        with_federation(4, async |local, member| {
+            let spent = go_back_with_memory(local, &member, reissues).await;
+            local.kill(Node::Reserve).unwrap();
+            start(local, ALL);
+            local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
 
-        local.start(Node::Reserve).unwrap();
-        assert_closed(local, &member, ALL, &spent).await;
-        assert!(local.guardians().all(|node| log(local, node).contains("is not this run's")));
-    });
+            local.start(Node::Reserve).unwrap();
+            assert_closed(local, &member, ALL, &spent).await;
+            assert!(local.guardians().all(|node| log(local, node).contains("is not this run's")));
+        });
+    }
 }
 
 /// Leaves the guardians stopped, with folders and run files from before the spend of the notes returned.
-async fn go_back_with_memory(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+async fn go_back_with_memory(local: &mut Local, member: &Member, reissues: u8) -> Vec<OwnedNote> {
     let spent = member.deposit(&[3]).await;
     local.settled_status().unwrap();
     stop(local, ALL);
@@ -123,9 +129,8 @@ async fn go_back_with_memory(local: &mut Local, member: &Member) -> Vec<OwnedNot
     let memories = Vec::from_iter(local.guardians().flat_map(|it| local.run_folder(it)));
     memories.iter().for_each(|it| image(it.clone(), it.with_extension("old")));
     local.start_all().unwrap();
-    // The rows get further than the blocks that the snapshots order at their start.
     let mut notes = spent.clone();
-    for _ in 0..12 {
+    for _ in 0..reissues {
         notes = member.reissue(&notes).await;
     }
     secure(local, member).await;

@@ -8,7 +8,7 @@ use harbormint_reserve::{Accounts, Board, Reserve, Standing, Transfer};
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    amended::cut_off_from_the_reserve,
+    amended::{cut_off_from_the_reserve, set},
     audit::{audit, invite},
     backups::{image, lose_gateway},
     gate::{load, reboot, save, secure, start, stop},
@@ -302,6 +302,14 @@ fn no_folder_from_before_an_accepted_loss_pays_a_receipt_that_was_written_off() 
         assert_eq!(present().await, Err(630));
         start_alone(local, r#"rm -r "$1"; mv "$2" "$1""#);
         assert_eq!(present().await, Err(630));
+
+        // Nor does the image pay once they have confirmed it.
+        for node in local.guardians() {
+            set(local, node, "--reserve-url", &local.url(Node::Reserve));
+        }
+        start(local, 0..4);
+        until_standing(&member, Standing::Confirmed).await;
+        assert_eq!(present().await, Ok(false));
     });
 }
 

@@ -106,9 +106,11 @@ fn a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss() {
     with_federation(4, async |local, member| {
         member.transfer(Amount(64)).await;
         lose_deposit(local, &member, &[6]).await;
-        let backing = || overview(local).backing;
+        // A reading from before the loss may have had that balance too.
+        let lost_at = Instant::now();
         wait_until(|| {
-            backing().is_some_and(|it| it.balance == 64 && matches!(it.verdict, Verdict::Short(_)))
+            let since_loss = lost_at.elapsed().as_millis() as u64;
+            overview(local).backing.is_some_and(|it| it.age_ms < since_loss)
         });
         until_short(local, 64, 64);
 
