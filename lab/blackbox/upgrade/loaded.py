@@ -21,7 +21,7 @@ RESTARTS_S = 20, 22, 24, 26, 28, 45, 55
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=Path, help="the program of 977a911")
+    parser.add_argument("old", type=Path, help="the program of 1de76c81, beside its lab")
     parser.add_argument("new", type=Path)
     parser.add_argument("folder", type=Path, help="is made, and keeps the verdict and the logs")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
@@ -30,17 +30,15 @@ def main() -> None:
     print(f"seed {options.seed}")
     folder, new = options.folder.resolve(), str(options.new.resolve())
     folder.mkdir()
-    # That release has its benchmark in the one program.
-    (folder / "harbormint-lab").symlink_to(options.old.resolve())
 
-    steps = [Outage(10, 0, "upgrade", ["reserve", new, "--faucet"])]
+    steps = [Outage(18, 0, "upgrade", ["reserve", new])]
     for turn, at_s in enumerate(RESTARTS_S, start=options.seed):
         steps.append(Outage(at_s, 0, "upgrade", [f"guardian-{turn % len(RESTARTS_S)}", new]))
     latecomers_needed = Outage(70, 10, "kill", [step.arguments[0] for step in steps[1:3]])
     plan = campaign.Plan(outages=(*steps, latecomers_needed))
     with tempfile.TemporaryDirectory(dir="/dev/shm") as run_files:
         os.environ["HARBORMINT_RUN"] = run_files
-        old = folder / "harbormint"
+        old = options.old.resolve()
         failures = campaign.run(WORKLOAD, plan, folder, old, options.seed, options.rate)
     failures += campaign.check(plan, folder, 10)
     if failures:

@@ -23,7 +23,7 @@ CIRCLES = 4
 FUNDS = 100_000
 PRICE_MAX = 300
 PAYMENTS_PER_STEP = 5
-PAUSE_S = 5
+PAUSE_S = 2
 
 
 class Circle:
@@ -68,28 +68,32 @@ class Circle:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=Path, help="the program of 977a911")
+    parser.add_argument("old", type=Path, help="the program of 1de76c81")
     parser.add_argument("new", type=Path)
     parser.add_argument("folder", type=Path, help="is made, and kept if the check fails")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument("--reboot", action="store_true", help="take the run files away meanwhile")
+    parser.add_argument("--reserve-last", action="store_true", help="against the changelog's order")
     options = parser.parse_args()
     print(f"seed {options.seed}")
     options.folder.mkdir()
     with closing(Mint(options.old, options.folder.resolve())) as mint:
         found(mint)
-        mint.start_reserve()
+        mint.start_reserve("--faucet")
         for number in GUARDIANS:
             mint.start_guardian(number)
         mint.await_ready(GUARDIANS)
         mint.start_gateway()
         circles = together(partial(Circle, mint, it, options.seed) for it in range(CIRCLES))
         order = random.Random(options.seed).sample(GUARDIANS, len(GUARDIANS))
-        upgrade_amid(circles, mint, options.new.resolve(), order)
+        upgrade_amid(circles, mint, order, options)
         settle(circles, mint)
     shutil.rmtree(options.folder)
 
 
-def upgrade_amid(circles: list[Circle], mint: Mint, new: Path, order: list[int]) -> None:
+def upgrade_amid(
+    circles: list[Circle], mint: Mint, order: list[int], options: argparse.Namespace
+) -> None:
     def stop(name: str) -> None:
         mint.processes[name].terminate()
         mint.processes[name].wait(PATIENCE_S)
@@ -97,7 +101,13 @@ def upgrade_amid(circles: list[Circle], mint: Mint, new: Path, order: list[int])
     def restart(*guardians: int) -> None:
         for number in guardians:
             stop(f"guardian-{number}")
+            if options.reboot:
+                mint.reboot(number)
             mint.start_guardian(number)
+
+    def restart_reserve() -> None:
+        stop("reserve")
+        mint.start_reserve("--faucet")
 
     def see_payments(step: str) -> None:
         def have_paid() -> bool:
@@ -111,32 +121,29 @@ def upgrade_amid(circles: list[Circle], mint: Mint, new: Path, order: list[int])
         until(f"members pay with {step}", have_paid)
         print(f"With {step}, members paid within {time.monotonic() - began:.0f} s.", flush=True)
 
-    old, is_over = mint.program, Event()
+    new, is_over = options.new.resolve(), Event()
     with ThreadPoolExecutor(CIRCLES) as pool:
         payers = [pool.submit(circle.keep_paying, is_over) for circle in circles]
         try:
             see_payments("nothing new")
             mint.program = new
-            stop("reserve")
-            mint.start_reserve()
-            see_payments("a new reserve")
-            restart(*order[:2])
-            see_payments("two new guardians")
-            mint.program = old
-            restart(order[0])
-            mint.program = new
-            restart(order[2])
-            see_payments("a third, and the first back on the old program")
-            restart(order[0], order[3])
-            time.sleep(PAUSE_S)
-            restart(order[4])
-            see_payments("five new guardians")
-            restart(*order[5:])
+            if not options.reserve_last:
+                restart_reserve()
+            for number in order:
+                restart(number)
+                time.sleep(PAUSE_S)
+            if options.reserve_last:
+                restart_reserve()
+            see_payments("new guardians and a new reserve")
             mint.await_ready(GUARDIANS)
             mint.kill(*(f"guardian-{number}" for number in order[:2]))
             see_payments("the two latecomers needed")
-            for number in order[:2]:
+            mint.kill(*(f"guardian-{number}" for number in order[2:]), "reserve")
+            mint.start_reserve("--faucet")
+            for number in order:
+                mint.reboot(number)
                 mint.start_guardian(number)
+            see_payments("every machine rebooted")
             stop("gateway")
             mint.start_gateway()
             see_payments("a new gateway")
