@@ -183,6 +183,11 @@ impl Eras {
         self.motions().last().and_then(Motion::sealed_era).is_some()
     }
 
+    /// The number of one of the approvals that carried the last step.
+    pub fn last_approval_number(&self) -> Option<u64> {
+        self.0.last()?.carried.approvals.first().map(|(_, number, _)| *number)
+    }
+
     /// Whether `era` has been sealed.
     pub fn has_ended(&self, era: Era) -> bool {
         self.motions().any(|motion| motion.sealed_era() == Some(era))

@@ -21,6 +21,11 @@ pub fn first_number(run: u32) -> u64 {
     u64::from(run) << 32
 }
 
+/// The run that an approval with this `number` was signed for.
+pub fn run_of(number: u64) -> u32 {
+    (number >> 32) as u32
+}
+
 impl<A> Approvals<A> {
     /// The board at a start. `run` must differ from that of every earlier start.
     pub fn new(run: u32) -> Self {
@@ -34,7 +39,7 @@ impl<A> Approvals<A> {
 
     /// Replaces the operator's approval, unless that has as high a number. Returns whether it did.
     pub fn post(&mut self, operator: usize, number: u64, approval: A) -> Result<bool, OtherRun> {
-        if number >> 32 != u64::from(self.run) {
+        if run_of(number) != self.run {
             return Err(OtherRun);
         }
         let is_newer = self.places.get(&operator).is_none_or(|(kept, _)| *kept < number);

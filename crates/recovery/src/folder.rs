@@ -7,6 +7,8 @@ use harbormint_checkpoint::Provenance;
 use harbormint_protocol::{Era, Eras, trailing};
 use harbormint_refs::{anchor::BlockRef, vote::LastVotes};
 
+use crate::approvals;
+
 /// What a guardian noted when it last gave its data folder an anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AnchorNote {
@@ -107,7 +109,10 @@ pub enum Run {
     /// It has passed the gate, and cast these votes.
     Open(LastVotes),
     /// It has heard from the reserve that the era is sealed, and not yet restarted.
-    Sealed,
+    Sealed {
+        /// The run of the reserve that said so.
+        reserve_run: u32,
+    },
     /// Its operator has said that the data folder has not gone back.
     Confirmed,
 }
@@ -130,17 +135,24 @@ impl RunNote {
     ///
     /// One of an era that has ended would let a backup open in that era. One of a later era stays: it
     /// shows that the folder is itself a backup. A guardian that sat through a seal on this machine has
-    /// signed nothing in the era that follows, so the restart needs no roll call.
+    /// signed nothing in the era that follows, so the restart needs no roll call. That holds only for a
+    /// restart that was approved in the run of the reserve that it heard. An image of the reserve can
+    /// call an era sealed long after the next has begun.
     pub fn at_start(self, eras: &Eras) -> Option<Self> {
         let restart = eras.restarts().last().filter(|it| it.previous == self.era);
+        let approved_in = eras.last_approval_number().map(approvals::run_of);
         match (self.run, restart) {
             (Run::Confirmed, _) => Some(self).filter(|_| !eras.is_sealed()),
-            (Run::Sealed, _) if self.era == eras.current() => Some(self),
-            (Run::Sealed, Some(restart)) if !eras.is_sealed() => Some(Self {
-                era: eras.current(),
-                block: BlockRef { height: restart.height, digest: restart.block.0 },
-                run: Run::default(),
-            }),
+            (Run::Sealed { .. }, _) if self.era == eras.current() => Some(self),
+            (Run::Sealed { reserve_run }, Some(restart))
+                if !eras.is_sealed() && approved_in == Some(reserve_run) =>
+            {
+                Some(Self {
+                    era: eras.current(),
+                    block: BlockRef { height: restart.height, digest: restart.block.0 },
+                    run: Run::default(),
+                })
+            }
             _ => Some(self).filter(|_| !eras.has_ended(self.era)),
         }
     }

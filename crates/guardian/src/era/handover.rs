@@ -5,8 +5,9 @@ use std::{convert::Infallible, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use harbormint_disk::{Partition, Quarantine, Register};
-use harbormint_ordering as ordering;
+use harbormint_ordering::{self as ordering, BlockRef};
 use harbormint_protocol::{Eras, Federation};
+use harbormint_recovery::folder::{Run, RunNote};
 use harbormint_reserve::Board;
 use tokio::sync::{mpsc, watch};
 
@@ -94,7 +95,7 @@ impl EraFile {
         };
         let eras = select! {
             eras = handed_in => eras?,
-            eras = from_reserve(&guardian, reserve) => eras,
+            eras = from_reserve(&guardian, reserve, &self.run_file) => eras?,
             eras = shown.recv() => eras.ok_or(Error::Stopped)?,
         };
         // A folder that is older than the new era is at worst a backup, which the probe notices. An
@@ -112,19 +113,30 @@ impl EraFile {
 }
 
 /// Returns once the reserve is ahead of this guardian, and reminds it whenever it is behind.
-async fn from_reserve<E: Runtime>(guardian: &Guardian<E>, reserve: impl Board) -> Eras {
+async fn from_reserve<E: Runtime>(
+    guardian: &Guardian<E>,
+    reserve: impl Board,
+    run_file: &RunFile,
+) -> Result<Eras, Error> {
     let Guardian { context, federation, eras: ours, .. } = guardian;
     loop {
-        match guardian.ask_reserve(reserve.minutes()).await.map(|minutes| minutes.eras) {
-            Ok(theirs) if theirs.extends(ours, federation) => return theirs,
-            Ok(theirs) if ours.extends(&theirs, federation) => {
+        match guardian.ask_reserve(reserve.minutes()).await.map(|it| (it.eras, it.run)) {
+            Ok((theirs, _)) if theirs.extends(ours, federation) => return Ok(theirs),
+            Ok((theirs, _)) if ours.extends(&theirs, federation) => {
                 // The next round finds out whether that has worked.
                 let _ = guardian.ask_reserve(reserve.remind(ours.clone())).await;
             }
-            Ok(theirs) if !theirs.agrees_with(ours) => {
+            Ok((theirs, _)) if !theirs.agrees_with(ours) => {
                 tracing::error!(
                     "the reserve names another restart than this guardian has followed"
                 );
+            }
+            Ok((_, reserve_run)) if ours.is_sealed() => {
+                let (era, run) = (ours.current(), Run::Sealed { reserve_run });
+                // A note of a later era shows that this folder is a backup.
+                if run_file.read()?.is_none_or(|it| it.era == era) {
+                    run_file.write(RunNote { era, block: BlockRef::default(), run })?;
+                }
             }
             _ => {}
         }

@@ -6,9 +6,8 @@ use std::{convert::Infallible, sync::Arc};
 
 use commonware_macros::select;
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use harbormint_ordering::{BlockRef, FinalBlock, Handle};
+use harbormint_ordering::{FinalBlock, Handle};
 use harbormint_recovery::{
-    folder::{Run, RunNote},
     freshness::{Wait, Witness},
     recording::{Call, Put, ROW_REPEAT_INTERVAL, Recorder},
 };
@@ -51,7 +50,7 @@ impl<E: Runtime, R: RowKeeper> RowTask<E, R> {
             match self.valid_rows().await {
                 Ok(rows) => {
                     if rows.is_frozen && rows.era == eras.current() {
-                        self.prepare_for_next_era().await?;
+                        self.securing.anchor_for_next_era().await?;
                     }
                     heard.send_replace(Some(Arc::new(rows)));
                     context.sleep(ROW_REPEAT_INTERVAL).await;
@@ -63,17 +62,6 @@ impl<E: Runtime, R: RowKeeper> RowTask<E, R> {
                     context.sleep(RESERVE_RETRY_INTERVAL).await;
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// The reserve has just said that this era is sealed, and that no other has begun.
-    async fn prepare_for_next_era(&self) -> Result<(), Error> {
-        let eras = &self.guardian.eras;
-        self.securing.anchor_for_next_era().await?;
-        if eras.is_sealed() && self.run_file.read()?.is_none() {
-            let block = BlockRef::default();
-            self.run_file.write(RunNote { era: eras.current(), block, run: Run::Sealed })?;
         }
         Ok(())
     }

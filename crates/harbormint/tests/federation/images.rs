@@ -11,6 +11,7 @@ use crate::{
     copies::power_off,
     gate::{assert_closed, confirm, load, reboot, save, secure, start, stop, wait_at_gate},
     harness::{Member, guardian, with_federation},
+    restart::{insist, restart},
     shell::wait_until,
 };
 
@@ -47,6 +48,65 @@ fn one_true_disk_keeps_images_closed_and_the_true_folders_are_not_spoiled() {
             assert!(!local.status(node).unwrap().lost_disk, "{node} took its true folder for old");
         }
         assert_eq!(member.are_spent(&spent).await, [true]);
+    });
+}
+
+/// The reserve answers as its image from before the first deposit would.
+#[test]
+fn a_reserve_from_before_the_first_opening_spares_images_no_roll_call() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        local.settled_status().unwrap();
+        stop(local, ALL);
+        save(local, 0..3, "old");
+        local.start_all().unwrap();
+        member.reissue(&spent).await;
+        power_off(local);
+        load(local, 0..3, "old");
+        change_reserve(local, "DELETE FROM guardian_rows");
+        change_reserve(local, "DELETE FROM opened");
+
+        start(local, 0..3);
+        wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
+        assert_closed(local, &member, 0..3, &spent).await;
+    });
+}
+
+/// The images sit through the seal a second time, and then hear of the restart that ended it long ago.
+#[test]
+fn images_from_the_time_of_a_seal_need_a_roll_call_in_the_next_era() {
+    with_federation(4, async |local, member| {
+        let (spent, reserve) = (member.deposit(&[3]).await, local.layout().data(Node::Reserve));
+        (0..3).for_each(|operator| drop(insist(local, operator, "seal 0", "Signed").unwrap()));
+        stop(local, ALL);
+        local.kill(Node::Reserve).unwrap();
+        save(local, 0..3, "old");
+        image(reserve.clone(), reserve.with_extension("old"));
+        local.start(Node::Reserve).unwrap();
+        start(local, ALL);
+        restart(local, 0, 0..3, "");
+        member.reissue(&spent).await;
+
+        power_off(local);
+        local.kill(Node::Reserve).unwrap();
+        load(local, 0..3, "old");
+        fs::remove_dir_all(&reserve).unwrap();
+        fs::rename(reserve.with_extension("old"), reserve).unwrap();
+        local.start(Node::Reserve).unwrap();
+        start(local, 0..3);
+        let run_folders = Vec::from_iter((0..3).flat_map(|it| local.run_folder(guardian(it))));
+        let is_written = |file: fs::DirEntry| file.metadata().is_ok_and(|it| it.len() > 0);
+        let files = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
+        wait_until(|| run_folders.iter().all(|it| files(it).any(is_written)));
+        stop(local, 0..3);
+        // The true disk runs just long enough to remind the reserve.
+        start(local, 3..4);
+        insist(local, 3, "", "The mint is in era 1").unwrap_err();
+        stop(local, 3..4);
+
+        start(local, 0..3);
+        wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
+        assert_closed(local, &member, 0..3, &spent).await;
     });
 }
 

@@ -219,9 +219,8 @@ impl Observations {
         self.heed_witnesses()?;
         let opener = match (self.run_file, self.folder) {
             (RunFile::Empty, _) if self.rows.is_none() => return Err(Wait::Reserve),
-            _ if self.mint_never_opened() && (self.is_empty || self.folder != Folder::Copy) => {
-                Witness::Reserve
-            }
+            // A ledger shows that the mint has been open, whatever an old reserve says.
+            _ if self.mint_never_opened() && self.is_empty => Witness::Reserve,
             // It may be left over from before the guardian ran on another machine.
             (RunFile::Open { .. }, folder) if folder != Folder::Copy => Witness::RunFile,
             (RunFile::Confirmed, Folder::Original) => Witness::Operator,

@@ -207,4 +207,6 @@ fn only_a_mint_that_never_opened_starts_from_nothing() {
     assert_eq!((empty(false).judge(), empty(false).mint_never_opened()), (Ok(Reserve), true));
     assert_eq!((empty(true).judge(), empty(true).mint_never_opened()), (Err(Wait::Ledger), false));
     assert!(!Observations { rows: empty(false).rows, ..killed(1, true) }.mint_never_opened());
+    let image = Observations { rows: empty(false).rows, peers: peers(0, 5), ..cold() };
+    assert_eq!(image.judge(), Err(Wait::RollCall));
 }
