@@ -72,7 +72,7 @@ def main() -> None:
     parser.add_argument("new", type=Path)
     parser.add_argument("folder", type=Path, help="is made, and kept if the check fails")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
-    parser.add_argument("--reboot", action="store_true", help="take the run files away meanwhile")
+    parser.add_argument("--reboot", action="store_true", help="reboot too, and give five words")
     parser.add_argument("--reserve-last", action="store_true", help="against the changelog's order")
     options = parser.parse_args()
     print(f"seed {options.seed}")
@@ -134,6 +134,8 @@ def upgrade_amid(
                 time.sleep(PAUSE_S)
             if options.reserve_last:
                 restart_reserve()
+            if options.reboot:
+                mint.confirm_guardians(range(5))
             see_payments("new guardians and a new reserve")
             mint.await_ready(GUARDIANS)
             mint.kill(*(f"guardian-{number}" for number in order[:2]))
