@@ -187,6 +187,34 @@ fn a_mint_without_a_quorum_is_not_reported_as_serving() {
     fails(&mut harbormint(&folder, "bench plain.toml --work-dir work"), "served is 0.");
 }
 
+/// The run itself fails if a fault did nothing. No request can be quicker than its round trips.
+#[test]
+fn a_mint_that_is_spread_out_gets_through_its_upkeep_and_slow_machines() {
+    let folder = TempDir::new().unwrap();
+    let more = r#"
+        fault = [
+            { guardians = [1], kind = "slow_cpu", cores = 0.001 },
+            { guardians = [2], kind = "slow_disk", delay_ms = 5 },
+            { for_s = 1, guardians = [3], kind = "restart" },
+            { kind = "kill_gateway" },
+            { kind = "pause_reserve" },
+        ]
+        expect = { liars = [] }
+
+        [network]
+        round_trips_ms = [[0, 20, 30, 40], [20, 0, 20, 30], [30, 20, 0, 20], [40, 30, 20, 0]]
+        gateway_round_trips_ms = [100, 110, 120, 130]
+        reserve_round_trip_ms = 20
+    "#;
+    fs::write(folder.path().join("upkeep.toml"), plain("reissue = 1", more)).unwrap();
+    succeeds(&mut harbormint(&folder, "bench upkeep.toml --work-dir work --report report.json"));
+    let report = report(&folder);
+    assert!(report["p50_ms"].as_f64() > Some(120.0) && report["rejoin_s"].is_number());
+    assert!(report["minute_p99_ms"].as_f64() > Some(120.0));
+    let mut processes = report["processes"].as_array().unwrap().iter();
+    assert!(processes.all(|usage| usage["verifications"].is_number()));
+}
+
 #[test]
 fn a_guardian_returns_from_rot() {
     let fault = r#"{ at_s = 2, for_s = 1, guardians = [3], kind = "rot" }"#;

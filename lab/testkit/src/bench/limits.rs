@@ -101,6 +101,9 @@ pub const CLOSING_S: f64 = 30.0;
 /// How long a federation may take to start. It is there to end a hang, not to judge speed.
 pub const STARTUP_S: f64 = 300.0;
 
+/// How long a guardian may take to end after SIGTERM. It is what systemd allows by default.
+pub const STOPPING: Duration = Duration::from_secs(90);
+
 /// From the moment that all is ready to the start of the first phase.
 pub const LEAD_IN: Duration = Duration::from_secs(1);
 
@@ -116,6 +119,13 @@ pub const FAULT_SKEW: Duration = Duration::from_millis(200);
 
 /// How precisely faults are timed.
 pub const FAULT_TICK: Duration = Duration::from_millis(5);
+
+/// How often a throttle looks at what its process has used.
+pub const THROTTLE_TICK: Duration = Duration::from_millis(2);
+
+/// A throttled process may save up this much CPU time for each core, and at least for one. The
+/// kernel's account moves in steps of up to this size.
+pub const THROTTLE_BURST_S: f64 = 0.02;
 
 /// The seconds before a restart with which latency during the catch-up is compared,
 pub const CALM_BEFORE_REJOIN_S: usize = 10;

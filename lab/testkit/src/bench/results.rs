@@ -58,7 +58,7 @@ pub struct ServerResults {
     pub first_lies_s: BTreeMap<GuardianId, f64>,
     /// What each flood sent and got, by the fault's number.
     pub floods: BTreeMap<usize, Traffic>,
-    /// How many packets a `lossy` fault affected, or deeds a cheat did, by the fault's number.
+    /// How many packets, processes or syncs a fault affected, or deeds a cheat did, by the fault's number.
     pub effects: BTreeMap<usize, u64>,
     /// Whether the `lossy` faults were left to whoever runs the real network.
     pub is_loss_external: bool,
@@ -90,6 +90,8 @@ pub struct Usage {
     pub page_reads: f64,
     /// All that the system read from a disk for it then, the scrub and read-ahead included.
     pub disk_read_bytes: f64,
+    /// The requests that a guardian and its workers verified then.
+    pub verifications: f64,
     /// The most that it had when a measured stretch began or ended. Nearly all are connections.
     pub open_files: usize,
     /// What it wrote to and read from its sockets in measured phases, but for HTTP.
@@ -202,7 +204,7 @@ impl ClientResults {
 impl Usage {
     pub fn none(part: Part) -> Self {
         let (cpu_s, stage_cpu_s, rss_mb, open_files, bytes, link_bytes, curve) = Default::default();
-        let (page_reads, disk_read_bytes) = Default::default();
+        let (page_reads, disk_read_bytes, verifications) = Default::default();
         Self {
             part,
             cpu_s,
@@ -210,6 +212,7 @@ impl Usage {
             rss_mb,
             page_reads,
             disk_read_bytes,
+            verifications,
             open_files,
             bytes,
             link_bytes,

@@ -141,6 +141,9 @@ impl Setup {
         if parts.iter().filter_map(Part::guardian).any(|it| self.workload.may_step_clock_of(it)) {
             crate::local::find_libfaketime()?;
         }
+        if parts.iter().filter_map(Part::guardian).any(|it| self.workload.may_slow_disk_of(it)) {
+            crate::local::find_compiler()?;
+        }
         match parts.difference(&self.parts(hosts)).next() {
             Some(part) => bail!("this run has no {part}"),
             None => Ok(()),

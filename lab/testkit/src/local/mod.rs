@@ -1,10 +1,11 @@
 //! What tests and benchmarks add to a federation of real processes: dealt keys, guardians that
-//! cheat, and false clocks.
+//! cheat, false clocks and slow disks.
 
 mod cheats;
 mod dealer;
 mod faketime;
 mod programs;
+mod slow_disk;
 
 pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
 
@@ -14,4 +15,8 @@ pub use self::{
     faketime::find_libfaketime,
     programs::{companion, version},
 };
-pub(crate) use self::{cheats::orders_file, faketime::FakeClocks};
+pub(crate) use self::{
+    cheats::orders_file,
+    faketime::FakeClocks,
+    slow_disk::{SlowDisk, find_compiler},
+};

@@ -6,7 +6,7 @@ use anyhow::Result;
 use harbormint_protocol::GuardianId;
 use harbormint_wan::{Conditions, Counts, Host, Wan, address};
 
-use super::Model;
+use super::{End, Model};
 use crate::{
     bench::{Hosts, Workload, results::Bytes},
     local::Node,
@@ -117,6 +117,14 @@ impl Site {
         }
     }
 
+    fn end(self) -> End {
+        match self {
+            Self::Server(Node::Guardian(id)) => End::Guardian(id),
+            Self::Server(Node::Reserve) => End::Reserve,
+            _ => End::Client,
+        }
+    }
+
     fn guardian(self) -> Option<GuardianId> {
         if let Self::Server(Node::Guardian(id)) = self { Some(id) } else { None }
     }
@@ -129,13 +137,10 @@ impl fmt::Debug for Packets {
 }
 
 fn conditions(model: &Model, from: Site, to: Site) -> Conditions {
-    let has = |site| [from, to].contains(&site);
-    if from.guardian().or(to.guardian()).is_none() || has(Site::Server(Node::Reserve)) {
-        Conditions::default()
-    } else if has(Site::Members) {
+    if [from, to].contains(&Site::Members) && from.guardian().or(to.guardian()).is_some() {
         // Watching a guardian must neither use up its link nor fail with it.
         Conditions { is_out_of_band: true, ..Conditions::default() }
     } else {
-        model.conditions(from.guardian(), to.guardian())
+        model.conditions(from.end(), to.end())
     }
 }

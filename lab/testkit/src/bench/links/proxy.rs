@@ -45,6 +45,13 @@ impl Links {
         target: End,
         address: String,
     ) -> io::Result<()> {
+        // Guardians keep their other connections, but open one for each call to the reserve that
+        // finds none idle. So there the handshake's round trip counts.
+        if target == End::Reserve {
+            let [there, back] =
+                [(dialer, target), (target, dialer)].map(|(a, b)| self.conditions(a, b).delay);
+            sleep(there + back).await;
+        }
         let mut far = dial(near.peer_addr()?.ip(), &address).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
@@ -65,14 +72,15 @@ impl Links {
     ) -> io::Result<()> {
         // A far gateway needs room for all that is under way. Strangers may be thousands that send
         // without end, so a client's room grows only as the guardian reads, as a TCP window does.
-        let is_far = self.model.borrow().network.gateway_round_trip_ms > 0.0;
-        let room_at_first = if from.is_some() { LINK_BYTES_MAX } else { LINK_READ_BYTES };
+        let is_far = self.model.borrow().network.has_far_gateways();
+        let room_at_first = if from == End::Client { LINK_READ_BYTES } else { LINK_BYTES_MAX };
         let mut growth = if is_far { LINK_BYTES_MAX - room_at_first } else { 0 };
         let room = &Semaphore::new(room_at_first);
         let (sender, mut in_flight) = mpsc::channel(LINK_READS_MAX);
         let receive = async move {
             let mut buffer = vec![0; LINK_READ_BYTES];
-            let mut rng = self.seed.rng("jitter", format!("{from:?} {to:?}"));
+            let mut rng =
+                self.seed.rng("jitter", format!("{:?} {:?}", from.guardian(), to.guardian()));
             // A reset ends the stream as a close does: what was sent before it still arrives.
             while let Ok(len @ 1..) = input.read(&mut buffer).await {
                 let due = Instant::now() + self.delay(from, to, &mut rng);
@@ -100,25 +108,29 @@ impl Links {
     }
 
     fn delay(&self, from: End, to: End, rng: &mut impl Rng) -> Duration {
-        let Conditions { delay, jitter, .. } = self.model.borrow().conditions(from, to);
+        let Conditions { delay, jitter, .. } = self.conditions(from, to);
         delay + jitter.mul_f64(rng.random())
+    }
+
+    fn conditions(&self, from: End, to: End) -> Conditions {
+        self.model.borrow().conditions(from, to)
     }
 }
 
-/// Calls a guardian on this machine from a loopback address that stands for `caller`, so that the
-/// guardian can tell strangers from gateways as it could without the proxy.
+/// Calls a server on this machine from a loopback address that stands for `caller`, so that the
+/// server can tell strangers from gateways as it could without the proxy.
 async fn dial(caller: IpAddr, address: &str) -> io::Result<TcpStream> {
     // The servers of a run listen on IPv4 alone.
-    let guardian = lookup_host(address).await?.find(SocketAddr::is_ipv4);
-    let guardian = guardian.ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let server = lookup_host(address).await?.find(SocketAddr::is_ipv4);
+    let server = server.ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = TcpSocket::new_v4()?;
     if let IpAddr::V4(caller) = caller
-        && guardian.ip().is_loopback()
+        && server.ip().is_loopback()
     {
         let [_, b, c, d] = caller.octets();
         socket.bind((Ipv4Addr::new(127, b, c, d), 0).into())?;
     }
-    socket.connect(guardian).await
+    socket.connect(server).await
 }
 
 #[cfg(test)]
@@ -139,7 +151,7 @@ mod tests {
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let near = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
         let address = target.local_addr().unwrap().to_string();
-        tokio::spawn(links.clone().proxy(proxy, dialer, Some(B), address));
+        tokio::spawn(links.clone().proxy(proxy, dialer, End::Guardian(B), address));
         (near, target.accept().await.unwrap().0)
     }
 
@@ -157,13 +169,16 @@ mod tests {
             None,
             Seed(0),
         );
-        let (mut a, mut b) = connection(&links, Some(A)).await;
-        let (mut client, mut served) = connection(&links, None).await;
+        let (mut a, mut b) = connection(&links, End::Guardian(A)).await;
+        let (mut client, mut served) = connection(&links, End::Client).await;
         assert!(transit_ms(&mut a, &mut b).await >= 40);
         links.begin(0, Trouble::Slow(vec![B], Duration::from_millis(100)));
         assert!(transit_ms(&mut b, &mut a).await >= 140);
         assert!(transit_ms(&mut served, &mut client).await >= 100);
-        assert_eq!(links.delay(None, Some(B), &mut harbormint_seeds::rng()), Duration::ZERO);
+        assert_eq!(
+            links.delay(End::Client, End::Guardian(B), &mut harbormint_seeds::rng()),
+            Duration::ZERO
+        );
     }
 
     #[tokio::test]
@@ -173,7 +188,7 @@ mod tests {
             None,
             Seed(0),
         );
-        let (mut client, mut served) = connection(&links, None).await;
+        let (mut client, mut served) = connection(&links, End::Client).await;
         assert!(transit_ms(&mut client, &mut served).await >= 40);
         assert!(transit_ms(&mut served, &mut client).await >= 40);
     }
@@ -181,8 +196,8 @@ mod tests {
     #[tokio::test]
     async fn a_partition_holds_bytes_between_guardians_until_it_heals() {
         let links = Links::new(Network::default(), None, Seed(0));
-        let (mut a, mut b) = connection(&links, Some(A)).await;
-        let (mut client, mut served) = connection(&links, None).await;
+        let (mut a, mut b) = connection(&links, End::Guardian(A)).await;
+        let (mut client, mut served) = connection(&links, End::Client).await;
         links.begin(0, Trouble::Partition(vec![A, B]));
         transit_ms(&mut a, &mut b).await;
         links.begin(1, Trouble::Partition(vec![B]));

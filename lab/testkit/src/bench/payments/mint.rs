@@ -62,7 +62,7 @@ impl Mint {
         let delayed = async |dialer: End, target: GuardianId, address: String| {
             let listener = TcpListener::bind("127.0.0.1:0").await?;
             let near = listener.local_addr()?;
-            tokio::spawn(links.clone().proxy(listener, dialer, Some(target), address));
+            tokio::spawn(links.clone().proxy(listener, dialer, End::Guardian(target), address));
             anyhow::Ok(near.to_string())
         };
         let mut gateway = vec![
@@ -74,18 +74,20 @@ impl Mint {
         for id in keys.federation.guardian_ids() {
             let mut peers = Vec::new();
             for peer in keys.federation.guardian_ids() {
-                peers.push(delayed(Some(id), peer, ports.guardian(peer)[0].to_string()).await?);
+                peers.push(
+                    delayed(End::Guardian(id), peer, ports.guardian(peer)[0].to_string()).await?,
+                );
             }
             let flags = ["--threads=4".into(), format!("--peers={}", peers.join(",")).into()];
             local.command_line(Node::Guardian(id)).extend(flags);
             gateway.push(format!(
                 "--guardian={id}={}",
-                delayed(None, id, ports.guardian(id)[1].to_string()).await?
+                delayed(End::Client, id, ports.guardian(id)[1].to_string()).await?
             ));
         }
         *local.command_line(Node::Gateway(0)) = gateway.into_iter().map(Into::into).collect();
         local.start_all()?;
-        let gateway = delayed(None, GuardianId(0), ports.gateway(0).to_string()).await?;
+        let gateway = delayed(End::Client, GuardianId(0), ports.gateway(0).to_string()).await?;
         Ok(Self { local, gateway: format!("http://{gateway}"), keys })
     }
 

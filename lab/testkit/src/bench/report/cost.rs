@@ -14,6 +14,7 @@ use crate::bench::{
 pub struct Cost {
     pub guardian_cpu_us_per_served: Option<f64>,
     pub gateway_cpu_us_per_served: Option<f64>,
+    pub verifications_per_request: Option<f64>,
     pub bytes_per_served: BTreeMap<Part, Bytes>,
     pub link_bytes_per_served: BTreeMap<Part, Bytes>,
     pub curve_backend: Option<String>,
@@ -40,6 +41,11 @@ impl Cost {
                 .and_then(|(_, cpu_s)| each(cpu_s * 1e6)),
             gateway_cpu_us_per_served: gateways
                 .map(|it| it.cpu_s * 1e6)
+                .reduce(|a, b| a + b)
+                .and_then(each),
+            verifications_per_request: all()
+                .filter(|it| it.part.guardian().is_some())
+                .map(|it| it.verifications)
                 .reduce(|a, b| a + b)
                 .and_then(each),
             bytes_per_served: all()

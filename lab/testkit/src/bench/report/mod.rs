@@ -7,7 +7,7 @@ mod rejoin;
 mod table;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use harbormint_protocol::GuardianId;
 use harbormint_wan::Counts;
@@ -39,6 +39,7 @@ pub struct Report {
     pub notes_out_per_s: Option<f64>,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    pub minute_p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
     pub other_p99_ms: Option<f64>,
     pub completed: Option<f64>,
@@ -133,6 +134,7 @@ impl Report {
             notes_out_per_s: per_s(tally.flow.notes_out),
             p50_ms: quantile_ms(&tally.waits, 0.5),
             p99_ms: quantile_ms(&tally.waits, 0.99),
+            minute_p99_ms: minute_p99_ms(results),
             max_ms: quantile_ms(&tally.waits, 1.0),
             other_p99_ms: worst(tally.other_waits.values().filter_map(|it| quantile_ms(it, 0.99))),
             completed: ratio((answered + excused) as f64, sent as f64),
@@ -225,6 +227,28 @@ fn blame_s(Results { clients, servers, .. }: &Results) -> BTreeMap<GuardianId, O
         Some(blames().map(|blame| blame.proved_at_s).reduce(f64::min)? - lied)
     };
     clients.blames.iter().map(|blame| (blame.guardian, of(blame.guardian))).collect()
+}
+
+/// The highest p99 of any 60 measured seconds in a row, or that of them all if there are fewer.
+fn minute_p99_ms(results: &Results) -> Option<f64> {
+    let seconds: Vec<_> = measured(results, 0..usize::MAX).collect();
+    let minutes = seconds.windows(seconds.len().clamp(1, 60));
+    worst(minutes.filter_map(|minute| quantile_ms(&merged(minute.iter().copied()), 0.99)))
+}
+
+/// The waits in each of `seconds` that is measured.
+fn measured(results: &Results, seconds: Range<usize>) -> impl Iterator<Item = &Waits> {
+    let counts = move |second: usize| {
+        seconds.contains(&second) && results.setup.workload.is_measured(second as f64 + 0.5)
+    };
+    let all = results.clients.tally.seconds.iter().enumerate();
+    all.filter(move |(second, _)| counts(*second)).map(|(_, second)| &second.waits)
+}
+
+fn merged<'a>(parts: impl Iterator<Item = &'a Waits>) -> Waits {
+    let mut all = Waits::default();
+    parts.for_each(|waits| all.merge(waits));
+    all
 }
 
 fn quantile_ms(waits: &Waits, fraction: f64) -> Option<f64> {

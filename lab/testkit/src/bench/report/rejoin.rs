@@ -2,23 +2,18 @@
 
 use std::ops::Range;
 
-use super::{NEVER, worst};
+use super::{NEVER, measured, merged, worst};
 use crate::bench::{
     Results,
     limits::{
         CALM_BEFORE_REJOIN_S, SECONDS_BEFORE_WORST, SLOWDOWN_GRACE_MS, WORST_SECOND_WITHIN_S,
     },
-    load::Waits,
     results::Rejoin,
 };
 
 /// The p99 during a catch-up, less the grace, over the p99 just before it.
 pub fn slowdown(results: &Results, rejoin: &Rejoin) -> Option<f64> {
-    let p99_ms = |seconds| {
-        let mut all = Waits::default();
-        measured(results, seconds).for_each(|waits| all.merge(waits));
-        all.quantile_ms(0.99)
-    };
+    let p99_ms = |seconds| merged(measured(results, seconds)).quantile_ms(0.99);
     rise(rejoin, CALM_BEFORE_REJOIN_S, 0.0, p99_ms)
 }
 
@@ -42,13 +37,4 @@ fn rise(
     let during = latency_ms(start..end)?;
     let graced = (during - SLOWDOWN_GRACE_MS).max(during.min(before));
     before.is_finite().then(|| (graced / before).min(NEVER))
-}
-
-/// The waits in each of `seconds` that is measured.
-fn measured(results: &Results, seconds: Range<usize>) -> impl Iterator<Item = &Waits> {
-    let counts = move |second: usize| {
-        seconds.contains(&second) && results.setup.workload.is_measured(second as f64 + 0.5)
-    };
-    let all = results.clients.tally.seconds.iter().enumerate();
-    all.filter(move |(second, _)| counts(*second)).map(|(_, second)| &second.waits)
 }

@@ -20,6 +20,7 @@ impl fmt::Display for Report {
         row("notes out", self.notes_out_per_s, 1, "a second")?;
         row("latency, p50", self.p50_ms, 1, "ms")?;
         row("latency, p99", self.p99_ms, 1, "ms")?;
+        row("  in the worst minute", self.minute_p99_ms, 1, "ms")?;
         row("latency, worst", self.max_ms, 1, "ms")?;
         row("other kinds, worst p99", self.other_p99_ms, 1, "ms")?;
         row("longest stall", self.longest_stall_ms, 0, "ms")?;
@@ -48,6 +49,7 @@ impl fmt::Display for Report {
             row(&format!("  {stage}"), Some(*us), 0, "µs a request")?;
         }
         row("  in all, for each served", self.cost.guardian_cpu_us_per_served, 0, "µs")?;
+        row("guardians' verifications", self.cost.verifications_per_request, 2, "for each served")?;
         row("largest guardian's memory", self.guardian_rss_mb, 0, "MB")?;
         for usage in self.processes.iter().filter(|usage| usage.part.guardian().is_some()) {
             row(&format!("  {}", usage.part), Some(usage.rss_mb), 0, "MB")?;

@@ -69,6 +69,46 @@ fn excusing_a_late_generator_excuses_nothing_else() {
 }
 
 #[test]
+fn the_median_has_a_limit_and_a_short_run_is_its_own_worst_minute() {
+    let wait_s = |at_s: f64| {
+        Some(if at_s < 6.0 {
+            0.1
+        } else if at_s < 10.0 {
+            0.2
+        } else {
+            5.0
+        })
+    };
+    assert!(Report::of(&run("p50_ms = 101\nminute_p99_ms = 203", wait_s)).passed);
+    fails_with(&run("p50_ms = 99", wait_s), "p50_ms is 100");
+    fails_with(&run("minute_p99_ms = 199", wait_s), "minute_p99_ms is 20");
+}
+
+#[test]
+fn the_worst_minute_may_begin_at_any_second() {
+    // Of 100 reissues a second, 31 are slow in each of two seconds. Only together are they over 1%.
+    let with_slow = |seconds: [u32; 2]| {
+        let mut results = run("", |_| None);
+        let more =
+            "[[phase]]\nseconds = 190\nrate = 100\n[expect]\np99_ms = 101\nminute_p99_ms = 101";
+        (results.setup.workload, results.clients) =
+            (minimal(more).unwrap(), ClientResults::default());
+        let (tally, workload) = (&mut results.clients.tally, &results.setup.workload);
+        for tick in 0..20_000 {
+            let arrival = Arrival { kind: Kind::Reissue, at_s: f64::from(tick) / 100.0 + 0.0005 };
+            let wait_s =
+                if seconds.contains(&(tick / 100)) && tick % 100 < 31 { 2.0 } else { 0.05 };
+            tally.begin(workload, arrival);
+            tally.lag.end(0.001);
+            tally.end(workload, arrival, Ending::ANSWERED, arrival.at_s + wait_s);
+        }
+        results
+    };
+    fails_with(&with_slow([37, 96]), "minute_p99_ms is 20");
+    assert!(Report::of(&with_slow([37, 97])).passed);
+}
+
+#[test]
 fn a_lost_request_is_infinitely_slow() {
     let lossy = |at_s: f64| (!(5.0..5.11).contains(&at_s)).then_some(0.1);
     fails_with(&run("p99_ms = 1e9", lossy), "p99_ms is infinite");
@@ -157,8 +197,17 @@ fn a_flood_that_sent_nothing_fails_the_run() {
 
 #[test]
 fn a_fault_that_must_act_and_did_nothing_fails_the_run() {
-    for kind in ["'lossy'\nloss_percent = 1", "'withhold_verdicts'"] {
-        let mut results = run(&format!("[[fault]]\nguardians = [1]\nkind = {kind}"), |_| Some(0.1));
+    let of_guardians = [
+        "'lossy'\nloss_percent = 1",
+        "'withhold_verdicts'",
+        "'restart'",
+        "'slow_cpu'\ncores = 1",
+        "'slow_disk'\ndelay_ms = 1",
+    ];
+    let of_guardians = of_guardians.map(|kind| format!("{kind}\nguardians = [1]"));
+    for kind in of_guardians.iter().map(String::as_str).chain(["'kill_gateway'", "'pause_reserve'"])
+    {
+        let mut results = run(&format!("[[fault]]\nkind = {kind}"), |_| Some(0.1));
         fails_with(&results, "did nothing");
         results.servers.effects.insert(0, 0);
         fails_with(&results, "did nothing");
@@ -176,7 +225,13 @@ fn costs_are_for_each_request_that_was_served() {
         for (part, cpu_s) in
             [(a, 0.25), (b, 0.5), (Part::Gateway(0), 0.5), (Part::Gateway(1), 0.25)]
         {
-            results.servers.usage.push(Usage { cpu_s, bytes, rss_mb: 100.0, ..Usage::none(part) });
+            results.servers.usage.push(Usage {
+                cpu_s,
+                bytes,
+                rss_mb: 100.0,
+                verifications: 1000.0,
+                ..Usage::none(part)
+            });
         }
         results.clients.gateway_bytes.insert(Part::Gateway(0), bytes);
         results
@@ -189,6 +244,8 @@ fn costs_are_for_each_request_that_was_served() {
     fails_with(&with("guardian_cpu_us_per_request = 999", 5.0), "is 1000.00, and may be 999");
     fails_with(&with("gateway_cpu_us_per_request = 1499", 5.0), "is 1500.00, and may be 1499");
     fails_with(&with("gateway_cpu_us_per_request = 1e9", 0.0), "is infinite");
+    assert_eq!(report.cost.verifications_per_request, Some(4.0));
+    fails_with(&with("verifications_per_request = 3.9", 5.0), "is 4.00, and may be 3.9");
     fails_with(&with("guardian_rss_mb = 99", 5.0), "guardian_rss_mb is 100");
 }
 

@@ -40,7 +40,14 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
     }
 
     for (name, found, limit) in [
+        ("p50_ms", report.p50_ms, expect.p50_ms),
         ("p99_ms", report.p99_ms, expect.p99_ms),
+        ("minute_p99_ms", report.minute_p99_ms, expect.minute_p99_ms),
+        (
+            "verifications_per_request",
+            report.cost.verifications_per_request,
+            expect.verifications_per_request,
+        ),
         ("other_p99_ms", report.other_p99_ms, expect.other_p99_ms),
         ("longest_stall_ms", report.longest_stall_ms, expect.longest_stall_ms),
         ("blame_s", report.blame_s, expect.blame_s),

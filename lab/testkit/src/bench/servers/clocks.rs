@@ -55,8 +55,6 @@ impl Servers<'_> {
     }
 
     fn ahead_s(&self, guardian: GuardianId) -> f64 {
-        let own =
-            self.active.iter().filter(|it| self.seen.faults[*it].guardians.contains(&guardian));
-        own.filter_map(|number| self.setup.workload.faults[*number].clock_step_s()).sum()
+        self.faults_of(guardian).filter_map(|fault| fault.clock_step_s()).sum()
     }
 }

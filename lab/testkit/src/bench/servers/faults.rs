@@ -40,6 +40,7 @@ impl Servers<'_> {
                     self.seen.effects.insert(number, trouble.packets_affected());
                 }
                 self.end_flood(number)?;
+                self.end_slowness(number)?;
                 self.seen.faults.entry(number).and_modify(|struck| struck.end_s = now_s);
                 has_changed = true;
             }
@@ -48,6 +49,8 @@ impl Servers<'_> {
             self.watch.set_faults(self.seen.faults.values().cloned().collect());
             self.reconcile(now_s)?;
             self.reconcile_workers()?;
+            self.reconcile_gateways()?;
+            self.reconcile_reserve()?;
         }
         Ok(())
     }
@@ -99,6 +102,10 @@ impl Servers<'_> {
         };
         match fault.kind {
             FaultKind::Kill | FaultKind::Behind => self.processes.kill(&guardians)?,
+            FaultKind::Restart => {
+                let stopped = self.processes.terminate(&guardians)?;
+                self.seen.effects.insert(number, stopped as u64);
+            }
             FaultKind::WipeDisk | FaultKind::StaleDisk => {
                 self.processes.kill(&guardians)?;
                 self.links.end(number);
@@ -131,6 +138,8 @@ impl Servers<'_> {
             FaultKind::RotateKeys if self.joined_s <= fault.at_s => self.order_rotation()?,
             FaultKind::RotateKeys | FaultKind::FloodReads | FaultKind::FloodCollects => {}
             FaultKind::KillWorker | FaultKind::PauseWorker => {}
+            FaultKind::KillGateway | FaultKind::PauseReserve => {}
+            FaultKind::SlowCpu | FaultKind::SlowDisk => {}
             FaultKind::Pause | FaultKind::ClockStep | FaultKind::Cheat(_) => {}
         }
         if fault.kind.kills() {
@@ -147,7 +156,14 @@ impl Servers<'_> {
         };
         self.seen.faults.insert(number, struck);
         self.active.insert(number);
+        self.begin_slowness(number)?;
         self.begin_flood(number)
+    }
+
+    /// The faults that last now and hit `guardian`.
+    pub(super) fn faults_of(&self, guardian: GuardianId) -> impl Iterator<Item = &Fault> {
+        let is_own = move |number: &&usize| self.seen.faults[*number].guardians.contains(&guardian);
+        self.active.iter().filter(is_own).map(|number| &self.setup.workload.faults[*number])
     }
 
     fn replace_disk(&self, number: usize, kind: FaultKind, guardian: GuardianId) -> Result<()> {
@@ -162,10 +178,8 @@ impl Servers<'_> {
     /// Faults may overlap, so a guardian runs, or is awake, only when none says otherwise.
     fn reconcile(&mut self, now_s: f64) -> Result<()> {
         for guardian in self.processes.local.federation().guardian_ids() {
-            let is_own = |number: &&usize| self.seen.faults[*number].guardians.contains(&guardian);
-            let own = self.active.iter().filter(is_own).map(|it| &self.setup.workload.faults[*it]);
             let (mut kinds, mut orders) = (Vec::new(), Orders::new());
-            for fault in own {
+            for fault in self.faults_of(guardian) {
                 kinds.push(fault.kind);
                 if let FaultKind::Cheat(attack) = fault.kind {
                     orders.insert(attack, fault.share);
@@ -174,6 +188,7 @@ impl Servers<'_> {
             if self.processes.is_here(guardian) {
                 self.processes.local.cheat(guardian, &orders)?;
                 self.set_clock(guardian)?;
+                self.set_disk(guardian)?;
             }
             if !kinds.iter().any(|kind| kind.kills())
                 && self.processes.start(Node::Guardian(guardian))?
@@ -181,6 +196,7 @@ impl Servers<'_> {
                 self.seen.rejoins.push(Rejoin { guardian, restarted_s: now_s, rejoined_s: None });
             }
             self.processes.set_paused(guardian, kinds.contains(&FaultKind::Pause))?;
+            self.set_cores(guardian)?;
         }
         Ok(())
     }

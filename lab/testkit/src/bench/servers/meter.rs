@@ -21,6 +21,9 @@ pub struct Meter {
     bytes: Bytes,
     page_reads: f64,
     disk_read_bytes: f64,
+    verifications: f64,
+    /// Whether a reading that counted found no metrics. The next one then counts in its place.
+    is_reading_owed: bool,
     /// The last reading of its host's link, which outlasts a restart.
     link_bytes: Bytes,
 }
@@ -36,6 +39,8 @@ impl Meter {
             bytes,
             page_reads,
             disk_read_bytes,
+            verifications: 0.0,
+            is_reading_owed: false,
             link_bytes,
         }
     }
@@ -59,6 +64,12 @@ impl Meter {
         if let Some(reads) = metrics.and_then(|it| value(it, "harbormint_page_reads_total ")) {
             self.usage.page_reads += advance(&mut self.page_reads, reads);
         }
+        let counts = counts || self.is_reading_owed;
+        self.is_reading_owed = counts && metrics.is_none();
+        if let Some(now) = metrics.map(verifications) {
+            let last = std::mem::replace(&mut self.verifications, now);
+            self.usage.verifications += if counts { now - last } else { 0.0 };
+        }
         let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
         if let Some(bytes) = value(&io, "read_bytes: ") {
             self.usage.disk_read_bytes += advance(&mut self.disk_read_bytes, bytes);
@@ -77,6 +88,7 @@ impl Meter {
     pub fn restart(&mut self) {
         (self.cpu_s, self.stage_cpu_s, self.bytes) = Default::default();
         (self.page_reads, self.disk_read_bytes) = Default::default();
+        (self.verifications, self.is_reading_owed) = Default::default();
     }
 
     pub fn usage(&self, log: &Path) -> Usage {
@@ -84,7 +96,8 @@ impl Meter {
     }
 }
 
-fn cpu_s(pid: u32) -> Option<f64> {
+/// The CPU time that a process has used, user and system.
+pub fn cpu_s(pid: u32) -> Option<f64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The second field is the program's name, which may hold spaces. Times are the 14th and 15th.
     let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
@@ -104,6 +117,12 @@ fn bytes(metrics: &str) -> Option<Bytes> {
         sent: value(metrics, "runtime_outbound_bandwidth_total ")?,
         received: value(metrics, "runtime_inbound_bandwidth_total ")?,
     })
+}
+
+/// A guardian verifies what it admits to its own lane, and some of the other lanes.
+fn verifications(metrics: &str) -> f64 {
+    let count = |fate| value(metrics, &format!("harbormint_requests_total{{fate=\"{fate}\"}} "));
+    ["admitted", "verified"].into_iter().filter_map::<f64, _>(count).sum()
 }
 
 fn value<T: std::str::FromStr>(lines: &str, name: &str) -> Option<T> {
@@ -144,5 +163,17 @@ mod tests {
         meter.restart();
         meter.read(pid, Some(&metrics(1)), true);
         assert_eq!(meter.usage.stage_cpu_s["sign"], 3.0);
+    }
+
+    #[test]
+    fn verifications_are_not_lost_with_a_guardian_that_is_silent_when_the_measuring_ends() {
+        let (mut meter, pid) = (Meter::new(Part::Reserve), std::process::id());
+        let line = |fate, count| format!("harbormint_requests_total{{fate=\"{fate}\"}} {count}\n");
+        let metrics = |n| line("admitted", n) + &line("verified", 4 * n) + &line("deferred", n);
+        meter.read(pid, Some(&metrics(1)), false);
+        meter.read(pid, None, true);
+        meter.read(pid, Some(&metrics(3)), false);
+        meter.read(pid, Some(&metrics(9)), false);
+        assert_eq!(meter.usage.verifications, 10.0);
     }
 }

@@ -6,11 +6,18 @@ mod floods;
 mod listing;
 mod meter;
 mod operators;
+mod outages;
 mod processes;
 mod rot;
+mod slow_machines;
+mod throttle;
 mod workers;
 
-use std::{collections::BTreeSet, thread, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Instant,
+};
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::{Amount, GuardianId};
@@ -45,6 +52,10 @@ pub struct Servers<'a> {
     active: BTreeSet<usize>,
     /// Which guardians have shown the stepped time, by the number of the fault.
     confirmed_steps: BTreeSet<(usize, GuardianId)>,
+    /// How often a slow machine's guardians had been held up before, by the number of the fault.
+    holdups_before: BTreeMap<usize, u64>,
+    /// How many the whole run has.
+    gateways: usize,
     /// When this machine began to follow the run.
     joined_s: f64,
     seen: ServerResults,
@@ -66,7 +77,8 @@ impl<'a> Servers<'a> {
         local: Local,
     ) -> Result<Self> {
         let Machine { lab, hosts, ports, parts, packets, real_network, .. } = machine;
-        let network = if *real_network { Network::default() } else { setup.workload.network };
+        let network =
+            if *real_network { Network::default() } else { setup.workload.network.clone() };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("links").enable_all();
         let guardians = parts.iter().filter_map(Part::guardian).count();
@@ -77,9 +89,11 @@ impl<'a> Servers<'a> {
             watch,
             floods: Floods::new(setup, machine, local.federation())?,
             processes: Processes::new(local, setup, machine)?,
-            links: Links::new(network, packets.clone(), setup.seed),
+            links: Links::new(network.clone(), packets.clone(), setup.seed),
             active: BTreeSet::new(),
             confirmed_steps: BTreeSet::new(),
+            holdups_before: BTreeMap::new(),
+            gateways: hosts.gateways.len(),
             joined_s: 0.0,
             seen: ServerResults {
                 is_loss_external: *real_network && machine.outside_faults,
@@ -94,9 +108,13 @@ impl<'a> Servers<'a> {
         let faults = &setup.workload.faults;
         let cuts = faults.iter().any(|fault| fault.kind == FaultKind::Partition);
         let slows = setup.workload.slows_clients(*real_network);
-        let delays = network.round_trip_ms + network.jitter_ms > 0.0;
+        let delays = network.delays_guardians();
         for guardian in parts.iter().filter_map(Part::guardian) {
             servers.prepare_clock(guardian)?;
+            servers.prepare_disk(guardian)?;
+            if packets.is_none() && network.has_far_reserve() {
+                servers.proxy_reserve(guardian, &hosts.reserve)?;
+            }
             if packets.is_none() && (delays || cuts || slows) {
                 servers.proxy_peers(guardian)?;
             }
@@ -288,10 +306,22 @@ impl<'a> Servers<'a> {
         for (peer, entry) in (0..).map(GuardianId).zip(roster) {
             let listener = self.runtime(peer).block_on(TcpListener::bind("127.0.0.1:0"))?;
             proxies.push(listener.local_addr()?.to_string());
-            self.proxy(listener, Some(guardian), peer, entry.peer_address);
+            self.proxy(listener, End::Guardian(guardian), peer, entry.peer_address);
         }
         let flag = ["--peers".into(), proxies.join(",").into()];
         self.processes.local.command_line(Node::Guardian(guardian)).extend(flag);
+        Ok(())
+    }
+
+    /// Has `guardian` call the reserve, which is on `host`, through a proxy on its own machine.
+    fn proxy_reserve(&mut self, guardian: GuardianId, host: &str) -> Result<()> {
+        let listener = self.runtime(guardian).block_on(TcpListener::bind("127.0.0.1:0"))?;
+        let flag = format!("--reserve-url=http://{}", listener.local_addr()?);
+        self.processes.local.command_line(Node::Guardian(guardian)).push(flag.into());
+        let address = format!("{host}:{}", self.processes.local.ports().reserve().port());
+        let proxy =
+            self.links.clone().proxy(listener, End::Guardian(guardian), End::Reserve, address);
+        self.runtime(guardian).spawn(proxy);
         Ok(())
     }
 
@@ -305,12 +335,12 @@ impl<'a> Servers<'a> {
             }
         }
         let listener = self.runtime(guardian).block_on(TcpListener::bind(public))?;
-        self.proxy(listener, None, guardian, hidden);
+        self.proxy(listener, End::Client, guardian, hidden);
         Ok(())
     }
 
     fn proxy(&self, listener: TcpListener, dialer: End, target: GuardianId, address: String) {
-        let proxy = self.links.clone().proxy(listener, dialer, Some(target), address);
+        let proxy = self.links.clone().proxy(listener, dialer, End::Guardian(target), address);
         self.runtime(target).spawn(proxy);
     }
 

@@ -1,21 +1,32 @@
-//! This machine's servers: started, stopped, frozen and metered.
+//! This machine's servers: started, stopped, frozen, throttled and metered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Instant,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use harbormint_client::gateway::Http;
 use harbormint_http2::Http2;
 use harbormint_protocol::GuardianId;
 use reqwest::{Method, header::HeaderMap};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::{
     runtime::{Builder, Runtime},
     time::timeout,
 };
 
-use super::meter::Meter;
+use super::{meter::Meter, throttle::Throttle};
 use crate::{
-    bench::{Machine, Packets, Setup, limits::POLL_TIMEOUT, links::Site, results::Usage, tls::Tls},
+    bench::{
+        Machine, Packets, Setup,
+        limits::{FAULT_TICK, POLL_TIMEOUT, STOPPING},
+        links::Site,
+        results::Usage,
+        tls::Tls,
+    },
     local::{Local, Node},
 };
 
@@ -28,6 +39,7 @@ pub struct Processes {
     runtime: Runtime,
     meters: BTreeMap<Node, Meter>,
     paused: BTreeSet<Node>,
+    throttles: BTreeMap<Node, Throttle>,
     is_measuring: bool,
 }
 
@@ -51,6 +63,7 @@ impl Processes {
             runtime: Builder::new_multi_thread().worker_threads(1).enable_all().build()?,
             meters,
             paused: BTreeSet::new(),
+            throttles: BTreeMap::new(),
             is_measuring: false,
         })
     }
@@ -107,10 +120,46 @@ impl Processes {
         guardians.iter().try_for_each(|guardian| self.kill_node(Node::Guardian(*guardian)))
     }
 
+    /// Sends them SIGTERM, and waits until they have ended. Returns how many were running here.
+    pub fn terminate(&mut self, guardians: &[GuardianId]) -> Result<usize> {
+        self.local.check_running()?;
+        let nodes = guardians.iter().copied().map(Node::Guardian);
+        let running: BTreeMap<_, _> = nodes.filter_map(|it| Some((it, self.pid(it)?))).collect();
+        for &node in running.keys() {
+            self.set_cores(node, None)?;
+            self.read_meter(node);
+            self.set_node_paused(node, false)?;
+        }
+        running.values().try_for_each(|pid| kill_process(*pid, Signal::TERM))?;
+        for (node, pid) in &running {
+            wait_until_terminated(*pid).context(*node)?;
+        }
+        for node in self.local.take_ended() {
+            ensure!(running.contains_key(&node), "{node} has ended by itself");
+        }
+        Ok(running.len())
+    }
+
+    /// Lets `node` use only so many cores, until it ends or is paused.
+    pub fn set_cores(&mut self, node: Node, cores: Option<f64>) -> Result<()> {
+        let pid = self.pid(node).filter(|_| !self.paused.contains(&node));
+        self.throttles.entry(node).or_default().set(pid.zip(cores))
+    }
+
+    /// How often `node` has had to wait for its cores.
+    pub fn times_throttled(&self, node: Node) -> u64 {
+        self.throttles.get(&node).map_or(0, Throttle::stops)
+    }
+
+    fn pid(&self, node: Node) -> Option<Pid> {
+        Pid::from_raw(self.local.pid(node)?.cast_signed())
+    }
+
     pub fn kill_node(&mut self, node: Node) -> Result<()> {
         if self.local.pid(node).is_none() {
             return Ok(());
         }
+        self.set_cores(node, None)?;
         self.read_meter(node);
         self.paused.remove(&node);
         self.local.kill(node)
@@ -122,7 +171,11 @@ impl Processes {
 
     pub fn set_node_paused(&mut self, node: Node, paused: bool) -> Result<()> {
         match self.local.pid(node) {
-            Some(_) if paused && self.paused.insert(node) => self.local.begin_pause(node),
+            Some(_) if paused && self.paused.insert(node) => {
+                // A throttle would wake it.
+                self.set_cores(node, None)?;
+                self.local.begin_pause(node)
+            }
             Some(_) if !paused && self.paused.remove(&node) => self.local.resume(node),
             _ => Ok(()),
         }
@@ -154,5 +207,21 @@ impl Processes {
         if let Some(pid) = pid {
             meter.read(pid, metrics.as_deref(), self.is_measuring);
         }
+    }
+}
+
+/// Leaves the process for its owner to reap.
+fn wait_until_terminated(pid: Pid) -> Result<()> {
+    let began = Instant::now();
+    let look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    loop {
+        if let Some(end) = waitid(WaitId::Pid(pid), look)? {
+            let is_clean = end.exit_status() == Some(0)
+                || end.terminating_signal() == Some(Signal::TERM.as_raw());
+            ensure!(is_clean, "it crashed after SIGTERM");
+            return Ok(());
+        }
+        ensure!(began.elapsed() < STOPPING, "it still runs {} s after SIGTERM", STOPPING.as_secs());
+        thread::sleep(FAULT_TICK);
     }
 }

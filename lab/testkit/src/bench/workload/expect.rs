@@ -10,7 +10,9 @@ use super::{Workload, check_numbers};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Expect {
+    pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    pub minute_p99_ms: Option<f64>,
     pub other_p99_ms: Option<f64>,
     pub completed: Option<f64>,
     pub served: Option<f64>,
@@ -23,6 +25,7 @@ pub struct Expect {
     pub guardian_rss_mb: Option<f64>,
     pub guardian_cpu_us_per_request: Option<f64>,
     pub gateway_cpu_us_per_request: Option<f64>,
+    pub verifications_per_request: Option<f64>,
     pub burst_served: Option<f64>,
     pub burst_refusal_p99_ms: Option<f64>,
     pub burst_answer_p99_ms: Option<f64>,
@@ -32,7 +35,10 @@ pub struct Expect {
 impl Expect {
     pub(super) fn check(&self, workload: &Workload) -> Result<()> {
         let of_any_run = [
+            self.p50_ms,
             self.p99_ms,
+            self.minute_p99_ms,
+            self.verifications_per_request,
             self.other_p99_ms,
             self.completed,
             self.served,

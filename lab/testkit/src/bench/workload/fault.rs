@@ -29,6 +29,7 @@ pub struct Fault {
     pub loss_percent: Option<f64>,
     pub missed: Option<u64>,
     pub step_s: Option<f64>,
+    pub cores: Option<f64>,
 }
 
 /// Whom a fault hits.
@@ -53,11 +54,16 @@ pub enum Role {
 #[serde(rename_all = "snake_case", remote = "Self")]
 pub enum FaultKind {
     Kill,
+    Restart,
     Pause,
+    KillGateway,
+    PauseReserve,
     KillWorker,
     PauseWorker,
     Partition,
     Slow,
+    SlowCpu,
+    SlowDisk,
     Lossy,
     ClockStep,
     WipeDisk,
@@ -120,9 +126,21 @@ impl Fault {
         if let Victims::Listed(listed) = &self.guardians {
             workload.check_guardians(listed)?;
         }
+        let kind = self.kind;
+        match kind {
+            FaultKind::RotateKeys => {}
+            FaultKind::KillGateway | FaultKind::PauseReserve => {
+                ensure!(self.guardians == nobody(), "`{kind}` takes no `guardians`");
+            }
+            _ => ensure!(self.guardians != nobody(), "it needs `guardians`"),
+        }
         ensure!(
-            self.guardians != nobody() || self.kind == FaultKind::RotateKeys,
-            "it needs `guardians`"
+            self.cores.is_some() == (kind == FaultKind::SlowCpu),
+            "`slow_cpu` needs `cores`, and no other kind takes it"
+        );
+        ensure!(
+            self.cores.is_none_or(|cores| (0.001..=1e6).contains(&cores)),
+            "`cores` must be from 0.001 to 1e6"
         );
         check_loss(self.loss_percent)?;
         ensure!(
@@ -131,6 +149,18 @@ impl Fault {
         );
         match self.kind {
             FaultKind::Slow => ensure!(self.delay_ms.is_some(), "`slow` needs `delay_ms`"),
+            FaultKind::SlowDisk => {
+                ensure!(
+                    self.delay_ms >= Some(0.001),
+                    "`slow_disk` needs `delay_ms`, of at least 0.001"
+                );
+            }
+            FaultKind::Restart
+            | FaultKind::KillGateway
+            | FaultKind::PauseReserve
+            | FaultKind::SlowCpu => {
+                ensure!(self.delay_ms.is_none(), "`{kind}` takes no `delay_ms`");
+            }
             FaultKind::StaleDisk => ensure!(
                 self.delay_ms.is_none() || self.delay_before().is_some(),
                 "`stale_disk` with `delay_ms` needs a list of guardians"
@@ -152,12 +182,25 @@ impl Fault {
 impl FaultKind {
     /// Whether the guardian's process is gone while it lasts.
     pub fn kills(self) -> bool {
-        matches!(self, Self::Kill | Self::WipeDisk | Self::StaleDisk | Self::Rot | Self::Behind)
+        matches!(
+            self,
+            Self::Kill
+                | Self::Restart
+                | Self::WipeDisk
+                | Self::StaleDisk
+                | Self::Rot
+                | Self::Behind
+        )
     }
 
     /// Whether it hits one worker of each of its guardians, and not the guardian.
     pub fn hits_workers(self) -> bool {
         matches!(self, Self::KillWorker | Self::PauseWorker)
+    }
+
+    /// Whether it slows its guardians' machines.
+    pub fn slows_machines(self) -> bool {
+        matches!(self, Self::SlowCpu | Self::SlowDisk)
     }
 
     /// Whether strangers cause it, from outside the federation.
@@ -173,7 +216,10 @@ impl FaultKind {
 
     /// Whether its effects are counted, so that the run fails if it has none.
     pub fn must_act(self) -> bool {
-        self.hits_workers() || matches!(self, Self::Lossy | Self::Cheat(Attack::WithholdVerdicts))
+        self.hits_workers()
+            || self.slows_machines()
+            || matches!(self, Self::Restart | Self::KillGateway | Self::PauseReserve)
+            || matches!(self, Self::Lossy | Self::Cheat(Attack::WithholdVerdicts))
     }
 
     /// Whether it takes a guardian that cheats.

@@ -116,6 +116,31 @@ impl Workload {
         self.faults.iter().any(|fault| fault.clock_step_s().is_some() && fault.may_hit(guardian))
     }
 
+    /// Whether any fault may slow `guardian`'s disk.
+    pub(super) fn may_slow_disk_of(&self, guardian: GuardianId) -> bool {
+        self.faults.iter().any(|it| it.kind == FaultKind::SlowDisk && it.may_hit(guardian))
+    }
+
+    /// Which of so many `gateways` a fault kills. `None` if it is of another kind or none is left.
+    pub(super) fn gateway_hit_by(&self, fault: usize, gateways: usize) -> Option<u8> {
+        self.first_free(fault, gateways as u8, |it| it.kind == FaultKind::KillGateway)
+    }
+
+    /// Of `count` like processes, each fault that `hits` them takes the first which no overlapping
+    /// fault before it has. This is the one that `fault` takes.
+    fn first_free(&self, fault: usize, count: u8, hits: impl Fn(&Fault) -> bool) -> Option<u8> {
+        let mut hit: Vec<Option<u8>> = Vec::new();
+        for this in &self.faults[..=fault] {
+            let is_taken = |number: &u8| {
+                self.faults.iter().zip(&hit).any(|(other, its)| {
+                    *its == Some(*number) && other.at_s < this.end_s() && this.at_s < other.end_s()
+                })
+            };
+            hit.push((0..count).find(|number| !is_taken(number)).filter(|_| hits(this)));
+        }
+        hit[fault]
+    }
+
     /// The same workload, with `rate` throughout every phase.
     pub fn at_rate(mut self, rate: f64) -> Result<Self> {
         for phase in &mut self.phases {
@@ -204,8 +229,9 @@ impl Workload {
 
     /// Whether the network or any fault holds up what guardians send their clients.
     pub(crate) fn slows_clients(&self, real_network: bool) -> bool {
-        let is_far = self.network.gateway_round_trip_ms > 0.0 && !real_network;
-        is_far || self.faults.iter().any(|fault| fault.delay_ms.is_some())
+        let is_far = self.network.has_far_gateways() && !real_network;
+        let delays = |fault: &Fault| fault.delay_ms.is_some() && fault.kind != FaultKind::SlowDisk;
+        is_far || self.faults.iter().any(delays)
     }
 
     fn check(&self) -> Result<()> {
@@ -245,7 +271,7 @@ impl Workload {
         let Skew { members, denominations, guardians, hot_notes } = self.skew;
         check_numbers("[skew]", [members, denominations, guardians, hot_notes])?;
         check_numbers("[race]", [self.race.within_ms])?;
-        self.network.check()?;
+        self.network.check(self.guardians)?;
         for (number, fault) in (1..).zip(&self.faults) {
             fault.check(self).with_context(|| format!("in fault number {number}"))?;
         }
@@ -369,6 +395,26 @@ pub(crate) mod tests {
             ("[network]\nloss_percent = 101", "loss_percent"),
             ("[network]\nlink_mbit_s = 0", "link_mbit_s"),
             ("[network]\ngateway_round_trip_ms = -1", "[network]"),
+            ("[network]\nreserve_round_trip_ms = -1", "[network]"),
+            ("[network]\nround_trips_ms = []", "4 rows of 4"),
+            ("[network]\nround_trips_ms = [[0], [0], [0], [0]]", "4 rows of 4"),
+            ("[network]\nround_trips_ms = [[nan]]", "[network]"),
+            ("[network]\nround_trips_ms = [[0]]\nround_trip_ms = 1", "not both"),
+            ("[network]\nround_trips_ms = [[0,1,1,1], [1,0,1,1], [1,1,0,2], [1,1,1,0]]", "2 to 3"),
+            ("[network]\nround_trips_ms = [[0,1,1,1], [1,1,1,1], [1,1,0,1], [1,1,1,0]]", "itself"),
+            ("[network]\ngateway_round_trips_ms = [1, 2, 3]", "4 numbers"),
+            ("[network]\ngateway_round_trips_ms = [1, 2, 3, -4]", "[network]"),
+            ("[network]\ngateway_round_trips_ms = [1]\ngateway_round_trip_ms = 1", "not both"),
+            ("[expect]\nminute_p99_ms = -1", "[expect]"),
+            ("[[fault]]\nkind = 'restart'", "needs `guardians`"),
+            ("[[fault]]\nkind = 'restart'\nguardians = [1]\ndelay_ms = 1", "no `delay_ms`"),
+            ("[[fault]]\nkind = 'kill_gateway'\nguardians = [1]", "no `guardians`"),
+            ("[[fault]]\nkind = 'pause_reserve'\nguardians = 'leader'", "no `guardians`"),
+            ("[[fault]]\nkind = 'slow_disk'\nguardians = [1]", "delay_ms"),
+            ("[[fault]]\nkind = 'slow_disk'\nguardians = [1]\ndelay_ms = 0", "delay_ms"),
+            ("[[fault]]\nkind = 'slow_cpu'\nguardians = [1]", "cores"),
+            ("[[fault]]\nkind = 'slow_cpu'\nguardians = [1]\ncores = 0", "cores"),
+            ("[[fault]]\nkind = 'kill'\nguardians = [1]\ncores = 1", "`slow_cpu`"),
             ("[expect]\nburst_answer_p99_ms = 1", "`burst`"),
             ("[[fault]]\nkind = 'lossy'\nguardians = [1]", "loss_percent"),
             ("[[fault]]\nkind = 'lossy'\nguardians = [1]\nloss_percent = nan", "loss_percent"),
@@ -379,6 +425,16 @@ pub(crate) mod tests {
             let error = format!("{:#}", minimal(more).unwrap_err());
             assert!(error.contains(complaint), "{more}: {error}");
         }
+    }
+
+    #[test]
+    fn faults_that_overlap_kill_different_gateways() {
+        let kill = |at_s| format!("[[fault]]\nkind = 'kill_gateway'\nat_s = {at_s}\nfor_s = 3\n");
+        let more =
+            "[[fault]]\nkind = 'pause_reserve'\n".to_owned() + &[0, 1, 2, 3].map(kill).concat();
+        let workload = minimal(&more).unwrap();
+        let hit = [0, 1, 2, 3, 4].map(|fault| workload.gateway_hit_by(fault, 2));
+        assert_eq!(hit, [None, Some(0), Some(1), None, Some(0)]);
     }
 
     #[test]

@@ -37,17 +37,9 @@ impl Workload {
     /// The first worker of `guardian` that no overlapping fault before this one hits. `None` if
     /// the fault is of another kind or none is left.
     pub(crate) fn worker_hit_by(&self, fault: usize, guardian: GuardianId) -> Option<u8> {
-        let mut hit: Vec<Option<u8>> = Vec::new();
-        for this in &self.faults[..=fault] {
-            let is_taken = |worker: &u8| {
-                self.faults.iter().zip(&hit).any(|(other, its)| {
-                    *its == Some(*worker) && other.at_s < this.end_s() && this.at_s < other.end_s()
-                })
-            };
-            let free = (0..self.workers_of(guardian)).find(|worker| !is_taken(worker));
-            hit.push(free.filter(|_| this.kind.hits_workers() && this.may_hit(guardian)));
-        }
-        hit[fault]
+        self.first_free(fault, self.workers_of(guardian), |it| {
+            it.kind.hits_workers() && it.may_hit(guardian)
+        })
     }
 
     pub(super) fn check_workers(&self) -> Result<()> {
