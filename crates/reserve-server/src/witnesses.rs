@@ -4,7 +4,7 @@
 //! wait for it. The reserve calls nobody. Every mint pins the whole journal, so one is enough: the
 //! *witness*. The others' reports matter only for their own deposits and payouts.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
@@ -46,6 +46,8 @@ pub(crate) struct Witnesses {
     /// A reserve without a mint has none, and answers alone.
     witness: Option<FederationId>,
     mints: BTreeMap<FederationId, watch::Sender<Reports>>,
+    /// See [`Awaited::uptime_ms`].
+    started: Instant,
     /// See [`Awaited::length`].
     awaited: watch::Sender<u64>,
 }
@@ -80,7 +82,7 @@ impl Witnesses {
         if let Some(mint) = witness {
             tracing::info!(%mint, "members wait until this mint's guardians have confirmed the journal");
         }
-        Ok(Self { witness, mints, awaited: watch::Sender::new(0) })
+        Ok(Self { witness, mints, awaited: watch::Sender::new(0), started: Instant::now() })
     }
 
     pub fn hold(&self) -> Hold<'_> {
@@ -188,14 +190,17 @@ impl Desk {
         }
         // Anybody can send a report again within a run, which must not renew the lease on deposits.
         let is_own = self.known.is_at((mint, guardian), source);
-        let (desk, now) = (self.clone(), Instant::now());
+        // Nor must one that has waited in a socket, since a wind-down may have come meanwhile.
+        let (desk, started) = (self.clone(), self.witnesses.started);
+        let made = started + started.elapsed().min(Duration::from_millis(cursor.uptime_ms));
         tokio::spawn(async move {
             let compared = desk.work(move |book| book.compare(mint, &cursor), ()).await;
             let Ok((comparison, has_links)) = compared else { return };
             desk.witnesses.change(mint, |reports| {
                 reports.cursor.hear(guardian.index(), comparison);
                 if is_own && has_links && comparison.era == EraOrder::Same {
-                    reports.has_links_at.insert(guardian, now);
+                    let latest = reports.has_links_at.entry(guardian).or_insert(made);
+                    *latest = made.max(*latest);
                 }
             });
         });
@@ -270,5 +275,6 @@ async fn awaited(
         _ = timeout(AWAITED_HOLD, awaited.wait_for(|it| is_witness && *it > known.length)).await;
     }
     let length = if is_witness { *awaited.borrow() } else { 0 };
-    Ok(Json(Awaited { run: desk.run, length }))
+    let uptime_ms = desk.witnesses.started.elapsed().as_millis() as u64;
+    Ok(Json(Awaited { run: desk.run, uptime_ms, length }))
 }

@@ -10,9 +10,10 @@ use harbormint_protocol::{
     Link, Pin,
 };
 use harbormint_reserve::{
-    Accounts, Board, Cursor, CursorReport,
+    Accounts, Awaited, Board, Cursor, CursorReport,
     Direction::{Credit, Debit},
     Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Standing, Subject, Transfer,
+    limits::DEPOSIT_LEASE,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -23,8 +24,14 @@ const UNHEARD: Error = Error::Rejected(Rejection::MintUnheard);
 async fn cursor(cast: &Cast, reserve: &HttpReserve) -> Cursor {
     let excerpt = reserve.excerpt(Pin::default(), Subject::Extension { hashes: 0 }).await;
     let pin = Pin { generation: None, head: excerpt.expect("it answers").head };
-    let run = reserve.awaited(None).await.expect("it answers").run;
-    Cursor { run, era: Era::FIRST, pin, amendments: Digest(cast.dealt.federation.id().0) }
+    let Awaited { run, uptime_ms, .. } = reserve.awaited(None).await.expect("it answers");
+    Cursor {
+        run,
+        uptime_ms,
+        era: Era::FIRST,
+        pin,
+        amendments: Digest(cast.dealt.federation.id().0),
+    }
 }
 
 async fn report(cast: &Cast, reserve: &HttpReserve, guardians: Range<u8>, cursor: Cursor) {
@@ -235,7 +242,12 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
         // Their chain is as long as the reserve's.
         report(&cast, &reserve, 4..7, Cursor { amendments: rival.amendment.id(), ..sound }).await;
         assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
-        report(&cast, &reserve, 0..5, sound).await;
+        // These reports have been on their way for as long as `amend` waits.
+        tokio::time::sleep(DEPOSIT_LEASE).await;
+        report(&cast, &reserve, 0..7, sound).await;
+        assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(UNHEARD));
+        let uptime_ms = cursor(&cast, &reserve).await.uptime_ms;
+        report(&cast, &reserve, 0..5, Cursor { uptime_ms, ..sound }).await;
         reserve.transfer(cast.deposit(1, 0)).await.unwrap();
     });
 }

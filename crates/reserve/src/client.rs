@@ -205,7 +205,7 @@ impl Reserve for HttpReserve {
     }
 
     async fn awaited(&self, known: Option<Awaited>) -> Result<Awaited, Error> {
-        let query = known.map(|Awaited { run, length }| format!("?run={run}&length={length}"));
+        let query = known.map(|Awaited { run, length, .. }| format!("?run={run}&length={length}"));
         let mint = self.federation.id();
         self.get(format!("/mints/{mint}/awaited{}", query.unwrap_or_default())).await
     }

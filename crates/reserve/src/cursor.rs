@@ -16,6 +16,8 @@ use crate::wire::Statement;
 pub struct Cursor {
     /// Drawn at each start of the reserve, so that no earlier report confirms a later start.
     pub run: Nonce,
+    /// The last [`Awaited::uptime_ms`] that the guardian had heard. It dates a report that comes late.
+    pub uptime_ms: u64,
     /// The era in which the guardian answers.
     pub era: Era,
     /// Its ledger's pin.
@@ -39,6 +41,8 @@ pub struct CursorReport {
 pub struct Awaited {
     /// The run that reports must name.
     pub run: Nonce,
+    /// How long that run has lasted.
+    pub uptime_ms: u64,
     /// The longest pin that a verdict has waited for in this run.
     pub length: u64,
 }

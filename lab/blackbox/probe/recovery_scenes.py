@@ -141,7 +141,9 @@ async def signed_restarts(s):
         s.ok(33, "four operators cannot restart", await s.rig.unready(within=3), what)
         s.rig.reboot(*EVERYONE, "reserve")
         s.rig.start(*EVERYONE, "reserve")
-        if not (await approve(s, operators[:1], *restart) and await is_sound(s, what)):
+        await approve(s, operators[:1], *restart)
+        s.ok(33, "approvals last for one run of the reserve", await s.rig.unready(within=3), what)
+        if not (await approve(s, operators[1:], *restart) and await is_sound(s, what)):
             return
     balances = [await old.spendable(), await new.spendable()]
     s.ok(52, "a restore notice outlasts signed restarts", balances == [0, 1000], balances)

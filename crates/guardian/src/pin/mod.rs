@@ -45,8 +45,8 @@ pub(crate) struct Signals {
     is_wanted: Notify,
     /// For each change of the pin.
     moved: Notify,
-    /// The reserve's run, as it last told it.
-    reserve_run: Mutex<Option<Nonce>>,
+    /// The reserve's run and its uptime in ms, as it last told them.
+    reserve_run: Mutex<Option<(Nonce, u64)>>,
     is_report_due: Notify,
     /// For the one task that shows the reserve the amendments, which it may have lost at its start.
     pub has_new_run: Notify,

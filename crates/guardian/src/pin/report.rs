@@ -30,11 +30,14 @@ pub(crate) async fn run<E: Runtime>(
             clock.sleep(RESERVE_RETRY_INTERVAL).await;
             continue;
         };
-        if signals.reserve_run.lock().replace(awaited.run) != Some(awaited.run) {
+        let before = signals.reserve_run.lock().replace((awaited.run, awaited.uptime_ms));
+        if before.map(|(run, _)| run) != Some(awaited.run) {
             signals.is_report_due.notify_one();
             signals.has_new_run.notify_one();
         }
-        if known.replace(awaited) != Some(awaited) {
+        if known.replace(awaited).map(|it| (it.run, it.length))
+            != Some((awaited.run, awaited.length))
+        {
             signals.want(awaited.length);
         }
         clock.sleep(PIN_MOVE_GAP).await;
@@ -44,12 +47,12 @@ pub(crate) async fn run<E: Runtime>(
 impl<E: Runtime> Guardian<E> {
     /// A report is an answer, so a ledger that may have gone back gives none.
     pub fn cursor_report(&self) -> Option<CursorReport> {
-        // The run is read first, so the rest is no older than the reserve's start.
-        let run = (*self.pin.reserve_run.lock())?;
+        // The run is read first, so the rest is no older than that moment of it.
+        let (run, uptime_ms) = (*self.pin.reserve_run.lock())?;
         self.monitor.lifecycle().may_answer().then_some(())?;
         let (mint, pin) = (self.federation.id(), self.monitor.read(|status| status.pin));
         let amendments = self.monitor.ballots.ledger.get().chain.head(mint);
-        let cursor = Cursor { run, era: self.eras.current(), pin, amendments };
+        let cursor = Cursor { run, uptime_ms, era: self.eras.current(), pin, amendments };
         Some(CursorReport::sign(&self.keys.identity, mint, self.me, cursor))
     }
 

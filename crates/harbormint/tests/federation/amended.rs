@@ -161,6 +161,16 @@ fn a_reserve_that_was_down_for_a_wind_down_takes_no_deposit() {
 
 #[test]
 fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
+    deposit_after_a_missed_wind_down(false);
+}
+
+/// The reports that wait in its sockets are older than the wind-down.
+#[test]
+fn a_reserve_that_was_paused_for_a_wind_down_takes_no_deposit() {
+    deposit_after_a_missed_wind_down(true);
+}
+
+fn deposit_after_a_missed_wind_down(is_paused: bool) {
     with_federation(4, async |local, member| {
         let owner = funded(&member, 2).await;
         // `amend` does not reach it there.
@@ -191,10 +201,25 @@ fn a_running_reserve_that_was_cut_off_from_a_wind_down_takes_no_deposit() {
         };
         timeout(PATIENCE, made).await.unwrap();
 
-        send_guardians_to(local, &local.url(Node::Reserve));
+        if is_paused {
+            local.pause(Node::Reserve).unwrap();
+            // A report is due every 2 s.
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        } else {
+            send_guardians_to(local, &local.url(Node::Reserve));
+        }
         let said = carry(local, "--wind-down Farewell");
         assert!(said.contains("now in force"), "{said}");
-        assert_eq!(reserve.transfer(late).await.map_err(|it| it.code()), Err(630));
+        if is_paused {
+            stop(local, 0..4);
+            local.resume(Node::Reserve).unwrap();
+            // The pause may have outlasted its connection.
+            wait_until(|| get(&format!("http://{address}/ready")).is_some());
+        }
+        let reserve = HttpReserve::new(&member.federation, Some(&format!("http://{address}")));
+        let code = reserve.transfer(late).await.map_err(|it| it.code());
+        // The link may have waited in a socket too.
+        assert!(code == Err(630) || is_paused && code == Err(608), "{code:?}");
     });
 }
 
