@@ -131,6 +131,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that landed a release late, and the bugs that they found.
 - [merging-the-late-work](merging-the-late-work.md): how that work met 430 commits of fixes, and what stayed out.
+- [tests-changed-by-the-redesigns](tests-changed-by-the-redesigns.md): which fault tests became weaker, and the two faults that they hid.
 - [ci](ci.md): one pool of tests, seeds for their draws, and where a clean build spends its time.
 - [Mistakes in deployment](mistakes-in-deployment.md): blank variables, fees in cents, closed ports, and builds without the lock file.
 - [keysets-from-the-ledger](keysets-from-the-ledger.md): why a guardian verifies with no keyset that its own ledger lacks.
