@@ -536,3 +536,7 @@ All are mended unless they say otherwise.
 - [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
 - [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again.
 - [876](bug-876-clients-keep-a-lost-rotation.md): a client that had followed a lost rotation followed no later one.
+- [890](bug-890-empty-shop-strands-a-token.md): a shop that holds no note can strand a token. **Open.**
+- [891](bug-891-wages-from-notes-at-hand.md): `pay_many` makes bearer tokens of notes that an image has too. **Open in part.**
+- [892](bug-892-restore-forgets-keys.md): a restored wallet pays a key again. **Open.**
+- [893](bug-893-unlisted-word-strikes-a-row.md): a payroll pays a row that an unlisted word strikes out. **Open.**

@@ -50,10 +50,19 @@ impl Wallet {
             return Ok(fresh);
         }
         let taken = self.gather(network, amount, Fit::of_token(request)).await?;
-        let spent = network.for_questions().spent_of(taken.iter().map(|it| it.serial)).await?;
-        let gone: Vec<_> = taken.iter().filter(|it| spent.contains(&it.serial)).copied().collect();
+        self.check_unspent(network, &taken).await.map(|()| taken)
+    }
+
+    /// Fails if a copy has spent any of these held `notes`, and writes those off.
+    pub(crate) async fn check_unspent(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        notes: &[Note],
+    ) -> Result<(), Error> {
+        let spent = network.for_questions().spent_of(notes.iter().map(|it| it.serial)).await?;
+        let gone: Vec<_> = notes.iter().filter(|it| spent.contains(&it.serial)).copied().collect();
         if gone.is_empty() {
-            return Ok(taken);
+            return Ok(());
         }
         self.store.transact(|| self.write_off(&gone))?;
         Err(Error::Preparing(Failure::Spent { lost: worth(&gone)?, kept: Amount::ZERO }))

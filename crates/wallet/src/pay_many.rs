@@ -51,7 +51,8 @@ impl Wallet {
     /// Unlike other calls, this one **may have paid some when it fails**. [`Self::paid_before`] tells
     /// which, and to repeat the call pays only the others.
     ///
-    /// A token for the bearer is made of the notes at hand, as by [`Self::send`].
+    /// A token for the bearer is made of notes that the mint says are unspent. Unlike those of
+    /// [`Self::send_fresh`] they are not reissued, so an image of the wallet can still spend them.
     pub async fn pay_many(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -74,6 +75,10 @@ impl Wallet {
             self.exchange_all(network, &keysets, round).await?;
         }
         let requests = unpaid.iter().filter(|(payment, _)| payment.to != Recipient::Bearer).count();
+        if requests < unpaid.len() {
+            let wanted = unpaid.iter().flat_map(|(_, notes)| notes.denominations()).collect();
+            self.check_unspent(network, &self.exact(&keysets, wanted)?).await?;
+        }
         let series = self.series_for(network, requests).await?;
         let add = |it: &(&Payment, Tally), series| {
             self.add_payment(it.0, self.exact(&keysets, it.1)?, series)

@@ -69,6 +69,20 @@ async fn a_shop_that_holds_nothing_finds_a_token_again_when_it_is_delivered_agai
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_words_find_a_token_that_a_shop_with_no_note_has_cashed() {
+    let world = World::new(1);
+    let shop = Member::new(&world);
+    let token = token(&world, &[0, 1, 3]);
+    let tender = shop.read_tender(&ask(&shop, 11), &token.to_string()).unwrap();
+    shop.cash(&world.honest(), &tender).await.unwrap().unwrap();
+    assert!(is_spent(&world, &token));
+    let heir = restored(&world, shop.seed(), None).await;
+    harbormint_known_bug::fails(890, "the token is stranded", || {
+        assert_eq!(heir.holds(), spendable(11), "the token is stranded");
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_image_takes_no_second_token_and_counts_the_first_no_second_time() {
     let world = World::new(1);
     let shop = Member::new(&world);

@@ -227,6 +227,50 @@ async fn payments_share_no_tag_although_a_token_comes_first_in_a_new_series() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_wage_is_a_token_that_an_image_has_spent() {
+    let world = World::new(1);
+    let (office, network) = (holding(&world, &[3, 3]), world.honest());
+    let to = Recipient::Payee(Member::new(&world).payee().unwrap());
+    office.copy().pay_many(&network, &[payment(0, to, 8)]).await.unwrap();
+    let wages = [payment(1, Recipient::Bearer, 8)];
+    office.pay_many(&network, &wages).await.unwrap_err();
+    assert_eq!(office.holds(), spendable(8));
+
+    office.pay_many(&network, &wages).await.unwrap();
+    let token = office.token(office.paid_before(&wages[0]).unwrap().unwrap().number).unwrap();
+    assert!(!world.state().spent.contains(&token.notes[0].note.serial.ledger_key()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_puts_no_note_of_an_unclaimed_wage_in_another() {
+    let world = World::new(1);
+    let office = holding(&world, &[3]);
+    let (image, wages) = (office.copy(), [payment(0, Recipient::Bearer, 8)]);
+    let mut serials = Vec::new();
+    for payer in [office, image] {
+        if payer.pay_many(&world.honest(), &wages).await.is_ok() {
+            let paid = payer.paid_before(&wages[0]).unwrap().unwrap();
+            serials.push(payer.token(paid.number).unwrap().notes[0].note.serial);
+        }
+    }
+    harbormint_known_bug::fails(891, "two wages share a note", || {
+        assert!(serials.get(1) != Some(&serials[0]), "two wages share a note");
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_wallet_pays_no_key_again() {
+    let world = World::new(1);
+    let (shop, bob) = (Member::funded(&world, 100).await, Member::new(&world));
+    let payout = payment(0, Recipient::Reserve(Destination::Account(bob.address().0)), 30);
+    let _ = shop.pay_once(&world.honest(), &payout).await.unwrap();
+    let heir = restored(&world, shop.seed(), None).await;
+    let _ = heir.pay_once(&world.honest(), &payout).await;
+    let got = bob.at_reserve(&world).await;
+    harbormint_known_bug::fails(892, "it is paid 60", || assert_eq!(got, 30, "it is paid {got}"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     let world = World::new(1);
     let office = holding(&world, &[0; 150]);

@@ -138,6 +138,14 @@ fn a_row_that_is_struck_out_is_never_paid() {
 }
 
 #[test]
+fn a_row_is_not_paid_whatever_word_in_another_cell_strikes_it_out() {
+    let read = read("payee,amount,status\n@,1,ok\n&,2,storniert", |it| it.into());
+    harbormint_known_bug::fails(893, "the row is paid", || {
+        assert!(read.is_err(), "the row is paid");
+    });
+}
+
+#[test]
 fn a_column_is_paid_only_if_no_other_could_be_meant() {
     assert_refused(&[
         ("Account,Beneficiary,Amount\n&,@,5", "--payee-column"),
