@@ -33,13 +33,19 @@ impl Lag {
 
     /// Waits until it is.
     pub async fn until_stale(&self, height: u64) {
-        let is_stale = |status: &Status| status.finalized_height > height + STALE_BLOCKS;
-        if let Some((mut ordering, _)) = self.0.get().cloned()
-            && ordering.wait_for(is_stale).await.is_ok()
-        {
-            return;
+        self.until(|status| status.finalized_height > height + STALE_BLOCKS).await;
+    }
+
+    /// Waits until ordering's status passes `test`.
+    pub async fn until(&self, test: impl Fn(&Status) -> bool) {
+        let Some((_, woken)) = self.0.get() else { return std::future::pending().await };
+        loop {
+            let changed = woken.notified();
+            if self.holds(&test) {
+                return;
+            }
+            changed.await;
         }
-        std::future::pending().await
     }
 
     /// Whether the blocks that come to be applied now are stale.
@@ -61,10 +67,10 @@ impl Lag {
     ///
     /// It is for a task that polls for what only blocks can bring about.
     pub async fn pause(&self, clock: &impl Clock, interval: Duration) {
-        let (woken, since) = (self.0.get().map(|(_, woken)| woken.notified()), clock.current());
-        if let Some(woken) = woken.filter(|_| self.holds(|status| status.is_quiet)) {
+        let since = clock.current();
+        if self.holds(|status| status.is_quiet) {
             select! {
-                () = woken => {},
+                () = self.until(|status| !status.is_quiet) => {},
                 () = clock.sleep(interval * QUIET_INTERVALS) => return,
             }
         }

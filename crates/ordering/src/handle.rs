@@ -143,7 +143,8 @@ impl<C> Handle<C> {
         self.status.clone()
     }
 
-    /// Notifies its waiters whenever [`Status::is_quiet`] ends, in the order in which they came.
+    /// Notifies its waiters whenever the status changes, in the order in which they came. A `watch`
+    /// wakes its receivers in random order, with which a simulated run could not be replayed.
     pub fn woken(&self) -> Arc<Notify> {
         self.woken.clone()
     }

@@ -77,13 +77,13 @@ impl<E: Runtime, R: RowKeeper> RowTask<E, R> {
     }
 
     async fn write(&self, heard: &watch::Sender<Option<Arc<Rows>>>) -> Result<Infallible, Error> {
-        let Guardian { context, federation, keys, me, monitor, .. } = &*self.guardian;
-        let mut ordering = self.ordering.status();
+        let Guardian { context, federation, keys, lag, me, monitor, .. } = &*self.guardian;
+        let ordering = self.ordering.status();
         let mut certificate = match self.ordering.recalled_proof() {
             Some(proof) => proof,
             None => {
-                let first = ordering.wait_for(|it| it.proof.is_some()).await;
-                first.ok().and_then(|it| it.proof.clone()).ok_or(Error::Stopped)?
+                lag.until(|it| it.proof.is_some()).await;
+                ordering.borrow().proof.clone().ok_or(Error::Stopped)?
             }
         };
         let mut recorder = Recorder::new(certificate.height());
@@ -99,10 +99,9 @@ impl<E: Runtime, R: RowKeeper> RowTask<E, R> {
         let mut is_report_due = false;
         loop {
             let (now, lifecycle) = (context.current(), monitor.lifecycle());
-            let (status, progress) =
-                (ordering.borrow_and_update().clone(), self.securing.progress());
-            let newest = status.proof.unwrap_or_else(|| certificate.clone());
-            status.vote.into_iter().for_each(|vote| recorder.voted(vote));
+            let (status, progress) = (ordering.borrow().clone(), self.securing.progress());
+            let newest = status.proof.clone().unwrap_or_else(|| certificate.clone());
+            status.vote.iter().cloned().for_each(|vote| recorder.voted(vote));
             recorder.finalized(status.finalized_view, newest.height());
             recorder.want(progress.wanted.unwrap_or_default());
 
@@ -137,7 +136,7 @@ impl<E: Runtime, R: RowKeeper> RowTask<E, R> {
                 ended = next_ended => self.conclude(&mut recorder, ended).await?,
                 () = self.guardian.cursor_changed() => is_report_due = true,
                 _ = self.securing.until(|it| it.wanted != progress.wanted) => {},
-                changed = ordering.changed() => changed.map_err(|_| Error::Stopped)?,
+                () = lag.until(|it| *it != status) => {},
                 () = context.sleep_until(recorder.deadline(now)) => {},
             }
         }

@@ -87,7 +87,7 @@ fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
                 .is_ok()
         });
         assert_eq!(wallet("alice", "deposit 20").unwrap()["balance"]["spendable"], 20);
-        until_shown(local, &[], "open with new keys, after an overdraft");
+        until_shown(local, &[], "works with new keys, after an overdraft");
     });
 }
 
