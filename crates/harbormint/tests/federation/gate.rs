@@ -353,6 +353,7 @@ fn a_power_cut_heals_after_disks_were_replaced_in_turn_while_the_reserve_was_dow
             start(local, 0..running);
             // If one stays down, it takes more than f words. Guardian 0 has jumped, and gets none.
             if running < 4 {
+                wait_until(|| (1..3).all(|it| local.status(guardian(it)).is_ok()));
                 confirm(local, 1..3);
             }
             (0..running).for_each(|number| local.wait_until_ready(guardian(number)).unwrap());
