@@ -15,7 +15,7 @@ from itertools import product
 from pathlib import Path
 from typing import Any
 
-from .mint import GUARDIANS, PATIENCE_S, RESERVE, Mint, together, until
+from .mint import GATEWAY, GUARDIANS, PATIENCE_S, RESERVE, Mint, together, until
 from .trap import Trap
 from .wallets import WEB_STORES, Wallet, bundle
 
@@ -107,7 +107,7 @@ def shorten_epochs(fields: dict[str, Any]) -> dict[str, Any]:
 
 def enrol(mint: Mint, wallet: Wallet) -> Trap:
     """Makes a member with money. Its only gateway is the trap."""
-    trap = Trap(mint)
+    trap = Trap(f"http://{mint.address(GATEWAY)}")
     wallet("join", mint.invite(trap.server_port))
     wallet("faucet", FUNDS)
     wallet("deposit", FUNDS // 2)

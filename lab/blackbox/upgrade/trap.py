@@ -6,16 +6,18 @@ import urllib.error
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from .mint import GATEWAY, HTTP, Mint
+from .mint import HTTP
 from .wallets import Wallet
 
 
 class Trap(ThreadingHTTPServer):
-    def __init__(self, mint: Mint) -> None:
+    def __init__(self, gateway: str) -> None:
         super().__init__(("127.0.0.1", 0), _Relay)
-        self.gateway = f"http://{mint.address(GATEWAY)}"
+        self.gateway = gateway
         self.victim: subprocess.Popen[bytes] | None = None
         self.delivers = False
+        # So many of the victim's requests are served before the one that kills it.
+        self.spared = 0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def interrupt(self, wallet: Wallet, *words: object, delivers: bool, given: str = "") -> None:
@@ -32,6 +34,8 @@ class _Relay(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
         victim = self.server.victim if self.path.endswith("/submit") else None
+        if victim and self.server.spared:
+            victim, self.server.spared = None, self.server.spared - 1
         if victim and not self.server.delivers:
             return victim.kill()
         call = urllib.request.Request(self.server.gateway + self.path, body, dict(self.headers))
