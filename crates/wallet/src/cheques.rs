@@ -29,7 +29,6 @@ impl Wallet {
         self.get_ready_to_pay(network).await?;
         if self.quote_cheque(request)?.is_some() {
             let PaymentTerms { payee, amount, .. } = *request.terms();
-            self.refuse_paid(network, request).await?;
             let (keyset, cost) = (self.federation.active_keyset().id(), price(amount, self.fee())?);
             let notes = self.renewed_notes(network, cost, Some(Pointer::to_payee(&payee))).await?;
             // Another keyset may have another fee, and the notes are for this one's.

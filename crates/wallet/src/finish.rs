@@ -492,7 +492,7 @@ async fn outcome(
             Conflict::InputSpent => {
                 let notes = request.inputs.notes();
                 let spent = network.which_are_spent(notes).await?;
-                if kind.is_payment()
+                if (kind.is_payment() || kind.is_incoming() && *place == Place::Fixed)
                     && let Some(at) = spent.iter().position(|spent| *spent)
                     && !network.is_free_after(notes[at].serial, request.terms.tag).await?
                 {

@@ -188,6 +188,10 @@ impl Wallet {
                 };
                 let is_cashed = self.prove_cheque(network, number).await?;
                 self.stop_asking_shop(number)?;
+                // Another device may have paid. To ask sooner would tie this one's address to the order.
+                if refusal == ShopRefusal::Late && self.payment_of(&request)?.is_none() {
+                    let _ = self.refuse_paid(network, &request).await;
+                }
                 let payment = self.store.operation(number)?.ok_or(Error::NoToken(number))?;
                 Ok(match is_cashed {
                     true => Delivery::Paid(payment),
@@ -214,18 +218,21 @@ impl Wallet {
         Ok(acknowledged.or(locked).or(cashed).map(|evidence| PaymentProof { request, evidence }))
     }
 
+    /// The payment in the history that has paid `request`, or still may.
+    pub fn payment_of(&self, request: &PaymentRequest) -> Result<Option<Operation>, Error> {
+        let PaymentTerms { payee, amount, .. } = request.terms();
+        // A restore finds no request, but it finds the locks to the address that is this one's alone.
+        let known = [self.store.operations_for(request.digest())?, self.locks_to(payee, *amount)?];
+        Ok(known.into_iter().flatten().find(Operation::stands))
+    }
+
     /// Fails if `request` is paid already, or cannot be paid whatever the wallet holds.
     pub fn check_payable(&self, request: &PaymentRequest, proxy: &Proxy) -> Result<(), Error> {
         let terms = request.terms();
         if terms.payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
-        // A restore finds no request, but it finds the locks to the address that is this one's alone.
-        let known = [
-            self.store.operations_for(request.digest())?,
-            self.locks_to(&terms.payee, terms.amount)?,
-        ];
-        if let Some(first) = known.into_iter().flatten().find(Operation::stands) {
+        if let Some(first) = self.payment_of(request)? {
             return Err(Error::PaidBefore(first.into()));
         }
         if terms.expires.is_some_and(|at_s| at_s <= self.store.host.now_s()) {

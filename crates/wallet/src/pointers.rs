@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Inputs, Note, OutputSecret, Position, Salt, Tag};
+use harbormint_protocol::{Amount, Denomination, Inputs, Note, OutputSecret, Position, Salt, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -35,17 +35,22 @@ impl Wallet {
         self.change_of_smallest(self.exact(&keysets, Tally::from_iter([smallest]))?)
     }
 
-    /// The same with the smallest of these `notes`.
+    /// The same with the smallest of these `notes` that buys another, if any does.
     pub(crate) fn change_of_smallest(
         &self,
         notes: Vec<Note>,
     ) -> Result<Option<(Plan, Amount)>, Error> {
-        let Some(note) = notes.into_iter().min_by_key(|it| it.denomination) else {
+        let Some(note) = notes.into_iter().min_by_key(|it| self.rank(it.denomination)) else {
             return Ok(None);
         };
         let budget = note.denomination.amount();
         let plan = Plan { inputs: vec![note], outputs: fewest(budget, self.fee()) };
         Ok(Some((plan, self.fee_for_fewest(budget)?)))
+    }
+
+    /// A claim with no output cannot be told from a forged one, so notes that buy none come last.
+    pub(crate) fn rank(&self, denomination: Denomination) -> (bool, Denomination) {
+        (denomination.amount() <= self.fee().0, denomination)
     }
 
     pub(crate) fn fee_for_fewest(&self, budget: Amount) -> Result<Amount, Error> {

@@ -148,6 +148,19 @@ impl Past {
         self.record.denominations.iter().map(|it| it.amount()).try_sum()
     }
 
+    /// Whether all that it has asked for under a fixed tag goes to these words.
+    ///
+    /// In person the payer can sign for that tag too, and a memo has no MAC, so only this shows a claim.
+    pub fn is_claim_by(&self, federation: &Federation, keys: &Keys) -> bool {
+        let Record { acceptance, inputs_digest, ref denominations, .. } = self.record;
+        let own = account_of(&keys.payout(inputs_digest));
+        let secrets = keys.claimed(self.tag, inputs_digest, denominations.clone());
+        acceptance.payout.map_or(!secrets.is_empty(), |payout| payout.account == own)
+            && self
+                .summary(federation, secrets.iter().map(OutputSecret::output).collect())
+                .is_some()
+    }
+
     fn place(&self) -> Place {
         self.counter().map_or(Place::Fixed, Place::Series)
     }

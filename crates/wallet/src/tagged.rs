@@ -52,7 +52,8 @@ impl Wallet {
             Some((_, fee)) => fee,
             None => {
                 let held = self.store.tally(State::Held)?;
-                let bought = restock(token.amount()?, &held, self.fee()).into_iter().min();
+                let bought = restock(token.amount()?, &held, self.fee()).into_iter();
+                let bought = bought.min_by_key(|it| self.rank(*it));
                 self.fee_for_fewest(bought.map_or(Amount::ZERO, |it| it.amount()))?
             }
         };
@@ -93,7 +94,14 @@ impl Wallet {
         let (tags, serials) = ([tag], Vec::from_iter(notes.iter().map(|note| note.serial)));
         let (records, spent) =
             tokio::try_join!(network.find(&tags, None), network.check(&serials))?;
-        if let Some(record) = records.into_iter().flatten().next() {
+        let mut record = records.into_iter().flatten().next();
+        // A copy may have taken the token between the two reads.
+        if let (None, Some(at)) = (&record, spent.iter().position(|it| *it))
+            && !network.is_free_after(serials[at], tag).await?
+        {
+            record = Some(network.record(tag).await?);
+        }
+        if let Some(record) = record {
             return self.meet_taken_tag(network, operation, (claim, &notes), record).await;
         }
         if spent.contains(&true) {
@@ -120,7 +128,8 @@ impl Wallet {
         };
         let mut change = match (begun, cheapest) {
             (Some(change), _) => change,
-            (None, Some((plan, fee))) if fee <= claim.fee_max => {
+            // The token's own request can stand in for a pointer, but nothing can for the claim.
+            (None, Some((plan, fee))) if claim.is_in_series || fee <= claim.fee_max => {
                 self.begin_several(|| self.add_claims_change(number, claim, plan))?
             }
             (None, _) => return Ok(false),
@@ -163,8 +172,12 @@ impl Wallet {
     ) -> Result<(), Error> {
         let (number, tag, payee) =
             (operation.number, claim.tag(), self.keys.payee(claim.root.salt));
-        let pointer =
-            pointers_of(network, &self.keys, vec![(tag, record.acceptance.position)]).await?[0];
+        let accepted = vec![(tag, record.acceptance.position)];
+        let past = Past::payment(payee, tag, record);
+        let pointer = match past.is_claim_by(&self.federation, &self.keys) {
+            true => pointers_of(network, &self.keys, accepted).await?[0],
+            false => None,
+        };
         if pointer == Some(self.stamp(&claim)) {
             return self.commit(operation, |op| {
                 self.release(op, &Inputs::Notes(notes.to_vec()), &vec![true; notes.len()])?;
@@ -174,8 +187,8 @@ impl Wallet {
         }
         let mut lock = None;
         if pointer.is_none_or(|it| it.key != tag) {
-            let (root, past) = (claim.root.root, Past::payment(payee, tag, record));
-            let rebuilt = RebuiltLock::from_root(&self.federation, &past, payee, &root).await;
+            let rebuilt =
+                RebuiltLock::from_root(&self.federation, &past, payee, &claim.root.root).await;
             match rebuilt.filter(|_| past.amount().is_ok_and(|it| it >= operation.amount)) {
                 Some(rebuilt) => lock = Some(rebuilt.collect(network).await?.0),
                 // Whoever saw the root can have filed anything there.

@@ -202,8 +202,11 @@ impl Visit<'_> {
             }
             // The shop may have lied, and have spent some of it.
             Ok(Delivery::Refused(refusal, Progress::Done(back))) if back.status == Status::Done => {
-                report::error(&Error::ShopRefused(refusal))
-                    .adding(&wording::sentence(&back, wallet.fee()))
+                let request = wallet.request_of(number).ok().flatten();
+                let first = request.and_then(|it| wallet.payment_of(&it).ok().flatten());
+                let error =
+                    first.map_or(Error::ShopRefused(refusal), |it| Error::PaidBefore(it.into()));
+                report::error(&error).adding(&wording::sentence(&back, wallet.fee()))
             }
             Ok(Delivery::Refused(refusal, back)) => {
                 let report = report::progress(wallet, &back);

@@ -86,6 +86,24 @@ async fn a_cheque_that_is_refused_comes_back_and_can_no_longer_be_cashed() {
 }
 
 #[tokio::test]
+async fn a_payer_asks_about_a_shops_tag_only_once_it_is_late_and_then_finds_its_originals_cheque() {
+    let world = World::new(1);
+    let (mut ada, (_, request)) =
+        (Member::funded(&world, 1000).await, shop(&world, true, "late").await);
+    let mut heir = Member::with_seed(&world, ada.seed());
+    heir.receive(&world.honest(), &crate::token(&world, &[6])).await.unwrap();
+    let (first, _) = write(&world, &mut ada, &request).await;
+    assert!(!world.state().looked_up.contains(&request.terms().payee.tag()));
+    assert!(matches!(deliver(&world, &mut ada, first).await, Delivery::Paid(_)));
+
+    let (second, _) = write(&world, &mut heir, &request).await;
+    let refused = deliver(&world, &mut heir, second).await;
+    assert!(matches!(refused, Delivery::Refused(ShopRefusal::Late, _)), "{refused:?}");
+    assert_eq!(heir.check_payable(&request, &Proxy::default()).unwrap_err().code(), 731);
+    assert_eq!(heir.holds().spendable, Amount(64));
+}
+
+#[tokio::test]
 async fn a_silent_shop_that_has_cashed_is_still_offered_the_cheque_and_a_restore_finds_it() {
     let world = World::new(1);
     let (mut ada, (keys, request)) =

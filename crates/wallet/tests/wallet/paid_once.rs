@@ -2,9 +2,9 @@
 
 use std::{pin::pin, sync::Arc};
 
-use harbormint_protocol::{Amount, PaymentRequest, Payout, Request, Tag, Terms, Token};
+use harbormint_protocol::{Amount, Inputs, PaymentRequest, Payout, Request, Tag, Terms, Token};
 use harbormint_transport::proxy::Proxy;
-use harbormint_wallet::{AnyToken, Error, Failure, Order, Progress};
+use harbormint_wallet::{AnyToken, Cause, Error, Failure, Order, Progress, Status};
 
 use crate::{
     Member,
@@ -301,6 +301,76 @@ async fn junk_under_a_tag_keeps_no_token_from_its_payee() {
     world.order(Request::spend(junk.federation, &junk.notes, terms, &key).into()).unwrap();
     stall.receive(&network, &paid).await.unwrap();
     restored(&world, stall.seed(), None).await.prove(&world, 9).await;
+}
+
+/// A gateway withholds the payee's claim. The payer then files its memo, or also its first output.
+#[tokio::test(start_paused = true)]
+async fn a_payer_who_imitates_a_claim_has_not_paid_by_that() {
+    for copies_output in [false, true] {
+        let world = World::new(1);
+        let (network, mut ada) = (world.honest(), Member::funded(&world, 100).await);
+        let mut stall = Member::funded(&world, 1).await;
+        let request = stall.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+        let paid = offline(&mut ada, &request);
+        let (mut before, key) = (stall.copy(), paid.root.unwrap().root.tag_key());
+        let spent_before = world.state().spent.clone();
+        let records_before = world.state().records.clone();
+        stall.receive(&network, &paid).await.unwrap();
+        let claim = world.state().seen.last().unwrap().clone();
+        world.state().spent = spent_before;
+        world.state().records = records_before;
+
+        let (Inputs::WithMemo(_, salt, memo), mut terms) = (&claim.inputs, claim.terms.clone())
+        else {
+            panic!()
+        };
+        terms.outputs.truncate(copies_output.into());
+        let spent = if copies_output { paid.clone() } else { token(&world, &[3]) };
+        let amount = Amount(8 - u64::from(copies_output));
+        terms.payout = Some(Payout { account: ada.address().0, amount });
+        let inputs = Inputs::WithMemo(spent.plain_notes(), *salt, *memo);
+        let keys = [&key].into_iter().chain(spent.notes.iter().map(|it| &it.key));
+        world.order(Request::signed(paid.federation, inputs, terms, keys).into()).unwrap();
+        assert!(world.state().records.contains_key(&Tag::of(&key)));
+
+        let _ = before.receive(&network, &paid).await;
+        let status = before.operation(before.last_number().unwrap()).unwrap().unwrap().status;
+        assert_eq!(status, if copies_output { Status::Failed(Cause::Spent) } else { Status::Done });
+    }
+}
+
+/// Its own smallest note proves spent, and those that the token buys cost more to reissue.
+#[tokio::test(start_paused = true)]
+async fn an_image_of_a_payee_claims_the_tag_whatever_that_costs() {
+    for price in [2, 9, 19, 37, 64] {
+        let world = World::with_fee(1, 1);
+        let (network, mut ada) = (world.honest(), Member::funded(&world, 9000).await);
+        let (mut stall, mut twin) = (Member::funded(&world, 9000).await, ada.copy());
+        let order = Order { amount: Amount(price + 2), ..Order::default() };
+        let (request, mut image) = (stall.request(order).unwrap(), stall.copy());
+        stall.restore(&network, None).await.unwrap();
+        image.receive(&network, &offline(&mut ada, &request)).await.unwrap();
+        assert_eq!(pay(&world, &mut twin, &request).await, Some(731), "at {price}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_tills_that_race_for_a_token_neither_calls_it_spent() {
+    for moment in 0..20 {
+        let world = World::new(1);
+        let (network, mut ada) = (world.honest(), Member::funded(&world, 100).await);
+        let mut till = Member::funded(&world, 1).await;
+        let mut other = Member::with_seed(&world, till.seed());
+        other.receive(&network, &token(&world, &[0])).await.unwrap();
+        let request = till.request(Order { amount: Amount(8), ..Order::default() }).unwrap();
+        let paid = offline(&mut ada, &request);
+        let number = till.last_number().unwrap() + 1;
+        dies(&world, moment, till.receive(&network, &paid)).await;
+        let second = other.receive(&network, &paid).await;
+        till.resume(&network).await.unwrap();
+        let first = till.operation(number).unwrap().unwrap().status;
+        assert_eq!(first, if second.is_ok() { Status::Unknown } else { Status::Done });
+    }
 }
 
 #[tokio::test(start_paused = true)]
