@@ -61,6 +61,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [paying-once](paying-once.md): why a request fixes its payment's tag, and why a pointer comes first.
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
 - [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
+- [review-of-paying-once](review-of-paying-once.md): what a separate review found in the new payments, and which impossible cases stand.
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
 - [the-shops-books](the-shops-books.md): books that go back in time, refunds with no amount, and wage files in doubt.
 - [web-wallet-crowd](web-wallet-crowd.md): many payments at once in Node.
@@ -540,3 +541,4 @@ All are mended unless they say otherwise.
 - [891](bug-891-wages-from-notes-at-hand.md): `pay_many` makes bearer tokens of notes that an image has too. **Open in part.**
 - [892](bug-892-restore-forgets-keys.md): a restored wallet pays a key again. **Open.**
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll pays a row that an unlisted word strikes out. **Open.**
+- [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer. **Open.**
