@@ -518,7 +518,7 @@ fn swap_reserve(local: &mut Local, away: &str, back: &str) {
 /// These operators take the guide's steps. Returns once every running guardian is in the new era,
 /// and serves or has halted there.
 pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str) {
-    let (seal, restart) = (format!("seal {era}"), format!("restart {era} {flags}"));
+    let (seal, mut restart) = (format!("seal {era}"), format!("restart {era} {flags}"));
     for operator in operators.clone() {
         wait_until(|| recover(local, operator, &seal).is_ok());
     }
@@ -526,6 +526,10 @@ pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str)
     for operator in operators.cycle() {
         match recover(local, operator, &restart) {
             Ok(said) if said.contains("has begun") => break,
+            // All have stopped between their votes and that block. The flag writes nothing off.
+            Err(said) if said.contains("the reserve has votes for block") => {
+                restart.push_str(" --accept-risk");
+            }
             said => assert!(began.elapsed() < PATIENCE, "{said:?}"),
         }
         local.check_running().unwrap();
