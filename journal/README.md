@@ -115,7 +115,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [outside-checker](outside-checker.md): judging it again, with none of our code.
 - [promise-checks](promise-checks.md): the runs of the probe and that checker.
 - [upgrade-fixtures-and-probe-runs](upgrade-fixtures-and-probe-runs.md): opening released data, and the probe's runs since.
-- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md), [review-of-rotation-and-the-shop](review-of-rotation-and-the-shop.md), [closing-review](closing-review.md): separate reviews on real processes.
+- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md), [review-of-rotation-and-the-shop](review-of-rotation-and-the-shop.md), [closing-review](closing-review.md), [review-of-the-six-rules](review-of-the-six-rules.md): separate reviews on real processes.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [mutants](mutants.md): planting bugs, to see whether the tests can fail.
 - [cheats](cheats.md): what cheating guardians achieved.
