@@ -33,10 +33,10 @@ To drop that shortcut would have been simpler, but every restart `--without` a g
 | A shown receipt halts, and a halt is final | images of all, then reboots and seven words | stayed halted |
 | The reserve's losses are noticed | an image from before a debit, and from an earlier era; `go-alone` on it; a restored backup | no second debit, and fully backed after the top-up |
 | Only t operators name a new reserve | four approvals, and then the fifth | nothing changed at four |
-| The upgrade from `1de76c81` loses nothing | `upgrade.paying` as written, with `--reboot`, and with `--reserve-last`; an idle mint with a guardian off | 145, 129 and 138 tokens paid once. A reboot took five words, as the guide says. |
+| The upgrade from `1de76c81` loses nothing | `upgrade.paying` as written, with `--reboot`, and with `--reserve-last`; an idle mint with a guardian off | 145, 129 and 138 tokens paid once, and 141 after the fixes. A reboot took five words, as the guide says. |
 | The same at 500 requests a second | `upgrade.loaded` | 44,099 requests, and no rule was broken |
 
-The first four rows ran as storms of nine faults in a random order: 1,150 commands before the fixes, and 1,162 after them. A first storm timed out, since it expected four images to heal with no restart.
+The first four rows ran as storms of nine faults in a random order: 1,150 commands before the fixes, and 1,162 and 1,198 after them. A first storm timed out, since it expected four images to heal with no restart.
 After a loss at the reserve, members' sums were not exact: nobody replayed the keeper's records, and lost deposits go back to their payers.
 
 By reading, every step that names a new reserve needs t operators' signatures, holds in one era, and cannot bring a key back.
