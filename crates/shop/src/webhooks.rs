@@ -157,7 +157,7 @@ mod tests {
         let asked =
             |text: &str| retry_after_s(&HeaderMap::from_iter([(RETRY_AFTER, text.parse().ok()?)]));
         assert_eq!(asked("600"), Some(600));
-        assert!(asked("Fri, 31 Dec 2999 23:59:59 GMT") > Some(WEBHOOK_PAUSE_S_MAX));
+        assert!(asked("Tue, 31 Dec 2999 23:59:59 GMT") > Some(WEBHOOK_PAUSE_S_MAX));
         assert_eq!(["Fri, 31 Dec 1999 23:59:59 GMT", "soon", "-1"].map(asked), [None; 3]);
     }
 

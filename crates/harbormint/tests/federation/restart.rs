@@ -515,6 +515,10 @@ fn swap_reserve(local: &mut Local, away: &str, back: &str) {
     local.start_all().unwrap();
 }
 
+/// All have stopped between their votes and that block. The guide then has operators add
+/// `--accept-risk`, which writes nothing off.
+const VOTED_ABOVE: &str = "the reserve has votes for block";
+
 /// These operators take the guide's steps. Returns once every running guardian is in the new era,
 /// and serves or has halted there.
 pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str) {
@@ -526,8 +530,7 @@ pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str)
     for operator in operators.cycle() {
         match recover(local, operator, &restart) {
             Ok(said) if said.contains("has begun") => break,
-            // All have stopped between their votes and that block. The flag writes nothing off.
-            Err(said) if said.contains("the reserve has votes for block") => {
+            Err(said) if said.contains(VOTED_ABOVE) => {
                 restart.push_str(" --accept-risk");
             }
             said => assert!(began.elapsed() < PATIENCE, "{said:?}"),
@@ -560,15 +563,23 @@ pub fn sign_and_wait(
     step: &str,
 ) -> (Running, Lines<BufReader<ChildStdout>>) {
     let (began, keys) = (Instant::now(), local.layout().keys(guardian(operator)));
+    let mut words = Vec::from_iter(step.split_whitespace());
     loop {
         let mut command = Command::new(PROGRAM);
-        command.arg("recover").args(step.split_whitespace()).args(["--wait", "--keys"]).arg(&keys);
-        let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        command.arg("recover").args(&words).args(["--wait", "--keys"]).arg(&keys);
+        let complaints = tempfile::NamedTempFile::new().unwrap();
+        command.stdout(Stdio::piped()).stderr(complaints.reopen().unwrap());
+        let mut running = Running(command.spawn().unwrap());
         let mut said = BufReader::new(running.0.stdout.take().unwrap()).lines();
         if said.any(|line| line.unwrap().contains("Signed")) {
             return (running, said);
         }
-        assert!(began.elapsed() < PATIENCE);
+        running.0.wait().unwrap();
+        let complaint = std::fs::read_to_string(complaints.path()).unwrap();
+        if complaint.contains(VOTED_ABOVE) {
+            words.push("--accept-risk");
+        }
+        assert!(began.elapsed() < PATIENCE, "{complaint}");
     }
 }
 
