@@ -1,13 +1,13 @@
 //! Asking for amendments just when an answer or a token shows that the wallet lacks some.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use harbormint_client::Mint;
 use harbormint_protocol::{Conflict, KeysetId, Note};
 use harbormint_reserve::{Accounts, Reserve};
 
 use super::Network;
-use crate::{Miss, keysets::successor};
+use crate::{Miss, keysets::successor, limits::ROUTE_PATIENCE_MS};
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// Follows the amendments if `notes` are of an unknown keyset. That may be so afterwards too.
@@ -28,6 +28,19 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             mint.follow_amendments(&self.federation).await;
         }
         are_known().then_some(()).ok_or_else(withheld)
+    }
+
+    /// Asks whether a signed restart has lost `keyset`, after a request in it got no answer.
+    ///
+    /// A gateway that still has the lost links takes the guardians' rejections for lies, and says nothing.
+    pub(super) async fn learn_of_loss(&self, keyset: KeysetId) {
+        if self.federation.amendments().announced().any(|it| it.id() == keyset) {
+            let patience = self.timeout.min(Duration::from_millis(ROUTE_PATIENCE_MS));
+            let asked = self.mint.ask(patience, |mint| async move {
+                mint.follow_amendments(&self.federation).await.then_some(()).ok_or_else(withheld)
+            });
+            _ = asked.await;
+        }
     }
 
     /// A retired keyset has a successor, and a closed one may.

@@ -185,7 +185,11 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             }
             Ok(answer)
         });
-        answer.await
+        let answer = answer.await;
+        if matches!(answer, Err(Error::NoAnswer { .. })) {
+            self.learn_of_loss(request.terms.keyset).await;
+        }
+        answer
     }
 
     /// The receipt and signatures of a request that is known to be accepted.
