@@ -16,6 +16,10 @@
 The ledger appends such a link without doing again what its carrying did, since the reserve may have paid those fees already.
 
 A lost rotation cannot come back, since the shares of its keyset were lost with it. The restart then names the head before it, and the reserve drops the rest. [So do clients](bug-876-clients-keep-a-lost-rotation.md).
-Anybody who has such a link can post it again before the next amendment. The reserve then takes no deposit after that one, since the heads differ, until another restart.
+A guardian that had missed the restart posted the links again from its old ledger, in the moment before it learnt of the new era. A test met that once in 15 runs.
+So a guardian names its era with each link, and the reserve ignores those of an era before a restart. Posting only while it may answer would not stop a guardian that was cut off.
+Refusing the dropped ids would also refuse a new order to rotate on the same terms.
+
+Anybody who has such a link can still post it without an era before the next amendment. The reserve then takes no deposit after that one, since the heads differ, until another restart.
 
 **The tests.** federation: `a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down`. reserve-server: `a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments`.

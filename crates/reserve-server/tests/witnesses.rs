@@ -224,7 +224,7 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
         cast.keeper(&url).go_alone().await.unwrap();
         let sound = Cursor { amendments: ours.amendment.id(), ..cursor(&cast, &reserve).await };
         reserve.transfer(cast.faucet(9, 0)).await.unwrap();
-        assert_eq!(reserve.amend(ours).await, Ok(1));
+        assert_eq!(reserve.amend(ours, None).await, Ok(1));
         // A stranger can send a report again.
         for guardian in (0..7).map(GuardianId) {
             let report = CursorReport::sign(

@@ -158,10 +158,10 @@ async fn show_links<E: Runtime>(
     reserve: &impl Board,
     chain: &Chain,
 ) -> Option<bool> {
-    let mut next = chain.0.last();
+    let (mut next, era) = (chain.0.last(), Some(guardian.eras.current()));
     for _ in 0..=chain.0.len() {
         let Some(link) = next else { break };
-        let known = guardian.ask_reserve(reserve.amend(link.clone())).await.ok()?;
+        let known = guardian.ask_reserve(reserve.amend(link.clone(), era)).await.ok()?;
         next = chain.link(known.saturating_add(1));
     }
     Some(next.is_none())

@@ -104,7 +104,7 @@ async fn tell_reserve(federation: &Federation, chain: &Chain) -> bool {
     let reserve = HttpReserve::new(federation, None);
     for (number, link) in (1..).zip(&chain.0) {
         // A reserve with a rival of this link has as many, so their number shows nothing.
-        _ = reserve.amend(link.clone()).await;
+        _ = reserve.amend(link.clone(), None).await;
         let kept = reserve.link(number).await.ok().flatten();
         if kept.is_none_or(|it| it.amendment != link.amendment) {
             return false;

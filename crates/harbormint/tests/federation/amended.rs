@@ -604,7 +604,9 @@ async fn carry_and_lose(
         lost.set(decode(&get(&link).unwrap()).unwrap()).unwrap();
     };
     let tell_the_reserve = async || {
-        while reserve_has_it && member.reserve.amend(lost.get().unwrap().clone()).await != Ok(1) {}
+        while reserve_has_it
+            && member.reserve.amend(lost.get().unwrap().clone(), None).await != Ok(1)
+        {}
     };
     lose(local, member, amend, tell_the_reserve).await;
     lost.into_inner().unwrap()

@@ -51,7 +51,7 @@ async fn lose_a_rotation(
     };
     let tell_the_reserve = async || {
         for (count, link) in (1..).zip(&lost.get().unwrap().1.federation.amendments().0) {
-            while member.reserve.amend(link.clone()).await != Ok(count) {
+            while member.reserve.amend(link.clone(), None).await != Ok(count) {
                 sleep(Duration::from_millis(20)).await;
             }
         }
@@ -59,6 +59,9 @@ async fn lose_a_rotation(
     lose(local, member, amend, tell_the_reserve).await;
     assert_eq!(member.reserve.link(1).await, Ok(None));
     assert_eq!(get(&(local.url(guardian(3)) + "/amendments/1")), None);
+    // As a guardian posts it that has not heard of the restart yet.
+    let first = lost.get().unwrap().1.federation.amendments().0[0].clone();
+    assert_eq!(member.reserve.amend(first, Some(Era::FIRST)).await, Ok(0));
     // The reserve has dropped them, but anybody can post them again.
     tell_the_reserve().await;
     let (void, misled) = lost.into_inner().unwrap();

@@ -1,7 +1,7 @@
 //! The rules of the board, and the tables of what it has decided. Approvals are only in memory.
 
 use harbormint_protocol::{
-    Approval, Chain, Digest, Eras, Federation, FederationId, Link, Motion, decode, encode,
+    Approval, Chain, Digest, Era, Eras, Federation, FederationId, Link, Motion, decode, encode,
 };
 use harbormint_recovery::approvals::{Approvals, OtherRun};
 use harbormint_reserve::{Minutes, Rejection};
@@ -95,13 +95,15 @@ impl Book {
         federation.map_or(Ok(()), |_| self.set_eras(mint, eras))
     }
 
-    /// Follows each of `links` that is the mint's next. Returns how many links the reserve has then.
-    pub fn amend(&self, mint: FederationId, links: &[Link]) -> Answer<u64> {
+    /// Follows `link` if it is the mint's next, and no restart has followed `era`. Returns how many links the reserve has then.
+    pub fn amend(&self, mint: FederationId, link: Link, era: Option<Era>) -> Answer<u64> {
         let Some(federation) = self.signer_of(mint, |_| true) else {
             return Ok(Err(Rejection::UnknownMint));
         };
         let known = federation.amendments().0.len();
-        federation.follow(links);
+        if !self.eras(mint)?.restarts().any(|restart| Some(restart.previous) == era) {
+            federation.follow(&[link]);
+        }
         let length = federation.amendments().0.len();
         if length > known {
             self.save_amendments(federation)?;

@@ -11,11 +11,12 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use harbormint_protocol::{Approval, Eras, FederationId, Link, encode};
+use harbormint_protocol::{Approval, Era, Eras, FederationId, Link, encode};
 use harbormint_reserve::{
     FreshMinutes,
     wire::{Challenge, Hex, Signed},
 };
+use serde::Deserialize;
 
 use crate::{
     price,
@@ -54,15 +55,23 @@ async fn remind(
     Ok(Json(desk.call(payment, move |book| book.remind(mint, &eras)).await?))
 }
 
+/// The era of the ledger that a link comes from.
+#[derive(Deserialize)]
+struct Origin {
+    era: Option<Era>,
+}
+
 async fn amend(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
     path: Result<Path<FederationId>, PathRejection>,
+    query: Result<Query<Origin>, QueryRejection>,
     body: Result<Json<Hex<Link>>, JsonRejection>,
 ) -> Reply<u64> {
+    let Query(Origin { era }) = query.map_err(malformed)?;
     let (Path(mint), Json(Hex(link))) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let payment = caller.book.pay(price::receipt(link.endorsements.len())).await;
-    Ok(Json(desk.call(payment, move |book| book.amend(mint, &[link])).await??))
+    Ok(Json(desk.call(payment, move |book| book.amend(mint, link, era)).await??))
 }
 
 /// As guardians and gateways serve it.

@@ -1,6 +1,6 @@
 //! The board as operators and guardians reach it over HTTP.
 
-use harbormint_protocol::{Approval, Eras, Link, Nonce, decode};
+use harbormint_protocol::{Approval, Era, Eras, Link, Nonce, decode};
 
 use super::{Board, FreshMinutes, Minutes};
 use crate::{
@@ -18,8 +18,9 @@ impl Board for HttpReserve {
         self.post(&format!("/mints/{}/eras", self.federation.id()), &Hex(eras)).await
     }
 
-    async fn amend(&self, link: Link) -> Result<u64, Error> {
-        self.post(&format!("/mints/{}/amendments", self.federation.id()), &Hex(link)).await
+    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
+        let query = era.map(|era| format!("?era={era}")).unwrap_or_default();
+        self.post(&format!("/mints/{}/amendments{query}", self.federation.id()), &Hex(link)).await
     }
 
     async fn link(&self, number: u64) -> Result<Option<Link>, Error> {

@@ -7,7 +7,7 @@ mod client;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Approval, Carried, Eras, Federation, FederationId, GuardianId, GuardianKeys, Link, Motion,
+    Approval, Carried, Era, Eras, Federation, FederationId, GuardianId, GuardianKeys, Link, Motion,
     Nonce,
 };
 use harbormint_recovery::approvals::first_number;
@@ -30,7 +30,13 @@ pub trait Board: Clone + Send + Sync + 'static {
     fn remind(&self, eras: Eras) -> impl Future<Output = Result<(), Error>> + Send;
 
     /// Shows the reserve an amendment. Returns how many it has then, which is not signed.
-    fn amend(&self, link: Link) -> impl Future<Output = Result<u64, Error>> + Send;
+    ///
+    /// A guardian names its `era`. The reserve ignores the link if a restart, which may have lost it, has followed that.
+    fn amend(
+        &self,
+        link: Link,
+        era: Option<Era>,
+    ) -> impl Future<Output = Result<u64, Error>> + Send;
 
     /// The reserve's amendment with this number, from 1. It is not verified.
     fn link(&self, number: u64) -> impl Future<Output = Result<Option<Link>, Error>> + Send;

@@ -10,7 +10,7 @@ use std::{
 
 use commonware_runtime::{Clock, deterministic};
 use harbormint_protocol::{
-    Approval, Bulletin, Deposit, Eras, Excerpt, Link, Paid, Pin, Receipt, TransferId,
+    Approval, Bulletin, Deposit, Era, Eras, Excerpt, Link, Paid, Pin, Receipt, TransferId,
 };
 use harbormint_reserve::{Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject};
 use harbormint_reserve_server::LocalReserve;
@@ -88,8 +88,8 @@ impl Board for RemoteReserve {
         self.call(self.local.remind(eras)).await
     }
 
-    async fn amend(&self, link: Link) -> Result<u64, Error> {
-        self.call(self.local.amend(link)).await
+    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
+        self.call(self.local.amend(link, era)).await
     }
 
     async fn link(&self, number: u64) -> Result<Option<Link>, Error> {

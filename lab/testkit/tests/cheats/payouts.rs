@@ -17,8 +17,8 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
-    Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
+    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Era,
+    Eras, Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
     OwnedNote, Paid, Payout, Pin, Position, Receipt, Request, RequestId, Serial, Tag, Terms,
     TransferId, encode,
 };
@@ -338,8 +338,8 @@ impl Board for SwitchedReserve {
         self.reach()?.remind(eras).await
     }
 
-    async fn amend(&self, link: Link) -> Result<u64, Error> {
-        self.reach()?.amend(link).await
+    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
+        self.reach()?.amend(link, era).await
     }
 
     async fn link(&self, number: u64) -> Result<Option<Link>, Error> {
