@@ -38,8 +38,10 @@ fn a_reserve_that_hangs_holds_up_no_payment_and_shows_in_the_gauge() {
     });
 }
 
+/// The `delay` is by guardian 0's clock. Two machines' clocks may differ by a fifth in speed.
 async fn slow_down_rows(world: &mut World, delay: Duration) {
     let clock = world.stranger().await;
+    world.machines.last().unwrap().keep_pace_with(&world.machines[0]);
     assert!(world.setups[0].reserve.slow_rows.set((clock, delay)).is_ok());
 }
 

@@ -89,6 +89,11 @@ impl Machine {
         }
     }
 
+    /// Lets its clock run as fast as that of `other`.
+    pub fn keep_pace_with(&self, other: &Self) {
+        self.skew.lock().per_mille = other.skew.lock().per_mille;
+    }
+
     /// Starts a process, which exits when `main` returns or any of its tasks panics.
     pub fn start<F>(&mut self, main: impl FnOnce(Context) -> F + Send + 'static)
     where
