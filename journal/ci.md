@@ -78,6 +78,7 @@ Our own crates and their tests take 2,780 s of processor time, and the dependenc
 | what the pool waited for | now |
 |---|---|
 | `apt-get`, before anything was built | beside the build, unless `sudo` may ask for a password |
+| `syn` and the derive macros, optimised like all dependencies: 33 s for `syn` alone, against 6 s | not optimised. In one run each, `protocol` with its dependencies took 119 s of processor time in place of 231, and 59 s in place of 65 by the clock. |
 | ten examples that no test runs: 280 s of processor time | only clippy compiles them |
 | clippy, rustdoc, two `cargo check` and the build of cargo-deny, one after another | beside the build and the pool, at the lowest priority, with cargo-deny beside the rest |
 | rustdoc's search of every crate for the one example in a comment | beside the pool |
