@@ -22,7 +22,7 @@ The web wallet's head counts its replacements, or another tab would write the lo
 **What the first test of a wallet found.** It moved its notes to the lost keyset before it asked for amendments, and that request was rejected for ever. Both wallets now make such a request anew, or give its notes back.
 
 **A gateway with the same lost links** takes the guardians' rejections for lies, and leaves the request unanswered until it has checked its own head. A wallet's `send` then failed with 712 in 2 runs of 15: the reissue after the loss held its notes.
-The Rust wallet now asks for amendments whenever a request in an announced keyset gets no answer. The first guess was to resume again after the links are dropped, but in this case nothing had dropped them.
+The Rust wallet now asks for amendments whenever a request in an announced keyset gets no answer. The first guess was [to resume again](bug-876-resume-again.patch) after the links are dropped, but in this case nothing had dropped them.
 
 **What stays.** Notes of the lost keyset are void, and stay in a wallet's balance until it is restored.
 

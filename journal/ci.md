@@ -70,6 +70,16 @@ They run last, with these limits. One after another they would take over two min
 and the others, which mostly wait, follow side by side. That took 29 s and 47 s. The crowds and the other benchmarks have only timeouts that end a hang, and passed at loads of up to 540.
 Such a timeout is not out of reach: at a load of 400, `the_mint_pauses_before_a_disk_fills…` had not filled its window after 180 s.
 
+## What the first whole runs found
+
+The first whole run of the merged redesigns failed 7 of 2,172 tests. Four were outdated by changes made beside them. The other three depended on chance:
+
+| test | cause | now |
+|---|---|---|
+| `one_seed_gives_one_trace` | The new row task waited on the same `watch` as the signers, and tokio wakes those in random order. Seed 2 gave one trace 6 times and another 10 times. | Both wait on a `Notify`. 12 replays of 12 agreed. |
+| `a_slow_reserve_is_waited_for_again…` | It delayed rows by 480 ms on a stranger's clock, and simulated clocks differ by up to a fifth. On 10 seeds of 24 that was over the guardian's timeout of 500. We first searched the row logic for a race. | The delay is by the guardian's own clock. |
+| `every_server_is_killed…` | Guardians may stop between their votes and the block, and a restart then rightly asks for `--accept-risk`. | The test's operators give it on that objection alone, as the guide says. |
+
 ## Building
 
 Our own crates and their tests take 2,780 s of processor time, and the dependencies about 1,400. The longest chain is `syn`, the derive macros, commonware, `guardian` (277 s of processor time),

@@ -72,3 +72,11 @@ Verifying cost the generator about 0.9 ms a retail request at 400 a second, in s
 that cost 15,000 a second takes 14 cores, so the headline run needs several generators. We have not
 yet seen one generator hold a high rate on a quiet machine. At 15,000 a second on the busy one it
 fell 6.5 s behind, and failed the run as it should.
+
+## A trace of a request's steps: not built
+
+A prototype had about 25 probes in `client`, `guardian`, `ordering`, `worker` and `protocol`. It sampled one request in 16 by its id, so that processes agree without talking. From reading it, a lasting tool would take this:
+
+- Each probe is a `tracing` event with one target, which is off by default. Request ids beside times link a member's steps, so it must stay off in a real mint.
+- The benchmark turns it on, and each machine puts its events in its results. Across machines, the clocks' skew goes into every step that crosses a link.
+- The report joins request, batch and block, and follows the leader and the t-th reply, so that the means add up. The floor is the same path with no work.
