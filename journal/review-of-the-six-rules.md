@@ -57,3 +57,11 @@ Each of the eight arguments stands.
 | an ended era | `a_statement_that_names_an_era_which_has_ended_counts_as_silence` | |
 
 **Not tried:** cheats, partitions, snapshots with memory, real power cuts, and two reserves that run at once.
+
+## After the review
+
+The first fix let only an empty ledger open on the reserve's word that the mint had never opened. That also shut out every folder that starts with a made-up past, so no benchmark and no test of the recovery suite could begin.
+The rule now also takes a folder that has never had an anchor from an opening. Images and copies still need the roll call or a word. Backups of `c2d3a44`, which have no anchor, do not.
+To close that too, the lab would give its made-up folders their operators' word.
+
+The tests' operators add `--accept-risk` whenever a restart objects that the reserve has votes above the ledger. A second reader found that slightly less strict: a false objection would pass there, and only a unit test and `silent.rs` would notice it.

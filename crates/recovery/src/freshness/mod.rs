@@ -217,10 +217,12 @@ impl Observations {
             return Ok(Witness::FreshBlock);
         }
         self.heed_witnesses()?;
+        let is_first = matches!(self.folder, Folder::Blank | Folder::Inherited);
         let opener = match (self.run_file, self.folder) {
             (RunFile::Empty, _) if self.rows.is_none() => return Err(Wait::Reserve),
-            // A ledger shows that the mint has been open, whatever an old reserve says.
-            _ if self.mint_never_opened() && self.is_empty => Witness::Reserve,
+            // An anchor from an opening shows that the mint has been open, whatever an old reserve
+            // says. A first folder may come with a ledger, as those of a benchmark do.
+            _ if self.mint_never_opened() && (self.is_empty || is_first) => Witness::Reserve,
             // It may be left over from before the guardian ran on another machine.
             (RunFile::Open { .. }, folder) if folder != Folder::Copy => Witness::RunFile,
             (RunFile::Confirmed, Folder::Original) => Witness::Operator,

@@ -209,4 +209,5 @@ fn only_a_mint_that_never_opened_starts_from_nothing() {
     assert!(!Observations { rows: empty(false).rows, ..killed(1, true) }.mint_never_opened());
     let image = Observations { rows: empty(false).rows, peers: peers(0, 5), ..cold() };
     assert_eq!(image.judge(), Err(Wait::RollCall));
+    assert_eq!(Observations { folder: Folder::Inherited, ..image }.judge(), Ok(Reserve));
 }
