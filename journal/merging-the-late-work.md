@@ -63,3 +63,26 @@ To measure, run this on `1de76c81` and on the merge in turn, with 55 GB free in 
 So members wait 95 ms less, and a guardian that has cores to spare uses 12% more of them. We take both for the smaller jobs, and did not measure that alone. About 5 ms are the benchmark's own, whose verifier now takes smaller batches.
 
 `rotation.toml` passed in its one run, with a p99 of 647 ms and a longest stall of 132 ms. `thin_links` failed in its one run: the burst's answers took 2,146 ms, where 2,000 are allowed.
+
+### A cold cache is still slower
+
+These are of `803a9dce`, which also has the new recovery rules, on the same kind of machine. Each is `COLD=1 lab/memory/measure.sh mint FOLDER 1000`, three times in turn.
+
+| | `1de76c81` | `803a9dce` |
+|---|---|---|
+| passed | no, yes, no | no, no, no |
+| p50, ms | 627, 563, 808 | 1,215, 866, 815 |
+| p99, ms, of 1,000 allowed | 1,981, 834, 1,356 | 1,879, 1,597, 1,521 |
+| rejoin, s, of 10 allowed | 6.8, 6.3, 7.9 | 11.7, 11.3, 7.3 |
+| a guardian's CPU for a request, µs | 705, 682, 744 | 778, 777, 757 |
+| pages read for a request | 0.186, 0.190, 0.183 | 0.182, 0.182, 0.188 |
+| time that the machine waited for its host, s | 35, 10, 36 | 83, 32, 44 |
+
+Every request was served, and no answer was wrong. The host was noisier in the later code's runs, so the size of the loss is uncertain. We have not found the cause. It reads no more pages. The suspects are:
+
+- look-ups that run ahead in parallel (try `STRETCHES_AHEAD_MAX = 1`);
+- `allow_huge_pages`, which turns huge pages off below 8 GB;
+- the gateways' new tuning, with up to 16 network threads and a burst that grows with the cores.
+
+`thin_links` ran once on each, and failed on both. `1de76c81` answered the burst in 4,981 ms, refused in 1,835 and served 21.5%. `803a9dce` answered in 2,753 ms, refused in 9 and served 29.9%.
+On that commit `slow_refill` passed with seed 680921, and `lost_history` broke no promise.
