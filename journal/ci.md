@@ -96,3 +96,8 @@ Our own crates and their tests take 2,780 s of processor time, and the dependenc
 The lints' profile still compiles the dependencies a second time, in about 300 s of processor time. Sharing the tests' profile would put both behind one lock.
 
 Not tried: `lto = "off"` for tests, which would build sooner and slow the simulated tests down.
+
+## How long it takes
+
+In a clean clone of `135c04b3`, on 32 otherwise idle EPYC cores, `.ci/run` took 660 s: 219 to build, and 437 for the pool's 2,197 tests. The lints ended 240 s after the start. The registry's crates and Debian's packages were already on the machine.
+It has not been tried on a small machine.
