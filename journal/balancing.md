@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the limit of [seven machines](rate-on-seven-machines.md) a slow signer was waited for, and past it a fifth of all submissions were turned away and handed on.
+At the limit of [seven machines](runs/rate-on-seven-machines.md) a slow signer was waited for, and past it a fifth of all submissions were turned away and handed on.
 One machine shows the same with pinned cores: six guardians on three cores each, one on two, and a ramp from 6,000 to 18,000 a second in 24 s.
 The slow guardian was full at 10,400 while the others were a third idle. There were five causes.
 

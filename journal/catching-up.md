@@ -78,7 +78,7 @@ Two runs at 500 a second fell behind before the guardian came back, and were cut
 
 ### On separate machines
 
-[The benchmarks](benchmark-runs.md) have these runs.
+[The benchmarks](runs/benchmark-runs.md) have these runs.
 
 | | found | goal |
 |---|---|---|

@@ -70,4 +70,4 @@ in one run, and a peer may send 2,048 a second. Those warnings are now off by de
   one peer, is named there alone.
 - The proof of an invalid batch holds the whole batch, up to 1 MiB.
 - On separate machines `rough_day.toml` passes too, and so does `peak_liar.toml` at 25,000 a second.
-  `peak_races.toml` passes at 15,600, and misses its p99 at 25,000. The runs are in [the benchmarks](benchmark-runs.md).
+  `peak_races.toml` passes at 15,600, and misses its p99 at 25,000. The runs are in [the benchmarks](runs/benchmark-runs.md).

@@ -61,4 +61,4 @@ one more network delay for each checkpoint, for which no request waits. The t ho
   and are over 32 epochs from. Neither does any harm beyond the pause.
 - If a quorum goes back to old disks together, the mint makes a second history, and an honest signature from the first would convict. That is beyond f.
 - A guardian that diverges while it serves can still be convicted by the heads in its bulletins.
-- With epochs of the real size the pause was [tried once](promise-checks.md#on-one-machine-earlier), and only where they end by their number of blocks.
+- With epochs of the real size the pause was [tried once](runs/promise-checks.md#on-one-machine-earlier), and only where they end by their number of blocks.

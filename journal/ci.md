@@ -1,7 +1,7 @@
 # A CI that is quick, and does not depend on luck
 
 CI took 16 to 34 minutes, and had refused two sets of changes by chance. Its failures had three causes: random input
-([330](bug-330-id-in-an-invite.md), [331](bug-331-acknowledged-out-of-turn.md)), overload ([337](bug-337-tests-under-load.md), [last runs](last-runs.md)),
+([330](bugs/bug-330-id-in-an-invite.md), [331](bugs/bug-331-acknowledged-out-of-turn.md)), overload ([337](bugs/bug-337-tests-under-load.md), [last runs](runs/last-runs.md)),
 and real races. The races are why no test is retried.
 
 `cargo test` ran its programs one after another, and within each started a federation for every core. The browser and Python ran on top of that.

@@ -30,7 +30,7 @@ The mint was open, and waited for its gateways. The rule is unchanged, since we 
 | A mint of `4fccf01` with a fee and 2,273 changes, killed under load with 8 payouts unpaid, from five folders. | The same position. 180 spent tokens stayed spent, 24 wallets were restored to the unit, and the audit passed. |
 | The conversion's second run left out. | The restart is refused, also with `--accept-loss`. |
 
-The test of the gateway froze guardians and did not restart them. So it missed that a starting guardian denied an amendment, which [the probe](promise-checks.md) found.
+The test of the gateway froze guardians and did not restart them. So it missed that a starting guardian denied an amendment, which [the probe](runs/promise-checks.md) found.
 The limit on calls, the lanes' windows and pacing were read, and ran only as far as the faults below reach them.
 
 ## Faults before the last fixes
@@ -68,7 +68,7 @@ of a review of `977a911`, whose scripts are not in this repository.
 
 † had priority on eight cores. The repeats were to tell starvation from a fault in the gateways' new limit, which falls to 64 calls after an outage.
 In each run that missed the time for healing, the generator itself was 2 to 3 s late, and with cores each healed. We did not run the old limit on a starved machine,
-so it may have healed sooner there. These builds also had [bug 154](bug-154-asking-each-other.md), which slows two guardians that return together.
+so it may have healed sooner there. These builds also had [bug 154](bugs/bug-154-asking-each-other.md), which slows two guardians that return together.
 
 ## After the last fixes
 

@@ -1,6 +1,6 @@
 # Where a guardian's curve work goes
 
-**Problem.** [On seven machines](rate-on-seven-machines.md) the busiest guardian spent 165 µs of curve work on each request served, and 200 with two dead.
+**Problem.** [On seven machines](runs/rate-on-seven-machines.md) the busiest guardian spent 165 µs of curve work on each request served, and 200 with two dead.
 A job on one core took about 120 µs for a request, and five signers of seven should have made that 86.
 
 ## The gap
@@ -84,7 +84,7 @@ We cannot see the host's other thread, and take the slower of two clear levels f
 ### What did not help
 
 - Prefetching the chain further ahead, in quarters, to the second level only or without caching: all within 2%. Without any prefetch before writing, signing is a fifth slower. Huge pages gave 2 to 3%.
-- On AVX2, carrying inside the product and keeping masks in registers: 1% at most ([the patch](curve-work-avx2.patch)).
+- On AVX2, carrying inside the product and keeping masks in registers: 1% at most ([the patch](patches/curve-work-avx2.patch)).
 - Counted and not built: two doublings for one inversion (15 products for 12), doubling y alone (5 for 6, but x costs more to get back), and digits in base eight (3% fewer products, but eleven buckets to read and write at each place).
 
 ## How far from the roofline

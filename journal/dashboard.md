@@ -21,7 +21,7 @@ The books and the reserve's balance cannot be read at one instant. A plain compa
 has yet to apply. So we compare a balance with the deposits from before it was read, less the redemptions
 and fees from 2 s after. We judge only while the guardian is live, abreast and hears a quorum.
 
-The price is that a shortfall smaller than 2 s of traffic can hide, and [the verdict says so](bug-81-backed-while-busy.md). `harbormint audit` is the exact check.
+The price is that a shortfall smaller than 2 s of traffic can hide, and [the verdict says so](bugs/bug-81-backed-while-busy.md). `harbormint audit` is the exact check.
 
 The first version was wrong in three ways. It showed each new balance beside the verdict on the one
 before, so for 2 s a robbed reserve read "33 outstanding, holds 3: fully backed". It kept a verdict for

@@ -22,7 +22,7 @@ One of them is honest, and its word holds in that era.
 
 ## What is left
 
-[Bug 239](bug-239-false-era-escapes-proof.md) has since mended most of this.
+[Bug 239](bugs/bug-239-false-era-escapes-proof.md) has since mended most of this.
 
 A cheat can stamp its header with an era that never was. Offline, that cannot be told from an honest statement of a later day. Its false outcomes, reads and heads then make no proof.
 It can also spoil a final refusal as evidence against another cheat, by being one of its f+1 signers. Silence did as much for it before, and so did a read dated to another position.

@@ -100,7 +100,7 @@ was [found later](short-absences.md).
 
 ## A slow disk among the last five
 
-In run 417 of the [earlier runs](earlier-runs.md#at-peak), with two down, ordering took ever longer for three
+In run 417 of the [earlier runs](runs/earlier-runs.md#at-peak), with two down, ordering took ever longer for three
 seconds. No term ended, and blocks came at 22 to 30 a second where 33 were proposed. A leader paced
 itself by its own disk alone, so a slower one that the quorum needed built a queue. Now each report
 says what a view costs its sender, and the leader keeps the pace of the quickest quorum. f guardians
@@ -147,5 +147,5 @@ was that old. Both were too late, since a late vote makes the leader's next prop
 
 - A leader that is silent towards all for about 190 ms now loses its term, where it had about 260.
 - A dawdling leader with an accomplice gains up to those 62 ms.
-- While f cheats vote to end a term, 150 ms of silence from any one honest guardian towards most others may end it. One link is [no longer enough](bug-80-quitter-and-lost-packet.md).
+- While f cheats vote to end a term, 150 ms of silence from any one honest guardian towards most others may end it. One link is [no longer enough](bugs/bug-80-quitter-and-lost-packet.md).
 - A leader that keeps reporting but stops proposing still costs a whole timeout.

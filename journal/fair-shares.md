@@ -50,7 +50,7 @@ old figures are [from their own day](hostile-clients.md).
 | 32, from the member's own address | 17 s | 0.31 s |
 | 1,000 at a gateway | 1.9 s | 0.4 to 0.6 s |
 
-The benchmark's floods are in [the benchmarks](benchmark-runs.md#floods).
+The benchmark's floods are in [the benchmarks](runs/benchmark-runs.md#floods).
 
 ## What we got wrong
 
@@ -71,7 +71,7 @@ The benchmark's floods are in [the benchmarks](benchmark-runs.md#floods).
 
 ## At peak, on separate machines
 
-[`floods.toml` still fails there](benchmark-runs.md#floods), narrowly. Those hosts needed 360 µs a request where earlier ones needed 250, so six of a guardian's eight cores were busy before any flood.
+[`floods.toml` still fails there](runs/benchmark-runs.md#floods), narrowly. Those hosts needed 360 µs a request where earlier ones needed 250, so six of a guardian's eight cores were busy before any flood.
 
 **Mended: a muted leader was not missed.** The second run stalled for 2.7 s as two cheats began to send false certificates. A muted guardian goes on reporting, so each muted leader
 cost a whole timeout. With the two cheats leading in turn, one machine stalled for 690 ms, and timeouts grow up to fourfold on a slow one. That fits, but we do not know who led in that run.

@@ -70,12 +70,12 @@ The run with rests also had less stolen time at its worst guardian, 24% against 
 **Mended: the liar's idle cores hid that queue.** A gateway judged the load by the fifth shortest queue of all that it was connected to, the banned one included. So it let in too much, until the guardians themselves turned requests away.
 It now leaves the banned out. With that and the rests, a cut of 35 s passed with a p99 of 675 ms, but its worst guardian lost only about a tenth, so this is no measure of the gain.
 
-**A wrong guess: that the liar should still be asked,** since a guardian verifies what it is asked to sign, and blocks would then not wait for the slowest of the other five. [The patch](five-signers-liar-verifies.patch) does that.
+**A wrong guess: that the liar should still be asked,** since a guardian verifies what it is asked to sign, and blocks would then not wait for the slowest of the other five. [The patch](patches/five-signers-liar-verifies.patch) does that.
 The same cut then had a p99 of 8,888 ms, though a second guardian lost a third of its time. The benchmark's liar fell behind, verified no more than before, and told gateways to collect 6,000 to 33,000 requests a second.
 
 ## The whole workloads, with these mends
 
-[Closing runs](closing-runs.md) has the machines. Each ran once, on Zen 5.
+[Closing runs](runs/closing-runs.md) has the machines. Each ran once, on Zen 5.
 
 | workload | result | cause of a miss |
 |---|---|---|

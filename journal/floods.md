@@ -74,7 +74,7 @@ With all four floods at once and the machine five times overloaded, the generato
 
 ## At 15,000 a second
 
-`floods.toml` with `--rate 15000` [failed before the first release](benchmark-runs.md#floods). On `13199778` it [passed](closing-runs.md) in one run, with a p99 of 674 ms and a longest stall of 441. Its worst second had a p99 of 1,270.
+`floods.toml` with `--rate 15000` [failed before the first release](runs/benchmark-runs.md#floods). On `13199778` it [passed](runs/closing-runs.md) in one run, with a p99 of 674 ms and a longest stall of 441. Its worst second had a p99 of 1,270.
 
 A cut of 80 s on `ef84e8b6` had failed just before, with a p99 of 2,228 ms. It stayed under a second through every flood, and then stalled for 1.4 s as `flood_redemptions` ended.
 The cheat's own lane, unordered for 10 s, had 270 batches ordered at once, and each guardian read 33,000 pages to apply them. Nothing was changed for that, so **the stall may come again.**

@@ -61,4 +61,4 @@ A path that grows longer by over 120 ms is taken for a queue for up to 4 s. The 
 
 - Answers to fetches do not pass pushes. With queues of 120 ms that would gain little, and we did not measure it.
 - Batches, segments and checkpoints still have a fetcher each. The first two now bound what is under way on the whole link.
-- A cheat's heavy lane can still cost a leader on a slow link its term ([65](bug-65-hindered-repair.md)).
+- A cheat's heavy lane can still cost a leader on a slow link its term ([65](bugs/bug-65-hindered-repair.md)).

@@ -16,4 +16,4 @@ That was harmless while links only held addresses. With rotation they hold keyse
 | Have the ledger refuse outputs in keysets that it does not know | It mends only the first failure. |
 | Two copies of the federation: one for dialling and the pages, and one for verifying that follows only the ledger | Chosen. An honest guardian attests a batch only once its ledger has the keyset, so every replay has it before that batch's block. |
 
-The test is federation: `no_guardian_takes_a_keyset_that_a_restart_has_lost_and_a_later_rotation_works`. Clients had [bug 876](bug-876-clients-keep-a-lost-rotation.md).
+The test is federation: `no_guardian_takes_a_keyset_that_a_restart_has_lost_and_a_later_rotation_works`. Clients had [bug 876](bugs/bug-876-clients-keep-a-lost-rotation.md).

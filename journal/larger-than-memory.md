@@ -20,7 +20,7 @@ Both ran the traffic of `examples/scale.rs` for a minute: 15,000 requests a seco
 
 fjall had its default options, and no fsync. Its filters live in its cache, so we read the middle column as filters that are read again for each look-up. Pinning or partitioning them should mend that, and was not tried.
 The last column is the fair one: with seven times the memory it took four times the CPU, and one batch waited 3 s. It also does its own I/O, so the simulator could not cut its power.
-It would have spared us most of 1,600 lines. We keep our own. [The patch](larger-than-memory-fjall.patch) is the harness of this comparison: fjall was never put behind `Store`. RocksDB was measured [before](store.md#which-store).
+It would have spared us most of 1,600 lines. We keep our own. [The patch](patches/larger-than-memory-fjall.patch) is the harness of this comparison: fjall was never put behind `Store`. RocksDB was measured [before](store.md#which-store).
 
 ## The filter
 

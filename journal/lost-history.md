@@ -76,7 +76,7 @@ found the id a moment later, and went back to serving: a note was spent twice. S
 **The reserve** gives its last 32 payouts. Reading its whole journal at each start would grow without
 bound, and a bookmark would be restored along with the disk. Newer payouts could push a lost one out of
 the 32, so a guardian delivers none until it has compared. Wallets deliver receipts too, so the
-reserve [adds those that could be buried](bug-08-all-from-backups.md#payouts-that-were-buried).
+reserve [adds those that could be buried](bugs/bug-08-all-from-backups.md#payouts-that-were-buried).
 
 **Wallets** do not show receipts. It would tie a member's last request to the next.
 

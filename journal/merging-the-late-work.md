@@ -18,7 +18,7 @@ The late work took `c2d3a44` for unreleased, and changed formats without new ver
 | `PEER_VERSION` stayed 3. | Old and new guardians would have misread each other's reports. | It is 4. |
 | The wallet's tables changed at version 6. | No released wallet would have had them. | A migration from 9 to 10, and of the web wallet's records from 3 to 4. |
 | `Federation::rely_on` swapped the amendments, and the list of keysets only grew. | After a restart that lost a rotation, its notes would have been taken as genuine, and a ledger's new keyset would have been unknown. | It adds and hides keysets. Work that has begun still finds a hidden one, so nothing panics. |
-| `parse_amount` was rewritten. | `1.250` would have been refused with three decimals, as in [251](bug-251-amounts-with-three-decimals.md). | It passes both sides' cases. |
+| `parse_amount` was rewritten. | `1.250` would have been refused with three decimals, as in [251](bugs/bug-251-amounts-with-three-decimals.md). | It passes both sides' cases. |
 | A guardian took links from the reserve before it had caught up, and links now held keysets. | After a restart that lost a rotation, a replay could have skipped a valid batch. | It [takes keysets only from its ledger](keysets-from-the-ledger.md). |
 | A take-back found its payment by the notes that were not yet seen spent, while a shop's token now stayed unclaimed after that. | The shop's receipt could no longer be asked for. | It finds the payment that holds the notes. |
 | A guardian with a damaged segment showed its checkpoint's amendments early, and keys were opened only when those changed. | It could have lacked the later keysets until the next amendment. | One function does both. |
@@ -30,9 +30,9 @@ The first two patches apply to `c2d3a44`.
 
 | what | why | where |
 |---|---|---|
-| The gateways' one rule for the limit, balancing, and the pacing of lanes | `thin_links` failed with it, at 2,540 ms for 2,000. It is to be run against a rival design. The figure of 34,100 a second needs it. | [one-rule-for-the-limit.patch](one-rule-for-the-limit.patch) |
-| The tool that draws the figures from reports | Its reports are of code that was never released. | [figures-from-reports.patch](figures-from-reports.patch) |
-| Replacing a guardian | It is not whole. | [replacing-a-guardian.patch](replacing-a-guardian.patch), on top of `c3c8d428` |
+| The gateways' one rule for the limit, balancing, and the pacing of lanes | `thin_links` failed with it, at 2,540 ms for 2,000. It is to be run against a rival design. The figure of 34,100 a second needs it. | [one-rule-for-the-limit.patch](patches/one-rule-for-the-limit.patch) |
+| The tool that draws the figures from reports | Its reports are of code that was never released. | [figures-from-reports.patch](patches/figures-from-reports.patch) |
+| Replacing a guardian | It is not whole. | [replacing-a-guardian.patch](patches/replacing-a-guardian.patch), on top of `c3c8d428` |
 | `give_back_freed_memory` | `33119515` had tried it, and it cost service. | `c3c8d428` |
 | Renaming `_ms` metrics to `_seconds` | It breaks operators' queries. | `c3c8d428` |
 | `cargo package`, and a symbolic link to the web wallet | The build scripts read sibling crates, and a copy in place of the link would have served a stale wallet. | `c3c8d428` |

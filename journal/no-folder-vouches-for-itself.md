@@ -49,7 +49,7 @@ In each case, two histories leave the same bits. A test asserts the default.
 | The reserve goes down | So it does, and f+1 machines are resumed with their memory (L04) | Such a machine counts as faulty. |
 | A crash before a vote | A vote that only cheats heard, and then an image (L05) | It counts as faulty. |
 | A power cut with the reserve away | Images of all, from before a row | Wait for the reserve, or for operators. |
-| [An honest guardian, cut off through a lossy restart](bug-580-ended-era-escapes-proof.md) | A cheat that names the ended era | Silence. |
+| [An honest guardian, cut off through a lossy restart](bugs/bug-580-ended-era-escapes-proof.md) | A cheat that names the ended era | Silence. |
 
 **The price.** If more than 2f reboot together and one stays silent, operators must give their word (L06). That used to heal unaided, so P32 is amended.
 

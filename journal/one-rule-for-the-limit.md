@@ -19,7 +19,7 @@ Gateways turned away load that the mint could serve. We read every server's coun
 | More special cases for a cold start | It had two already, and thirteen constants. |
 | Calls wait at the gateway for a place | Not built. Near the limit a request takes 700 ms, so one that waits misses its second anyway, and makes those behind it miss theirs. |
 | Later tries go first while the overload is mild | Not built. Each would turn a first try away, and so make two slow requests of one. |
-| **The limit is worked out afresh from the last second** | Chosen. [The code](../crates/client/src/throttle/mod.rs) has the rule. |
+| **The limit is worked out afresh from the last second** | Chosen. The code has the rule. |
 
 ## What it gave
 
@@ -42,7 +42,7 @@ These are single runs of `6066b5fc` on seven Zen 5 machines. Other changes lande
 
 ## Why `top_rate` still fails
 
-In [the closing run](closing-runs.md), of `13199778`, it served 33,600 of its 35,000 a second, which is 95.5% in time. **The guardians were out of cores,** and the limit was not what held them back: six of the seven had only 9 to 13% idle.
+In [the closing run](runs/closing-runs.md), of `13199778`, it served 33,600 of its 35,000 a second, which is 95.5% in time. **The guardians were out of cores,** and the limit was not what held them back: six of the seven had only 9 to 13% idle.
 
 - For 70 of the 90 s, one or two of them lost 20 to 37% of their time to their hosts. In the last 18 s none lost over 4%, and the mint served 37,300 a second.
 - Each request was verified 6.0 times and signed 5.3 times, where five would do, and a seventh were handed on. That waste is larger than the 4% that was missing, so it is the thing to mend next.

@@ -96,5 +96,5 @@ tear writes, partitions, loss, jitter, twins, and old and empty disks. We also p
 
 - A dawdler is caught only while more than f lanes are busy. A leader can hold one lane back by about
   half a second for as long as it likes.
-- A cheating author could keep the leader from fetching what the others hold, until [bug 65](bug-65-hindered-repair.md) was mended.
+- A cheating author could keep the leader from fetching what the others hold, until [bug 65](bugs/bug-65-hindered-repair.md) was mended.
 - Rot in the log's very last write passes for a torn write. See [catching-up.md](catching-up.md).

@@ -94,7 +94,7 @@ was killed at 2,100 a second, the mint stalled for 672 ms, nobody was turned awa
 **Still open.**
 
 - No run recovered at a base rate above three quarters of the highest. `overload.toml`
-  [passes across machines](benchmark-runs.md#overload), at 60%.
+  [passes across machines](runs/benchmark-runs.md#overload), at 60%.
 - A refusal costs a gateway roughly 25 µs, spread thinly over HTTP/2, the kernel and the allocator. An
   answer costs about 300. So a gateway that is itself the limit serves less as retries pile up: from
   3,400 to 2,900 in the run that passed. Give gateways slack.
@@ -137,7 +137,7 @@ A round trip 400 ms over the session's recent least counts as that guardian bein
 
 ## With one rule for the limit
 
-`overload.toml` [ran once](closing-runs.md) on `2ee675b5`, with seven guardians and four gateways on Zen 5. The run before it, of `659e978f`, had slower machines.
+`overload.toml` [ran once](runs/closing-runs.md) on `2ee675b5`, with seven guardians and four gateways on Zen 5. The run before it, of `659e978f`, had slower machines.
 
 | | before | now | limit |
 |---|---:|---:|---:|

@@ -1,8 +1,8 @@
 # A request is paid once
 
 **The problem.** A wallet guessed whether another device with its words had paid a request. It looked at its next tag, read the restore notices, searched again after a restore, and refused to pay once it had met another device.
-Each guard had a history that got past it: an [image](bug-547-image-pays-a-request-again.md), a [lock that was ordered late](bug-640-lock-ordered-after-a-takeover.md), a [payment made offline](bug-281-what-the-ledger-cannot-tell-a-wallet.md).
-A shop's backup [called a paid token spent](bug-614-backup-of-a-shop-said-spent.md), and a shop could [deny a token](bug-644-what-leaves-no-trace.md).
+Each guard had a history that got past it: an [image](bugs/bug-547-image-pays-a-request-again.md), a [lock that was ordered late](bugs/bug-640-lock-ordered-after-a-takeover.md), a [payment made offline](bugs/bug-281-what-the-ledger-cannot-tell-a-wallet.md).
+A shop's backup [called a paid token spent](bugs/bug-614-backup-of-a-shop-said-spent.md), and a shop could [deny a token](bugs/bug-644-what-leaves-no-trace.md).
 
 The ledger already accepts one request under each tag. So each payment request now fixes its payment's tag, and the guardians do not change. [payments.md](../docs/payments.md#a-request-is-paid-once) has the rules.
 
@@ -65,7 +65,7 @@ Every reissue now has a memo of 56 bytes in the ledger, where only those that re
 
 ## Tokens that a restore has taken
 
-An overtaken device doubted every spent token, and [the restore's sum](bug-541-claimed-tokens-doubted.md) could mislead it. A restore's salt now follows from its counter and two random bytes.
+An overtaken device doubted every spent token, and [the restore's sum](bugs/bug-541-claimed-tokens-doubted.md) could mislead it. A restore's salt now follows from its counter and two random bytes.
 The old device guesses the inputs by that sum, and believes a guess only if one of the 65,536 salts gives the record's digest. It tries eight guesses. If the restore took notes that it does not know, or 128 or more, the doubt stays, and is true.
 
 ## Not built: a final token that the words restore

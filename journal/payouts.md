@@ -53,7 +53,7 @@ The bottleneck is now the reserve's one thread, which keeps the book. It took 47
 
 ## What we got wrong
 
-We took "reissues are not affected" as shown by a freeze of 26 s. A [separate check](promise-checks.md#what-failed) froze the reserve for 62 s, and the
+We took "reissues are not affected" as shown by a freeze of 26 s. A [separate check](runs/promise-checks.md#what-failed) froze the reserve for 62 s, and the
 slowest 1% of reissues took 12 to 18 s. Each redemption that came back was handed to five guardians in turn before it was told "no room" again, and those calls
 filled the HTTP/2 connections that reissues shared with them. A gateway now lets only 256 try while others have just been refused room. The same seed then had a p99 of 632 ms.
 

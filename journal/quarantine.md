@@ -12,7 +12,7 @@ checkpoint and carried on.
 | ordering log | deleted whole, also for another version | moved aside whole |
 | its torn tail | cut, also when the watermark could not be read | cut only above a legible watermark, or else copied first |
 | watermark | deleted for a bad header; a failed read meant 0 | moved aside; a failed read stops the guardian |
-| standing mark | commonware emptied a bad copy and **used the older one**, which may say "intact" of a disk that the newer took for lost | a bad copy is kept, and the other is used, since [both say "recovering"](bug-73-two-marks.md) of a lost disk |
+| standing mark | commonware emptied a bad copy and **used the older one**, which may say "intact" of a disk that the newer took for lost | a bad copy is kept, and the other is used, since [both say "recovering"](bugs/bug-73-two-marks.md) of a lost disk |
 | vote journal | deleted for a bad header; commonware cut bad pages in silence | moved aside; copied before a cut, unless the page looks torn |
 | checkpoint | deleted if one read failed, or it did not verify | moved aside if its checksum fails; deleted only if marked unfinished; if it is sound and does not verify, the guardian stops |
 | segment or tail | replaced after one failed read, or for another version | a failed read stops the guardian; a file that was once whole is copied before repair |
@@ -53,7 +53,7 @@ path. The simulator's files have no header, and tests on a real disk cover that 
 Deleting the oldest would lose exactly the file that mattered, in the run of failures that follows a disaster. So a full
 quarantine stops the guardian. That alone would let a few flipped bits in large files stop a healthy guardian, so it may delete
 what is provably replaced: votes, and segments of which it has a sound copy, after it has been live through a newly certified checkpoint.
-Logs were among those, until [bug 74](bug-74-rot-at-the-last-true-guardian.md) showed that this proves nothing of them. They now stay, under a bound of their own.
+Logs were among those, until [bug 74](bugs/bug-74-rot-at-the-last-true-guardian.md) showed that this proves nothing of them. They now stay, under a bound of their own.
 The bound is checked before each move and not during it, because half of a log is of little use.
 
 A peer can make us drop a fetch as often as it likes, and each leaves a file that fails its hash. So only a file that was once whole
@@ -84,6 +84,6 @@ the guardian within 2 s and at every start. Such a folder is now listed by its p
 
 ## What remains
 
-- Three things that stood here have files of their own: bugs [9](bug-09-false-checkpoint.md), [16](bug-16-rot-in-the-last-write.md) and [57](bug-57-unreadable-and-stray-files.md).
+- Three things that stood here have files of their own: bugs [9](bugs/bug-09-false-checkpoint.md), [16](bugs/bug-16-rot-in-the-last-write.md) and [57](bugs/bug-57-unreadable-and-stray-files.md).
 - A damaged segment that no checkpoint of ours names is taken for an unfinished one, if a fetch or a snapshot replaces it. Its good chunks are reused.
 - A guardian that is killed before it has two checkpoints may move a sound tail aside for nothing.

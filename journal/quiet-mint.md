@@ -34,7 +34,7 @@ In ordering's tests, at 80 ms round trips, the first batch is ordered within 250
 
 ## A slow disk that becomes needed
 
-With fsyncs of 70 ms, the next block came 6.3 s after two others had died ([bug 72](bug-72-files-made-in-vain.md)). An idle mint now builds no backlog at all. For a busy one:
+With fsyncs of 70 ms, the next block came 6.3 s after two others had died ([bug 72](bugs/bug-72-files-made-in-vain.md)). An idle mint now builds no backlog at all. For a busy one:
 
 | step | the next block, after |
 |---|---:|

@@ -1,6 +1,6 @@
 # Work that landed a release late
 
-Commit `c3c8d428` changes 846 files of `c2d3a44`. CI refused it twice, by chance: bugs [330](bug-330-id-in-an-invite.md) and [331](bug-331-acknowledged-out-of-turn.md).
+Commit `c3c8d428` changes 846 files of `c2d3a44`. CI refused it twice, by chance: bugs [330](bugs/bug-330-id-in-an-invite.md) and [331](bugs/bug-331-acknowledged-out-of-turn.md).
 Correctness came next, so `1de76c81` was released without it. [It was merged afterwards](merging-the-late-work.md). This entry is what we knew before that merge.
 
 ## What it holds
@@ -21,24 +21,24 @@ Correctness came next, so `1de76c81` was released without it. [It was merged aft
 
 | bug | where it is now |
 |---|---|
-| Two guardians that were behind asked each other | [332](bug-332-asking-each-other.md), with its fix |
-| The panic in the workers' queue had no test | [333](bug-333-empty-job.md), with its test |
-| A guardian that had thawed said that it was ready | [374](bug-374-ready-after-a-thaw.md), mended |
-| A guardian that was starting denied amendments | [225](bug-225-who-follows-amendments.md), mended |
-| The true folders waited for ever after backups had run | [205](bug-205-true-folders-taken-for-old.md), mended for files, and open for disk images |
-| A client was told that payouts wait while a lane had room | [213](bug-213-last-lane-never-tried.md), mended |
-| A hung disk showed late if the mint fell quiet | [373](bug-373-ready-with-a-stuck-disk.md), mended |
-| A start waited in `syncfs` | [380](bug-380-start-waits-in-syncfs.md), mended |
-| A plain proxy exposed the dashboard | [370](bug-370-proxy-exposes-the-dashboard.md), mended |
-| A gateway read its certificate once, and SIGHUP killed it | [378](bug-378-certificates-and-sighup.md), mended |
-| The guide ended at a web wallet that could not deposit | [386](bug-386-guide-lacks-the-web-wallet.md), mended |
-| A browser test took a piece of an invite for an id | [330](bug-330-id-in-an-invite.md), mended |
-| After a thaw, two more failures stalled the mint for 14 s | [332](bug-332-asking-each-other.md), not seen again |
-| Overload outlasted its burst | [581](bug-581-overload-outlasts-its-burst.md), one cause mended |
-| `--memory-mb 512` reached 825 MB | [583](bug-583-memory-is-no-bound.md), open |
-| With two dead, gateways refused what a cold mint could serve | [584](bug-584-limit-starves-a-cold-mint.md), partly mended |
-| A cheat costs a leader on a slow link its term | [65](bug-65-hindered-repair.md), open |
-| Two small limits of ordering, and a leader that paces itself | [118](bug-118-lucky-seeds.md), open |
+| Two guardians that were behind asked each other | [332](bugs/bug-332-asking-each-other.md), with its fix |
+| The panic in the workers' queue had no test | [333](bugs/bug-333-empty-job.md), with its test |
+| A guardian that had thawed said that it was ready | [374](bugs/bug-374-ready-after-a-thaw.md), mended |
+| A guardian that was starting denied amendments | [225](bugs/bug-225-who-follows-amendments.md), mended |
+| The true folders waited for ever after backups had run | [205](bugs/bug-205-true-folders-taken-for-old.md), mended for files, and open for disk images |
+| A client was told that payouts wait while a lane had room | [213](bugs/bug-213-last-lane-never-tried.md), mended |
+| A hung disk showed late if the mint fell quiet | [373](bugs/bug-373-ready-with-a-stuck-disk.md), mended |
+| A start waited in `syncfs` | [380](bugs/bug-380-start-waits-in-syncfs.md), mended |
+| A plain proxy exposed the dashboard | [370](bugs/bug-370-proxy-exposes-the-dashboard.md), mended |
+| A gateway read its certificate once, and SIGHUP killed it | [378](bugs/bug-378-certificates-and-sighup.md), mended |
+| The guide ended at a web wallet that could not deposit | [386](bugs/bug-386-guide-lacks-the-web-wallet.md), mended |
+| A browser test took a piece of an invite for an id | [330](bugs/bug-330-id-in-an-invite.md), mended |
+| After a thaw, two more failures stalled the mint for 14 s | [332](bugs/bug-332-asking-each-other.md), not seen again |
+| Overload outlasted its burst | [581](bugs/bug-581-overload-outlasts-its-burst.md), one cause mended |
+| `--memory-mb 512` reached 825 MB | [583](bugs/bug-583-memory-is-no-bound.md), open |
+| With two dead, gateways refused what a cold mint could serve | [584](bugs/bug-584-limit-starves-a-cold-mint.md), partly mended |
+| A cheat costs a leader on a slow link its term | [65](bugs/bug-65-hindered-repair.md), open |
+| Two small limits of ordering, and a leader that paces itself | [118](bugs/bug-118-lucky-seeds.md), open |
 
 ### Still open
 

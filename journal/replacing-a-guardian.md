@@ -1,6 +1,6 @@
 # Replacing a guardian
 
-It is not whole, so it is not in the product. [The patch](replacing-a-guardian.patch) has all of it: `git am journal/replacing-a-guardian.patch`.
+It is not whole, so it is not in the product. [The patch](patches/replacing-a-guardian.patch) has all of it: `git am journal/patches/replacing-a-guardian.patch`.
 
 ## The design
 

@@ -1,6 +1,6 @@
 # The reserve waits for its guardians
 
-**The problem.** Bugs [221](bug-221-reserve-loses-a-credit.md), [222](bug-222-withdrawn-approvals.md), [521](bug-521-image-answers-behind-the-pin.md), [680](bug-680-old-reserve-pays-a-lost-receipt.md) and [784](bug-784-verdict-before-the-first-rows.md) were one:
+**The problem.** Bugs [221](bugs/bug-221-reserve-loses-a-credit.md), [222](bugs/bug-222-withdrawn-approvals.md), [521](bugs/bug-521-image-answers-behind-the-pin.md), [680](bugs/bug-680-old-reserve-pays-a-lost-receipt.md) and [784](bugs/bug-784-verdict-before-the-first-rows.md) were one:
 when its guardians were silent, the reserve's folder vouched for itself. Each had a test in which an image of the disk paid twice or brought an approval back.
 Each fix had added a round of calls or a timeout, and each proof that no more could be done assumed that the reserve must go on alone.
 
@@ -17,7 +17,7 @@ Only the keeper's word ends the wait, and that is held in memory. So are the ope
 | the board is in the folder, or takes approvals of any run | a withdrawn approval counts |
 | verdicts on the keeper's word count too | fails, as it must: see below |
 
-[An earlier attempt](bug-521-wait-for-guardians.patch) waited too, and lost because it locked members' accounts whenever the mint was closed. It had no way out. `reserve go-alone` is that way.
+[An earlier attempt](patches/bug-521-wait-for-guardians.patch) waited too, and lost because it locked members' accounts whenever the mint was closed. It had no way out. `reserve go-alone` is that way.
 
 ## Choices on the way
 
@@ -43,7 +43,7 @@ Only the keeper's word ends the wait, and that is held in memory. So are the ope
 
 - A movement whose only disk is gone cannot be rebuilt from its hash. The loss is noticed, the mint pauses, and the keeper's records mend it.
 - "The reserve was off" and "it ran on its keeper's word, and went back" leave the same bits everywhere. So what it tells on that word can be lost unnoticed.
-- Strangers can sign more transfers than a disk can tell apart. Some "rejected, funded, sent again" then looks like "funded, sent", which must be made. Such a transfer is *undecided* until it expires, and [no refusal is signed](bug-230-rejected-transfer-is-made.md) for it.
+- Strangers can sign more transfers than a disk can tell apart. Some "rejected, funded, sent again" then looks like "funded, sent", which must be made. Such a transfer is *undecided* until it expires, and [no refusal is signed](bugs/bug-230-rejected-transfer-is-made.md) for it.
 
 ## The keeper's amounts
 

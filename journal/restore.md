@@ -97,7 +97,7 @@ It is drawn once, so a payer cannot try again. Even then the token must be the f
 since any other meets a used tag, and its device moves on. A copy of the files is not covered until it
 is restored. A test in each wallet had both tills paid before this change.
 
-That was wrong too: a payer could make a till draw again. A salt in the request has since [taken chance out of it](bug-20-a-token-pays-once.md).
+That was wrong too: a payer could make a till draw again. A salt in the request has since [taken chance out of it](bugs/bug-20-a-token-pays-once.md).
 
 It helps privacy too. A restored device no longer goes on to the 100 tags that it has just shown.
 

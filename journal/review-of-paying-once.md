@@ -13,8 +13,8 @@ All came from reading. The drawn runs found no fault of their own.
 | An online payer read the shop's tag before every cheque. A gateway could so tie its network address to the order. | Mended: it reads only after `late`. An image's second payment now costs a pointer and a take-back. |
 | The command line skipped the claim of a tag if that cost more than its quote. That can befall an image whose own note proves spent, and left the request payable for good. | Mended: it pays that fee, as the web wallet does. |
 | The command line called a token spent if a copy had claimed it at the same moment. | Mended: it reads the tag after error 201. |
-| A shop that holds nothing can strand a token. | [Bug 890](bug-890-empty-shop-strands-a-token.md), open. |
-| A payee that reuses an address gets the same root from a payer each time. | [Bug 899](bug-899-one-address-one-root.md), open. |
+| A shop that holds nothing can strand a token. | [Bug 890](bugs/bug-890-empty-shop-strands-a-token.md), open. |
+| A payee that reuses an address gets the same root from a payer each time. | [Bug 899](bugs/bug-899-one-address-one-root.md), open. |
 
 A token that is partly spent claims no tag. Its payee keeps the rest and is told so, and the payer's other device can still pay that request in full. We read this, and did not try it.
 
@@ -35,10 +35,10 @@ A script paid 39 requests with a wallet or JavaScript shop of `1de76c81` on one 
 |---|---|---|
 | No restore finds an open token that was taken offline. | Stands. The payee has sent nothing. | `limits.test.ts` |
 | A copy counts what was paid offline, and a device misses a restore by `977a911`. | Stands, given that a wallet does not name its notes unasked. | `limits.test.ts`, and `copies.rs` for the first |
-| [802](bug-802-notes-of-the-lost-time.md): notes of the lost time | Stands. Only the token has their secrets. | `limits.test.ts` |
-| [744](bug-744-three-prices-with-a-fee.md): three prices from a small deposit | Stands. The two promises contradict each other there. | `fees.test.ts` |
+| [802](bugs/bug-802-notes-of-the-lost-time.md): notes of the lost time | Stands. Only the token has their secrets. | `limits.test.ts` |
+| [744](bugs/bug-744-three-prices-with-a-fee.md): three prices from a small deposit | Stands. The two promises contradict each other there. | `fees.test.ts` |
 | 468: a script that ends in `exec` | Stands. It leaves the same process as a typed launcher. | `terminals.rs` |
-| [30](bug-30-linking.md): amounts link payments | Stands for a sum that comes in and goes out. That does not cover a lock to an empty wallet, which stays a known issue. | `linking.rs` holds the documented figures. |
+| [30](bugs/bug-30-linking.md): amounts link payments | Stands for a sum that comes in and goes out. That does not cover a lock to an empty wallet, which stays a known issue. | `linking.rs` holds the documented figures. |
 
 ## The tests that were replaced
 

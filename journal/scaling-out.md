@@ -46,7 +46,7 @@ These machines also hand idle memory back to their host: touching 2 GB took 5 s 
 
 ## After the mends
 
-These ran on Zen 5, with `net.ipv4.tcp_wmem` raised to 32 MiB. [runs-on-many-machines.jsonl](runs-on-many-machines.jsonl) has the reports.
+These ran on Zen 5, with `net.ipv4.tcp_wmem` raised to 32 MiB. [runs-on-many-machines.jsonl](runs/runs-on-many-machines.jsonl) has the reports.
 
 A ramp of `ba788dbd` from 40,000 to 120,000 had 12 gateways and 24 generators. **It served about 65,000, and 80,000 in its best 5 s.** Its cold start shed so much that the p99 never came under a second.
 A core now cost 45 µs. Cores were 55% busy, workers 40% and gateways 45%, and the thread that applies took a third of a core.
@@ -64,7 +64,7 @@ Two runs of `fd0044a1` followed, with other machines as cores. We never ran `sca
 
 ## What held it at 65,000
 
-We first blamed the gateways' limit alone. With [a new one](one-rule-for-the-limit.md), three workers each [still served 60,000 to 70,000](closing-runs.md#two-trials-whose-reports-were-lost).
+We first blamed the gateways' limit alone. With [a new one](one-rule-for-the-limit.md), three workers each [still served 60,000 to 70,000](runs/closing-runs.md#two-trials-whose-reports-were-lost).
 We then reproduced four faults of the guardians on one machine, and mended each:
 
 | fault | gain on one crowded machine |

@@ -33,7 +33,7 @@ The next f stand in after 150 ms, and the rest after 300. `validate` fell from 1
 
 The price is a fifth network delay, for the vouchers to reach the leader. And f+1 cheats can now
 reissue forged notes without forking the ledger. [late-vouchers.md](late-vouchers.md) has what f can do.
-That price was too high, and [it now takes t](bug-15-three-vouchers.md).
+That price was too high, and [it now takes t](bugs/bug-15-three-vouchers.md).
 
 **Shares are drafted while the block is being finalized.** A draft is sealed in `sign.rs`, and opens only
 for an `Accepted` with its id. 99% of requests are drafted. A signing job used to take 54 to 216 ms

@@ -56,7 +56,7 @@ The timings that led to these were lost before they were written down. The last 
 The two gains are from three runs in turn of `5652153d` and `6066b5fc`, on one wallet, at a load of 120. `5ae2cdfb` only mends two commands of the benchmark.
 The same comparison for the shop and the payroll did not run: we had built only one of the two old programs.
 
-[A patch](shops-and-payrolls-settings.patch) to `5652153d` has the settings that were tried. Three were not kept: a thread for the command line's I/O, more threads for the shop's wallet, and sending each group before the next is drafted. Their numbers are lost too.
+[A patch](patches/shops-and-payrolls-settings.patch) to `5652153d` has the settings that were tried. Three were not kept: a thread for the command line's I/O, more threads for the shop's wallet, and sending each group before the next is drafted. Their numbers are lost too.
 
 ## Runs
 
@@ -74,7 +74,7 @@ The last row's code kept up with 1,000 a second for 15 s, in one run, with a p99
 
 ## Every call at 100,000 operations
 
-[Two runs](shops-and-payrolls-calls.txt) reached the end, on a machine whose load was between 100 and 410. Making the past took 16 minutes.
+[Two runs](runs/shops-and-payrolls-calls.txt) reached the end, on a machine whose load was between 100 and 410. Making the past took 16 minutes.
 Whatever concerns one payment stays flat. What grows has to read everything: a restore, `check --all`, the totals, and merging the notes of 10,000 receipts.
 
 The worst was a restore from the words, at 706 s. We took the call that it made about each lock for half of that. Without those calls it still took 603 s, so that guess was wrong.

@@ -55,7 +55,7 @@ At 4,000 a second, with a load of about 40, the machine was at its limit. These 
 | after | 3,040, 3,594, 3,362 | 565 | 1,152 | 16 s long, without the bad shares. |
 
 In the last, guardian 3 was 163 blocks behind on waking, and level 0.9 s later. It signed for 1.0 core-seconds meanwhile,
-where that many requests usually took it 4. At peak, [both stalls are gone](promise-checks.md#what-cost-time).
+where that many requests usually took it 4. At peak, [both stalls are gone](runs/promise-checks.md#what-cost-time).
 
 In the simulator, a guardian that was cut off for 8 s leaves only 12 of 200 requests unsigned. Its cores take no time,
 so it hardly learns that it is behind. One whose disk stalled for 16 s leaves 237 of 400, and that test asks for half.

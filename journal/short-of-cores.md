@@ -25,7 +25,7 @@ Each guardian's stage timers, read every second of `peak_races --rate 25000`, sh
 The last two changes were measured together, and on other machines than the first three rows, where more
 time was stolen by other tenants. So the table does not prove the size of the gain. What does show is that
 `validate` no longer rose after a seal. The run of `b20881e` that was to follow on those machines (605) is
-void: a generator was not ready. The [final code](benchmark-runs.md) failed at 25,000 again, on hosts that lost
+void: a generator was not ready. The [final code](runs/benchmark-runs.md) failed at 25,000 again, on hosts that lost
 up to 9% of their time. So these changes removed two ways of falling behind, and 25,000 still has no slack.
 
 ## On one machine

@@ -1,7 +1,7 @@
 # The signed restart
 
 **The problem.** Some mints stayed closed for good although their ledger was whole. Three lost disks of seven left too few voters for anyone to recover.
-The way back from a lost history could mark the true folders ([107](bug-107-bystanders.md)), and a halt could outlive its cause ([109](bug-109-a-halt-without-end.md)).
+The way back from a lost history could mark the true folders ([107](bugs/bug-107-bystanders.md)), and a halt could outlive its cause ([109](bugs/bug-109-a-halt-without-end.md)).
 All three are states of votes and marks, not of the ledger. So the way out is to keep the ledger and void the votes.
 
 ## The model came first

@@ -82,7 +82,7 @@ We rejected two other ways, without measuring them. If replayed bytes did not co
 log instead, and a cheat could still hurry epochs by their number of blocks. Keeping each checkpoint for a fixed time
 fails on any link that is slower than that time allows.
 
-**Still open.** A slow engine's own backlog still grew, until [bug 34](bug-34-slow-engine-backlog.md). None of this was tried with epochs of the real size.
+**Still open.** A slow engine's own backlog still grew, until [bug 34](bugs/bug-34-slow-engine-backlog.md). None of this was tried with epochs of the real size.
 
 ### A cheat that signs no checkpoint
 

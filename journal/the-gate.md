@@ -1,6 +1,6 @@
 # The gate: every start needs a witness from outside the data folder
 
-This mends [bug 8](bug-08-all-from-backups.md) and bug 117.
+This mends [bug 8](bugs/bug-08-all-from-backups.md) and bug 117.
 
 ## The problem
 
@@ -40,7 +40,7 @@ The model has no pruning. A dead guardian's row stays for ever, and a reserve th
 | **Keep 20 bytes for each block** | Chosen. A request costs the ledger 191 bytes, so it adds a tenth if each block has one request, and at most 21 GB a year at 33 blocks a second. |
 
 A guardian that jumped to a checkpoint has no entries for the blocks between, and passes their rows. The quorum as a whole still checks, since t guardians applied each certified epoch.
-That fails only if, after a fork, t guardians have all jumped over the row's height. That is [bug 206](bug-206-jumped-over-a-row.md).
+That fails only if, after a fork, t guardians have all jumped over the row's height. That is [bug 206](bugs/bug-206-jumped-over-a-row.md).
 
 **Wrong guess:** we first fsynced the entries before each checkpoint was signed. A cheat can end an epoch with every block, and the store goes out of its way to spend no fsync on an epoch that changed nothing.
 In the simulator's `unsigned` seed 6, the guardian with a slow disk ended 240 blocks behind, and members were not served. The entries are now saved when a checkpoint is kept, which a slow disk skips.

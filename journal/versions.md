@@ -14,4 +14,4 @@ process or its redialling, and is logged at most once a minute for each peer.
 
 There is no negotiation. With one version in existence it could not be tested.
 
-Since [bug 92](bug-92-one-version-two-ledgers.md), guardians have a version of their own among themselves, so that a change to the ledger shuts out no wallet.
+Since [bug 92](bugs/bug-92-one-version-two-ledgers.md), guardians have a version of their own among themselves, so that a change to the ledger shuts out no wallet.

@@ -1,8 +1,8 @@
 # Every wait in ordering and in catching up, and what ends it
 
-A separate review found five waits that a cheat or a lost message could make endless (bugs [32](bug-32-crowded-out-block.md),
-[33](bug-33-appeasing-censor.md), [37](bug-37-missed-finalization.md), [42](bug-42-short-timeouts.md) and
-[44](bug-44-recovery-without-blocks.md)). So we went through them all, by reading. The rule: **whatever a guardian waits for, it ends up
+A separate review found five waits that a cheat or a lost message could make endless (bugs [32](bugs/bug-32-crowded-out-block.md),
+[33](bugs/bug-33-appeasing-censor.md), [37](bugs/bug-37-missed-finalization.md), [42](bugs/bug-42-short-timeouts.md) and
+[44](bugs/bug-44-recovery-without-blocks.md)). So we went through them all, by reading. The rule: **whatever a guardian waits for, it ends up
 asking everyone who has it, or is told again unasked, or gives up and takes another way.**
 
 We assume t honest guardians that reach each other. A *timeout* is the leader timeout then in force: 250 ms, doubling up to 32 s.
@@ -29,7 +29,7 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, each for the whole stretch, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
 | | a final block or its batches | The most promising peer is asked, then all in turn. What has come is pinned. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
 | | a peer to have room for such a request | Its answer. One that is silent is still sent one request after a timeout, doubling up to 4 s, or after twice its last round trip, 32 s at most. | `congestion.rs` |
-| | its own [full link](bug-93-drowned-in-requests.md), before any request | Twice as long as all but f peers answer late. A round trip counts for 2 s, or while that peer is excused as above. | `congestion.rs` |
+| | its own [full link](bugs/bug-93-drowned-in-requests.md), before any request | Twice as long as all but f peers answer late. A round trip counts for 2 s, or while that peer is excused as above. | `congestion.rs` |
 | | a peer's next message | Its allowance on that channel, which only its own messages use up. | the policer |
 | | a connection | It dials again and again, and whatever was lost meanwhile is asked for or repeated. | `transport` |
 | | its log, to take more blocks | The fsync of the 64 MiB that are waiting. | `blocks.rs` |
@@ -73,8 +73,8 @@ A second review added the waits of a guardian that starts or catches up. They ar
 Seeds 0 to 499 of the mix passed, as did 12, 6 and 4 of the three families, and 80 of the storms. 40 of the storms also pass on the
 code from before these fixes: chance does not find them, and the directed tests are what guards them.
 
-A separate review then found [more](bug-65-hindered-repair.md) in the waits for a lost push and for a final block. It also ran 600 other
+A separate review then found [more](bugs/bug-65-hindered-repair.md) in the waits for a lost push and for a final block. It also ran 600 other
 seeds of the mix before that fix and 500 after it, and 120 storms in which up to f logs rot as well. All passed.
 
 With the omissions and the stricter end, 1,000 new seeds of the mix passed, from 9,100,000 on: 200 before the second fix of bug 65, 600 after it, and 200 after that of
-[bug 68](bug-68-silent-voter.md). So did 124 of each new family, before that last fix. Of the 600, 227 lost a message by its kind, 18 were shown a hoarded endorsement, and 21 had false certificates.
+[bug 68](bugs/bug-68-silent-voter.md). So did 124 of each new family, before that last fix. Of the 600, 227 lost a message by its kind, 18 were shown a hoarded endorsement, and 21 had false certificates.

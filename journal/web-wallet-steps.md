@@ -2,7 +2,7 @@
 
 **The problem.** Tried as a new member would, the wallet never paid twice, but it showed things that were false and could be deleted before
 its words were seen. Its `Operation` had 17 optional fields, from which the step was inferred. Its data had no version, which caused
-[bug 115](bug-115-draft-without-a-salt.md), a part of [bug 102](bug-102-unchecked-token-in-the-browser.md), and a restore of `4fccf01` that was dropped in silence.
+[bug 115](bugs/bug-115-draft-without-a-salt.md), a part of [bug 102](bugs/bug-102-unchecked-token-in-the-browser.md), and a restore of `4fccf01` that was dropped in silence.
 
 ## Data
 

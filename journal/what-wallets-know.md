@@ -43,7 +43,7 @@ That count is not the whole price. A separate review logged five commands at a g
 that only a restore makes would keep the sentinel out of payments, but would group requests just as well, and for longer. Only the
 next tag changes with every request, so it is the one to build if a restore can afford a request for each series.
 
-Since then the command line [asks only in `balance`, `check` and `send`](bug-30-linking.md), and after a refusal.
+Since then the command line [asks only in `balance`, `check` and `send`](bugs/bug-30-linking.md), and after a refusal.
 
 ## Redeeming many notes
 
@@ -60,7 +60,7 @@ A closed keyset refuses every merge, so there too an amount that needs no change
 a till with many notes could not redeem its balance just when the mint's money was running out.
 
 A lock cannot be split in that way, so it is refused at once unless the wallet can afford its merges at their
-dearest. That bound turned away a few payments that would just have fitted, and [missed others](bug-27-redeeming-everything.md). It has been replaced.
+dearest. That bound turned away a few payments that would just have fitted, and [missed others](bugs/bug-27-redeeming-everything.md). It has been replaced.
 
 ## A token that comes twice
 

@@ -22,7 +22,7 @@ use crate::{log::Log, repeats::Repeats};
 // Turning those warnings on gains the reason for each bad message, which has no figure. Off they
 // save much: a stranger made h2 log 186,000 lines in 5 s, and the engine warned 600 times in one
 // run. Turn them on while you look into one peer or client. See
-// journal/bug-70-a-stranger-fills-the-log.md and journal/cheats.md.
+// journal/bugs/bug-70-a-stranger-fills-the-log.md and journal/cheats.md.
 const LOG_DEFAULT: &str =
     "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error,h2=error,quinn=off";
 

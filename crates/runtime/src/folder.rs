@@ -4,7 +4,7 @@
 //! act on until they are durable. commonware sees to that with `syncfs`, which also waits for all
 //! that other programs have written to the file system. So it is started on an empty folder in
 //! memory, which it knows by a descriptor's path. We then sync our own files, and turn that
-//! descriptor to them. See journal/bug-380-start-waits-in-syncfs.md.
+//! descriptor to them. See journal/bugs/bug-380-start-waits-in-syncfs.md.
 
 use std::{
     fs::{self, File},

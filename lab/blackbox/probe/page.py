@@ -68,7 +68,7 @@ ELSEWHERE = {
 }
 
 # Faults that are open, and that a run shows only by chance.
-OPEN = dict.fromkeys((33, 63), "../journal/promise-checks.md#true-folders-that-wait-for-ever")
+OPEN = dict.fromkeys((33, 63), "../journal/runs/promise-checks.md#true-folders-that-wait-for-ever")
 
 
 @dataclass

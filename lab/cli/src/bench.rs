@@ -125,7 +125,7 @@ struct Reporting {
     /// Do not fail because requests were sent late. For runs that show behaviour and not speed.
     // Gain: a busy machine fails no test of behaviour. Off, since a generator that lags flatters
     // the latencies. Turn it on in tests, and never for a figure. The gain was not measured by
-    // itself. See journal/bug-03-chance-in-ci.md.
+    // itself. See journal/bugs/bug-03-chance-in-ci.md.
     #[arg(long)]
     excuse_lag: bool,
 }
@@ -177,7 +177,7 @@ struct Machines {
     /// Count a silent guardian as away, because faults are also caused from outside.
     // Gain: a run in which machines really lose power is not failed for that (not measured). Off,
     // since it would excuse an overloaded guardian too. Turn it on only for such runs, as for
-    // `power_cut.toml` in journal/earlier-runs.md.
+    // `power_cut.toml` in journal/runs/earlier-runs.md.
     #[arg(long, requires = "parts")]
     outside_faults: bool,
 }

@@ -21,7 +21,7 @@ use crate::{
     unit::{UnitOptions, parse_fee},
 };
 
-/// No fee suits every mint. `journal/fees-and-audit.md` and `journal/bug-30-linking.md` have the figures.
+/// No fee suits every mint. `journal/fees-and-audit.md` and `journal/bugs/bug-30-linking.md` have the figures.
 const CHOOSE_A_FEE: &str = "agree on a fee with the other operators, and give it as --note-fee. \
     With 1, each new note costs its holder one unit. With 0, payments are free, but anybody who \
     holds one unit can fill your disks. A higher fee makes payers easier to recognize by amount";

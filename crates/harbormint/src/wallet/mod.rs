@@ -64,7 +64,7 @@ pub struct Command {
     // Gain: no wait of 2 s for each silent gateway. The gain was not measured otherwise. Off, since
     // the guardians then see the member's network address, and in a crowd of k addresses such a
     // wallet is sure of only 1/(2k+2) of the time that strangers get. Turn it on when all gateways
-    // are down. See journal/bug-48-read-floods.md.
+    // are down. See journal/bugs/bug-48-read-floods.md.
     #[arg(long, global = true, conflicts_with = "gateway")]
     direct: bool,
 

@@ -15,7 +15,7 @@ pub struct Options {
     // Gain: the network cannot read members' calls, and a web wallet served over HTTPS can call at
     // all. That gain has no figure. Off, since it needs a certificate, and a connection takes more
     // memory: a gateway holds about 3,000 in HTTP/2 over TLS, and 16,384 in plain HTTP/1.1. Turn it
-    // on for any public server that has no proxy with TLS. See journal/bug-46-http2-burst.md.
+    // on for any public server that has no proxy with TLS. See journal/bugs/bug-46-http2-burst.md.
     #[arg(long, value_name = "FILE")]
     pub tls_certificate: Option<PathBuf>,
 

@@ -1,0 +1,23 @@
+# Bug 583: `--memory-mb` is no bound
+
+**Open.** Found by [work that did not land](../refused-work.md), where a guardian took 825 MB of 512 at 4,000 requests a second.
+
+**The causes.** The allocator keeps freed memory for two minutes. It gives each thread about 20 MB of its own. And a lane's window is the protocol's, whatever the setting.
+
+**[The attempt](../patches/bug-583-memory-is-no-bound.patch),** at the first, is that work's. Within 400 MB of the setting, freed memory is kept for 5 ms, and within 200 MB not at all.
+
+**On real processes.** [`bug-581-loads.sh target/release memory`](bug-581-loads.sh) offers 4,000 a second for 35 s to four guardians with 512 MB and 50 million spent notes, and pauses one for 8 s.
+It had 16 cores with AVX2, beside [the runs of bug 581](bug-581-overload-outlasts-its-burst.md). No answer was wrong.
+
+| | `33179d7f` | `5a53f5fd`, with the attempt |
+|---|---|---|
+| largest guardian, MB | 503; 500; 459 | 413; 399; 355 |
+| a guardian's CPU for each served, µs | 749; 701; 645 | 928; 884; 707 |
+| served, % | 99.46; 100; 100 | 95.43; 99.16; 100 |
+| p99, ms | 26,460; 2,771; 892 | unanswered; 25,788; 990 |
+| p99 of the generator's lag, ms | 32; 20; 5 | 104; 86; 6 |
+
+**Why it came out.** No run passed the setting without it, so none shows a cure. It saved about 100 MB, for 10 to 26% more CPU, and served less in two runs of three.
+The run that reached 825 MB was three times as long, with twice the notes and a seal. Try that one next.
+
+**The test.** guardian: `the_lanes_of_the_largest_federation_fit_in_the_least_setting` is expected to fail. It shows the third cause only.
