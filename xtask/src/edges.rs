@@ -8,9 +8,10 @@ use crate::{Outcome, cargo, root};
 const CLIENTS: [&str; 3] = ["crates/audit", "crates/shop", "crates/wallet"];
 
 /// The servers, and the parts that only a guardian needs.
-const SERVERS: [&str; 6] = [
+const SERVERS: [&str; 7] = [
     "crates/gateway",
     "crates/guardian",
+    "crates/guardian-server",
     "crates/ordering",
     "crates/reserve-server",
     "crates/store",

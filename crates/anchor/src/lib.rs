@@ -5,8 +5,8 @@
 //! records those of an empty file beside it, the *anchor*. A copy of a whole disk has them all the same.
 //!
 //! A backup that is written over the folder in place leaves an anchor of the same name as it is. So
-//! replace the anchor before doing what a backup must not forget: [`Anchor::create`], store it durably,
-//! and [`Anchor::remove_others`].
+//! replace the anchor before doing what a backup must not forget: [`DirectoryId::create`], store it durably,
+//! and [`DirectoryId::remove_others`].
 //!
 //! A [`Watermark`] tells when a database has gone back in time within its folder.
 
@@ -28,12 +28,12 @@ pub const PREFIX: &str = "anchor-";
 
 /// One file, which a copy of it is not. Its Borsh encoding is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Anchor {
+pub struct DirectoryId {
     name: String,
     identity: (u64, u128),
 }
 
-impl Anchor {
+impl DirectoryId {
     /// Makes a new one, which is on disk before anything can refer to it.
     ///
     /// `neighbour` names any file that is always in `folder`. The anchor may be a link to it.

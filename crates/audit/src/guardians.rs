@@ -9,10 +9,10 @@ use harbormint_checkpoint::{
 };
 use harbormint_ledger::Credit;
 use harbormint_protocol::{
-    Digest, Eras, Federation, Guardian, GuardianId, Nonce, Pin, PinReport, Position, RequestId,
-    decode, encode,
+    CursorReport, Digest, Eras, Federation, Guardian, GuardianId, Nonce, Position, RequestId,
+    ReserveCursor, decode, encode,
 };
-use harbormint_transport::{read_body, tls};
+use harbormint_transport::{http::tls, read_body};
 use reqwest::{Client, RequestBuilder};
 
 use crate::{
@@ -30,7 +30,7 @@ pub struct Answer {
     pub totals: Totals,
     pub is_halted: bool,
     /// A guardian of an earlier release shows none.
-    pub pin: Option<Pin>,
+    pub pin: Option<ReserveCursor>,
     pub certified: Option<Certified>,
 }
 
@@ -156,8 +156,9 @@ async fn pin(
     guardian: GuardianId,
     url: &str,
     nonce: Nonce,
-) -> Option<Pin> {
-    let report: PinReport = get(http, format!("{url}/pin/{nonce}"), REPORT_BYTES_MAX).await.ok()?;
+) -> Option<ReserveCursor> {
+    let report: CursorReport =
+        get(http, format!("{url}/pin/{nonce}"), REPORT_BYTES_MAX).await.ok()?;
     report.open(federation, guardian, nonce)
 }
 

@@ -30,7 +30,7 @@ use crate::{
     credits::Credits,
     guardians::Answer,
     journal::Journal,
-    limits::{ROUND_INTERVAL, ROUNDS_MAX, SIZING_PATIENCE},
+    limits::{ROUND_INTERVAL, ROUNDS_MAX, SIZING_TIMEOUT},
     precision::Moment,
 };
 pub use divergence::{Divergence, Objection};
@@ -226,7 +226,7 @@ async fn examine(
         };
         if findings.shortfall() > 0
             && may_improve
-            && short_since.get_or_insert_with(Instant::now).elapsed() < SIZING_PATIENCE
+            && short_since.get_or_insert_with(Instant::now).elapsed() < SIZING_TIMEOUT
         {
             *inexact = Some(findings);
         } else if is_grave

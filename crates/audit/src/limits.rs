@@ -26,7 +26,7 @@ pub const ROUNDS_MAX: usize = 10;
 /// The pause between those rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long more rounds begin to make a shortfall exact. Each waits out a guardian that hangs.
-pub const SIZING_PATIENCE: Duration = Duration::from_secs(4);
+pub const SIZING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A guardian's inventory, which may hold a receipt and its request.
 pub const INVENTORY_BYTES_MAX: usize = 128 << 10;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ledger::{Books, Trailer};
 use harbormint_protocol::{Digest, Federation, GuardianId, Position, decode, encode, hash};
-use harbormint_refs::{anchor::Anchor, manifest::Manifest};
+use harbormint_refs::{block::Frontier, manifest::Manifest};
 
 /// All that a guardian needs to carry on from the end of an epoch. It is the same at every guardian.
 ///
@@ -16,7 +16,7 @@ pub struct Checkpoint {
     /// How many epochs have ended.
     pub epoch: u64,
     /// The epoch's last block.
-    pub anchor: Anchor,
+    pub frontier: Frontier,
     /// Totals, unpaid payouts and the head of the history.
     pub books: Books,
     /// The files that hold the spent set and the records.
@@ -28,7 +28,7 @@ pub struct Checkpoint {
 pub struct Heading {
     /// The checkpoint's epoch.
     pub epoch: u64,
-    /// The height of its anchor.
+    /// The height of its frontier.
     pub height: u64,
     /// The position of its books.
     pub position: Position,
@@ -61,7 +61,7 @@ impl Checkpoint {
     pub fn genesis(federation: &Federation) -> Self {
         Self {
             epoch: 0,
-            anchor: Anchor::origin(federation.id().0, 0, federation.n()),
+            frontier: Frontier::origin(federation.id().0, 0, federation.n()),
             books: Books::new(federation.id()),
             manifest: Manifest::default(),
         }
@@ -70,7 +70,12 @@ impl Checkpoint {
     /// A made-up past, for a benchmark. `epoch` counts from 1, and no blocks lead from one to the next.
     pub fn opening(federation: &Federation, epoch: u64, books: Books, manifest: Manifest) -> Self {
         let seed = hash("harbormint/1/opening-anchor", &(&books, &manifest));
-        Self { epoch, anchor: Anchor::origin(seed.0, epoch << 20, federation.n()), books, manifest }
+        Self {
+            epoch,
+            frontier: Frontier::origin(seed.0, epoch << 20, federation.n()),
+            books,
+            manifest,
+        }
     }
 
     /// Signs with dealt identity keys, given in roster order.
@@ -86,7 +91,7 @@ impl Checkpoint {
         let bytes = encode(self);
         Heading {
             epoch: self.epoch,
-            height: self.anchor.height(),
+            height: self.frontier.height(),
             position: self.books.mark().position,
             len: bytes.len() as u64,
             digest: digest(&bytes),
@@ -96,20 +101,20 @@ impl Checkpoint {
 
 impl BorshSerialize for Checkpoint {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { epoch, anchor, books, manifest } = self;
+        let Self { epoch, frontier, books, manifest } = self;
         let mut trailer = Trailer::default();
         books.write_trailer(&mut trailer);
-        (epoch, anchor, books, manifest, trailer).serialize(writer)
+        (epoch, frontier, books, manifest, trailer).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Checkpoint {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (epoch, anchor, mut books, manifest, mut trailer) =
-            <(u64, Anchor, Books, Manifest, Trailer)>::deserialize_reader(reader)?;
+        let (epoch, frontier, mut books, manifest, mut trailer) =
+            <(u64, Frontier, Books, Manifest, Trailer)>::deserialize_reader(reader)?;
         books.read_trailer(&mut trailer)?;
         trailer.finish()?;
-        Ok(Self { epoch, anchor, books, manifest })
+        Ok(Self { epoch, frontier, books, manifest })
     }
 }
 

@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use harbormint_protocol::{
     Chain, Federation, Guardian, HeadReport, Link, Nonce, decode, limits::AMENDMENT_BYTES_MAX,
 };
-use harbormint_transport::{proxy::Proxy, read_body};
+use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, StatusCode};
 use tokio::time::timeout;
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use harbormint_checkpoint::{Endorsement, digest};
 use harbormint_disk::Partition;
 use harbormint_ledger::BooksV0;
-use harbormint_ordering::{Anchor, blocks_of_version_0};
+use harbormint_ordering::{Frontier, blocks_of_version_0};
 use harbormint_protocol::{Federation, LedgerKey, decode, hash};
 use harbormint_store::{Manifest, SegmentRef, entries_of};
 
@@ -20,8 +20,8 @@ use harbormint_store::{Manifest, SegmentRef, entries_of};
 const HEADER_START: &[u8] = b"CWIK\0\x01\0\0";
 const HEADER_BYTES: usize = 4096;
 
-/// A block's anchor, and the payloads of its batches.
-pub type Block = (Anchor, Vec<Bytes>);
+/// A block's frontier, and the payloads of its batches.
+pub type Block = (Frontier, Vec<Bytes>);
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Folder(PathBuf);
@@ -29,7 +29,7 @@ pub struct Folder(PathBuf);
 #[derive(BorshDeserialize)]
 pub struct Checkpoint {
     pub epoch: u64,
-    pub anchor: Anchor,
+    pub frontier: Frontier,
     pub books: BooksV0,
     pub manifest: Manifest,
 }

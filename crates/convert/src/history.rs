@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use borsh::BorshDeserialize;
 use harbormint_ledger::BooksV0;
-use harbormint_ordering::Anchor;
+use harbormint_ordering::Frontier;
 use harbormint_protocol::{Federation, LedgerKey, Request, RequestId, Verified, decode};
 
 use crate::folder::{Block, Checkpoint, Folder};
@@ -22,7 +22,7 @@ pub struct History {
     /// What was ordered after it.
     pub entries: Vec<Entry>,
     /// The last block.
-    pub end: Anchor,
+    pub end: Frontier,
 }
 
 pub enum Entry {
@@ -42,9 +42,10 @@ impl History {
         folders: &BTreeSet<Folder>,
         accept_loss: bool,
     ) -> Result<Self> {
-        let harbormint_checkpoint::Checkpoint { epoch, anchor, manifest, .. } =
+        let harbormint_checkpoint::Checkpoint { epoch, frontier, manifest, .. } =
             harbormint_checkpoint::Checkpoint::genesis(federation);
-        let genesis = Checkpoint { epoch, anchor, books: BooksV0::new(federation.id()), manifest };
+        let genesis =
+            Checkpoint { epoch, frontier, books: BooksV0::new(federation.id()), manifest };
         let mut certified = Vec::new();
         for folder in folders {
             certified.extend(folder.checkpoints(federation)?);
@@ -52,16 +53,16 @@ impl History {
         let start = certified.into_iter().max_by_key(|it| it.epoch).unwrap_or(genesis);
 
         let logs = folders.iter().map(Folder::blocks).collect::<Result<_>>()?;
-        let (mut entries, mut end) = (Vec::new(), start.anchor.clone());
+        let (mut entries, mut end) = (Vec::new(), start.frontier.clone());
         let absent = if accept_loss { 0 } else { federation.n().saturating_sub(folders.len()) };
-        for (anchor, payloads) in agreed_blocks(logs, end.height(), federation.f() + 1, absent)? {
+        for (frontier, payloads) in agreed_blocks(logs, end.height(), federation.f() + 1, absent)? {
             for payload in payloads.iter().filter(|payload| !payload.is_empty()) {
                 let batch = read_batch(federation, payload);
                 entries.extend(
-                    batch.with_context(|| format!("block {} is invalid", anchor.height()))?,
+                    batch.with_context(|| format!("block {} is invalid", frontier.height()))?,
                 );
             }
-            end = anchor;
+            end = frontier;
         }
         Ok(Self { start, entries, end })
     }
@@ -130,7 +131,7 @@ mod tests {
     /// Of four logs, each is written as heights and payloads: "1a 2b".
     fn agree(logs: &[&'static str], start: u64) -> Result<String, String> {
         let block = |text: &'static str| {
-            (Anchor::origin([0; 32], text[..1].parse().unwrap(), 4), vec![text[1..].into()])
+            (Frontier::origin([0; 32], text[..1].parse().unwrap(), 4), vec![text[1..].into()])
         };
         let absent = 4 - logs.len();
         let logs = logs.iter().map(|log| log.split_whitespace().map(block).collect()).collect();

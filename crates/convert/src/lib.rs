@@ -102,5 +102,5 @@ async fn rewrite(
     }
     // An operator who converts again, with one more folder, must not sign a rival for one epoch.
     let epoch = EPOCH_MIN + start.epoch + end.height();
-    Ok(Checkpoint { epoch, anchor: end, books, manifest: Manifest { segments, tail: None } })
+    Ok(Checkpoint { epoch, frontier: end, books, manifest: Manifest { segments, tail: None } })
 }

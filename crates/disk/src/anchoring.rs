@@ -1,10 +1,10 @@
-//! Tells a data folder from a copy of it, by an [`Anchor`] that the folder's files name.
+//! Tells a data folder from a copy of it, by a [`DirectoryId`] that the folder's files name.
 
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::{Spawner, Storage};
-use harbormint_anchor::Anchor;
+use harbormint_anchor::DirectoryId;
 
 use crate::{Error, Folder, Partition, Register};
 
@@ -22,7 +22,7 @@ pub struct Anchoring<T> {
 /// What a copy of the folder does not have.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 enum Identity {
-    Anchor(Anchor),
+    DirectoryId(DirectoryId),
     Simulated(u64),
     /// An earlier release has opened the folder, and given it no anchor.
     Unanchored,
@@ -59,7 +59,7 @@ impl<T: Clone + BorshSerialize + BorshDeserialize> Anchoring<T> {
     pub fn note(&self) -> Result<Option<T>, Error> {
         let Ok(Some((identity, note))) = self.register.get() else { return Ok(None) };
         let is_original = match (identity, self.folder.path()) {
-            (Identity::Anchor(anchor), Some(root)) => {
+            (Identity::DirectoryId(anchor), Some(root)) => {
                 anchor.is_in(&root.join(FOLDER)).map_err(|it| Error::unreadable(FOLDER, it))?
             }
             _ => *identity == Identity::Simulated(self.folder.simulated_id),
@@ -81,10 +81,10 @@ impl<T: Clone + BorshSerialize + BorshDeserialize> Anchoring<T> {
                 fs::create_dir(&place)?;
                 fs::File::open(root)?.sync_all()?;
             }
-            Anchor::create(&place, NEIGHBOUR)
+            DirectoryId::create(&place, NEIGHBOUR)
         };
         let anchor = blocking(disk, create).await?;
-        self.register.set(disk, (Identity::Anchor(anchor.clone()), note)).await?;
+        self.register.set(disk, (Identity::DirectoryId(anchor.clone()), note)).await?;
         blocking(disk, move || anchor.remove_others(&place)).await
     }
 }

@@ -14,7 +14,7 @@ use harbormint_client::{
     amendments::{follow_guardian, follow_guardians, follow_mint},
 };
 use harbormint_protocol::{Chain, Digest, Federation, decode, encode};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use tokio::{
     sync::{Notify, watch},
     task::{JoinError, spawn_blocking},
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_PATIENCE, RECEIPT_SAVE_GAP},
+    limits::{AMENDMENTS_INTERVAL, CATCH_UP_GAP, CATCH_UP_TIMEOUT, RECEIPT_SAVE_GAP},
     receipt_file,
 };
 
@@ -47,7 +47,7 @@ impl CatchUp {
             loop {
                 wanted.notified().await;
                 let (began, proxy) = (Instant::now(), Proxy::default());
-                let had_quorum = follow_guardians(&federation, &proxy, CATCH_UP_PATIENCE).await;
+                let had_quorum = follow_guardians(&federation, &proxy, CATCH_UP_TIMEOUT).await;
                 rounds.send_replace(Some(Round { began, had_quorum }));
                 sleep_until(began + CATCH_UP_GAP).await;
             }

@@ -98,4 +98,4 @@ pub const AMENDMENTS_INTERVAL: Duration = Duration::from_secs(2);
 pub const CATCH_UP_GAP: Duration = Duration::from_millis(250);
 
 /// and each has this long to answer.
-pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
+pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);

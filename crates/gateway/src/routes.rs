@@ -38,9 +38,7 @@ use harbormint_protocol::{
 };
 use harbormint_transport::{
     fair::Rewarded,
-    http::{CallProgress, Site},
-    proxy::Proxy,
-    tls::Tls,
+    http::{CallProgress, Site, proxy::Proxy, tls::Tls},
     version::VERSION,
 };
 use tokio::time::timeout;

@@ -18,7 +18,8 @@ use harbormint_transport::{
 use tracing::info;
 
 use crate::{
-    Error, Memory, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
+    Error, Memory, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX,
+    recovery_io::lost_history,
 };
 
 /// A peer that is silent for this many heartbeats no longer counts as upgraded.
@@ -34,7 +35,7 @@ const TRANSFER_TARIFF: Tariff = Tariff {
 
 /// Two guardians have a connection for each of these, so that no vote waits behind a batch.
 #[derive(Clone, Copy)]
-pub(crate) enum Class {
+pub enum Class {
     /// Votes, and all else that is small and urgent.
     Votes,
     /// Batches, checkpoints and segments.
@@ -58,7 +59,7 @@ fn tariffs(guardians: usize, memory: Memory) -> [Tariff; ordering::limits::CHANN
 }
 
 /// Each guardian's key, and where to dial it.
-pub(crate) fn addresses(
+pub fn addresses(
     federation: &Federation,
     overrides: Option<&[String]>,
 ) -> Vec<(PublicKey, String)> {

@@ -17,17 +17,18 @@ use crate::{
     Conviction, Monitor, Runtime,
     amend::Keyring,
     cpu_pool::CpuPool,
-    lag::Lag,
+    lane::{lag::Lag, spread::Admitted, unapplied::Unapplied},
     limits::RESERVE_TIMEOUT,
     lock::WriterFirst,
-    lost_history::LostHistory,
     metrics::Metrics,
     payouts::PayoutRoom,
-    pin::{self, claims::Claim},
-    serve::{reply::Outbox, sign::Signer, watches::Watches, workers::WorkerDoor},
-    spread::Admitted,
+    recovery_io::{
+        lost_history::LostHistory,
+        reserve_cursor::{self, claims::Claim},
+    },
+    serve::{reply::Outbox, workers::WorkerDoor},
+    sign::{Signer, watches::Watches},
     state::State,
-    unapplied::Unapplied,
 };
 
 pub(crate) struct Guardian<E: Runtime> {
@@ -55,7 +56,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied: Unapplied,
     pub payout_room: PayoutRoom,
-    pub pin: pin::Signals,
+    pub pin: reserve_cursor::Signals,
     pub claims: mpsc::Sender<Claim>,
     /// Bounded by there being one conviction for each guardian and offence.
     pub evidence_pool: mpsc::UnboundedSender<Conviction>,

@@ -7,77 +7,67 @@
 //! | `serve/session.rs` | A client's frames arrive. |
 //! | `serve/intake.rs` | Requests that the ledger has already decided are answered. |
 //! | `serve/admit.rs` | The rest are verified. Garbage stops here. |
-//! | `spread.rs` | They go into this guardian's lane. |
-//! | `validate.rs` | Other guardians verify them, and nobody votes for them before that. |
-//! | `apply.rs` | Finalized blocks go through the ledger. |
-//! | `serve/sign.rs` | Accepted requests get their shares, which [workers](harbormint_worker) make. |
+//! | `lane/spread.rs` | They go into this guardian's lane. |
+//! | `lane/validate.rs` | Other guardians verify them, and nobody votes for them before that. |
+//! | `apply/` | Finalized blocks go through the ledger. |
+//! | `sign/` | Accepted requests get their shares, which [workers](harbormint_worker) make. |
 //! | `serve/reply.rs` | Statements go out, many under one signature. |
 //!
 //! A session pays for each of the first three steps, as `serve/resources.rs` says.
 //! `run.rs` starts these steps and joins their queues, and `guardian.rs` holds what they share.
-//! `follow.rs` takes the blocks from ordering, and [`checkpoint`] lets it catch up. `lifecycle` says
-//! when the guardian may vote, answer and pay. `lost_history` halts it if the ledger lacks a receipt.
+//! [`checkpoint`] lets a guardian catch up, and `payouts` delivers redemptions to the reserve.
+//! `recovery_io` notices a restored disk, and says when the guardian may vote, answer and pay.
 //! The double-spend check is not here but in the ledger:
 //! [`ReadSet::judge`](harbormint_ledger::ReadSet::judge).
 //!
-//! All but the `process` module takes its clock, randomness, disk and network from a commonware
-//! runtime, so the simulator runs the same code. Nothing here knows how to cheat, or what a
+//! It takes its clock, randomness, disk and network from a commonware runtime, so the simulator runs
+//! the same code as `harbormint-guardian-server`. Nothing here knows how to cheat, or what a
 //! gateway or a wallet does.
 
 mod amend;
-mod announce;
 mod apply;
-mod channels;
-mod checked;
+#[doc(hidden)]
+pub mod channels;
 pub mod checkpoint;
 mod cpu_pool;
-mod demand;
-mod entries;
-pub mod era;
 mod error;
-mod evidence_pool;
+mod evidence;
 #[cfg(test)]
 mod fixtures;
-mod folder;
-mod follow;
 mod guardian;
-mod lag;
-mod lifecycle;
-mod limits;
+mod lane;
+pub mod limits;
 mod lock;
-mod lost_history;
-mod memory;
-mod metrics;
-mod misconduct;
+#[doc(hidden)]
+pub mod memory;
+#[doc(hidden)]
+pub mod metrics;
 mod payouts;
-mod pin;
-mod process;
-mod quarantine;
-mod readiness;
+#[doc(hidden)]
+pub mod readiness;
+#[doc(hidden)]
+pub mod recovery_io;
 mod run;
 mod serve;
-mod spread;
+mod sign;
 mod state;
+#[allow(missing_docs)]
 mod status;
-mod unapplied;
-mod validate;
 
 pub use channels::{Channels, connect};
 pub use checkpoint::{Certified, Checkpoint};
 pub use error::Error;
-pub use evidence_pool::Conviction;
-pub use folder::initialize_folder;
+pub use evidence::misconduct::Misconduct;
+pub use evidence::pool::Conviction;
 pub use harbormint_checkpoint::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 pub use harbormint_disk::Folder;
-pub use harbormint_recovery::freshness::{Wait, Witness};
-pub use lifecycle::run_file::RunFile;
+pub use harbormint_recovery::freshness::{FreshnessSource, Wait};
 pub use memory::Memory;
-pub use misconduct::Misconduct;
-pub use pin::Pause;
-pub use process::{
-    Config, Confirmation, confirm_copy, dashboard, initialize, initialize_from, secrets, serve,
-};
 pub use readiness::{Census, Obstacle, Outage, Readiness};
+pub use recovery_io::era;
+pub use recovery_io::folder::initialize_folder;
+pub use recovery_io::freshness::run_file::RunFile;
+pub use recovery_io::reserve_cursor::Pause;
 pub use run::{Runtime, Setup, run, run_on};
 pub use serve::workers::WorkerList;
 pub use status::{Monitor, Phase, Status};

@@ -20,28 +20,17 @@ pub const MEMORY_REST_BYTES: u64 = 640_000_000;
 pub const MEMORY_FIXED_BYTES: u64 = 304_000_000;
 /// Each core in use takes this much more, since the allocator gives each thread pages of its own.
 pub const MEMORY_PER_CORE_BYTES: u64 = 20_000_000;
-/// What a connection takes that is not counted, half of it in a buffer that the runtime fixes.
-pub const SESSION_UNCOUNTED_BYTES: usize = 128 << 10;
 
 // Sessions.
 
-/// Clients connected at once, if the system and the memory allow as many. The longest silent makes way.
-pub const SESSIONS_MAX: usize = 8_192;
-/// One part in this many of those seats is never taken from the sessions that spoke first.
+/// One part in this many of the seats for clients is never taken from the sessions that spoke first.
 pub const SEATS_KEPT_PARTS: usize = 4;
-/// Between two checks that the disk answers.
-pub const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// With a lower limit on open files, clients could take the guardian's own, so it does not start.
-pub const DESCRIPTORS_MIN: usize = 512;
-/// Descriptors that no client gets: those of the segments, the journals and the peers.
-pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.
 pub const SESSIONS_CLOSING_MAX: usize = 64;
 /// How long a session stays open to say why it is ending.
 pub const FAREWELL: Duration = Duration::from_secs(1);
-/// What sessions may take of each core's second without having earned it.
-pub const FREE_TIME_PER_CORE: Duration = Duration::from_micros(62_500);
-/// The same for calls to the reserve. Half of [`RESERVE_CALLS_MAX`] can then be under way.
+/// What sessions may take unearned, each second, of calls to the reserve.
+/// Half of [`RESERVE_CALLS_MAX`] can then be under way.
 pub const RESERVE_TIME_PER_SECOND: Duration = Duration::from_millis(320);
 /// A session with such earnings is *established*. It takes a few hundred accepted requests a second.
 pub const ESTABLISHED_BALANCE_MIN: Duration = Duration::from_millis(100);
@@ -94,67 +83,24 @@ pub const SEARCHES_MAX: usize = 64;
 pub const SEARCH_REST_PARTS: u32 = 3;
 /// A true receipt with its summary takes at most 41 KB.
 pub const SHOWN_BYTES_MAX: usize = 64 << 10;
-/// Connections to the status pages,
-pub const HTTP_CONNECTIONS_MAX: usize = 1024;
-/// what their calls and answers may hold,
-pub const HTTP_BYTES_MAX: usize = 64 << 20;
-/// and the time that they may take.
-pub const HTTP_TIME_PER_SECOND: Duration = Duration::from_millis(100);
 
 // Readiness.
 
 /// How often a guardian judges whether it and the mint serve.
 pub const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Work that waits this long with none of it done is stalled. A change of leader takes under 1 s.
-pub const STALL_PATIENCE: Duration = Duration::from_secs(3);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often the watchdog looks whether that verdict has been renewed.
 pub const WATCHDOG_INTERVAL: Duration = Duration::from_millis(400);
 /// One that is not renewed for this many looks is withdrawn. By then peers count it as down.
 pub const READINESS_MISSES_MAX: u32 = 10;
 
-// The dashboard.
-
-/// How often the charts get a point,
+/// How often gauges are renewed, and the dashboard's charts get a point.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// and how many they keep.
-pub const SAMPLES_MAX: usize = 600;
-/// They also keep a day by the minute,
-pub const MINUTES_MAX: usize = 24 * 60;
-/// of which it takes this much to say when the disk will be full.
-pub const FORECAST_MINUTES_MIN: usize = 30;
-/// With fewer days to go, `status` warns.
-pub const DISK_DAYS_MIN: u64 = 14;
-/// A look waits so long for a guardian's client port, which leaves time to repeat a lost packet.
-pub const CLIENT_PORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// While somebody looks, guardians are asked for their versions, and their ports tried, this often.
-pub const VERSIONS_AGE_MAX: Duration = Duration::from_secs(5);
-/// A look waits so long for their answers,
-pub const VERSIONS_WAIT_MAX: Duration = Duration::from_millis(300);
-/// and takes none that is longer.
-pub const VERSION_BYTES_MAX: usize = 64;
-/// How often the reserve is asked for the mint's balance.
-pub const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause between calls that ask it about credited deposits, while a full call's worth waits.
-pub const INQUIRY_INTERVAL: Duration = Duration::from_millis(100);
-/// An older balance is not shown, and nor is the verdict on it.
-pub const BALANCE_AGE_MAX: Duration = Duration::from_secs(8);
 /// A peer that has reported nothing for this long is shown as down,
 pub const PEER_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// and one that is more blocks behind than this as lagging.
 pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
-/// With less disk left, `status` warns. Recent blocks alone may take 3 GB.
-pub const DISK_FREE_BYTES_MIN: u64 = 8_000_000_000;
-/// With less, requests are turned away. It is room for the lanes under way, and for a checkpoint's tail.
-pub const DISK_MARGIN_BYTES: u64 = 1_000_000_000;
-/// `status` warns with more of the machine's or the container's memory in use.
-pub const MEMORY_USED_PERCENT_MAX: u64 = 85;
-/// Guesses at the password are not slowed, so it has to be long.
-pub const PASSWORD_CHARS_MIN: usize = 16;
-
-// The key file.
-
-/// Whoever steals a backup can guess at its passphrase for ever.
-pub const PASSPHRASE_CHARS_MIN: usize = 16;
 
 // Watches.
 
@@ -191,7 +137,7 @@ pub const OWN_BATCH_RESERVATION_TARGET: Duration = Duration::from_millis(16);
 /// The least time between two of a stranger's verification batches. Each pays for its pairings.
 pub const VERIFY_GAP: Duration = Duration::from_millis(10);
 /// Between two waves: enough for a peer to verify a batch and for its report to arrive.
-pub const ATTESTER_PATIENCE: Duration = Duration::from_millis(150);
+pub const ATTESTER_TIMEOUT: Duration = Duration::from_millis(150);
 /// The part of that which is for verifying. A spare whose own verdicts take longer waits longer.
 pub const VERDICT_TIME_ALLOWED: Duration = Duration::from_millis(40);
 /// One request in so many shows whether we are asked to sign a lane,
@@ -225,15 +171,6 @@ pub const UNSIGNED_BYTES_MAX: usize = 128 << 20;
 /// at this much for each output, with its share of the request.
 pub const UNSIGNED_OUTPUT_BYTES: usize = 448;
 
-// Workers.
-
-/// A longer name in the list of workers is cut.
-pub const WORKER_NAME_CHARS_MAX: usize = 64;
-/// The dashboard shows how busy they have been over this many samples,
-pub const WORKERS_BUSY_SAMPLES: usize = 10;
-/// and above this it says to add one. With f guardians down, each of the rest has two fifths more to do.
-pub const WORKERS_BUSY_PERCENT_MAX: u64 = 60;
-
 // Payouts.
 
 /// How often unpaid payouts are delivered.
@@ -246,12 +183,12 @@ pub const DELIVERY_PAYOUTS_MIN: usize = 128;
 /// One part in this many of the room for unpaid payouts is kept for clients that hold little of it.
 pub const PAYOUT_ROOM_KEPT_PARTS: usize = 8;
 
-// The pin.
+// The reserve cursor.
 
-/// Between checks that the reserve's journal extends the pin.
-pub const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The least time between one guardian's moves of the pin.
-pub const PIN_MOVE_GAP: Duration = Duration::from_millis(50);
+/// Between checks that the reserve's journal extends the reserve cursor.
+pub const CURSOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between one guardian's moves of the reserve cursor.
+pub const CURSOR_MOVE_GAP: Duration = Duration::from_millis(50);
 /// Claims of deposits that wait for the reserve's word, after an adoption.
 pub const CLAIMS_QUEUED_MAX: usize = 1024;
 /// Redemptions that one call asks about, in the search for payouts that an adopted reserve lacks.
@@ -259,7 +196,7 @@ pub const REPAY_INQUIRY_PAYOUTS: usize = 1024;
 /// How often the reserve is shown the newest amendment, in case it has gone back to a backup.
 pub const RESERVE_REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 /// How long an entry other than a request may take to be ordered before it is sent again.
-pub const ENTRY_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
+pub const ENTRY_ORDERING_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Checkpoints and catching up.
 
@@ -282,15 +219,13 @@ pub const WINDOW_BYTES_MIN: u64 = 64 << 20;
 pub const SIGNED_CHECKPOINTS_MAX: usize = 32;
 /// Endorsements that are remembered, for a guardian that reaches their epochs late.
 pub const ENDORSEMENTS_REMEMBERED_MAX: usize = 256;
-/// How long a start waits for the process before it to let go of the data folder.
-pub const FOLDER_LOCK_PATIENCE: Duration = Duration::from_secs(5);
 /// How often the quarantine is counted, and room is made in it.
 pub const QUARANTINE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Certified checkpoints kept on disk, with their files and the blocks after them.
 pub const CHECKPOINTS_KEPT: usize = 2;
 /// What lies ahead of a peer is kept too, until it has been silent for this long,
-pub const HOLD_PATIENCE: Duration = Duration::from_secs(2);
+pub const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 /// or until all blocks and older tails come to this much, which is looked at once an epoch,
 pub const HELD_DISK_BYTES_MAX: u64 = 2 << 30;
 /// or until there are this many blocks, since each takes memory.
@@ -308,15 +243,15 @@ pub const JUMP_POSITIONS_MIN: u64 = 200_000;
 /// It must also be this many blocks ahead, which is 4 s. At any rate a jump ends about half as far behind.
 pub const JUMP_BLOCKS_MIN: u64 = 128;
 /// A nearer one is reached through the blocks, unless no block comes for this long,
-pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
+pub const JUMP_TIMEOUT: Duration = Duration::from_secs(2);
 /// or it is this many epochs ahead and not reached in that time. Repeated requests change nothing.
 pub const JUMP_EPOCHS_MIN: u64 = 4;
 /// How long peers get to send a checkpoint, before the blocks get as long. It doubles each time.
-pub const OFFER_PATIENCE: Duration = Duration::from_secs(3);
+pub const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fetch of its files is given up when no byte has come for this many times as long.
-pub const FETCH_OFFER_PATIENCES: u32 = 4;
+pub const FETCH_OFFER_TIMEOUTS: u32 = 4;
 /// How long a fetch goes on once a newer checkpoint is known. It doubles each time that it runs out.
-pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(1);
+pub const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(1);
 /// A block this far below what is final gets no shares unasked. Under load that is about a second.
 pub const STALE_BLOCKS: u64 = 32;
 /// A guardian goes live when it is at most this many blocks behind its peers.
@@ -342,4 +277,4 @@ const _: () = {
 };
 
 /// How long a guardian waits for the repair of its key shares, before it asks other helpers.
-pub(crate) const REPAIR_PATIENCE_S: u64 = 20;
+pub(crate) const REPAIR_TIMEOUT_S: u64 = 20;

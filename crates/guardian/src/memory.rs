@@ -80,21 +80,21 @@ pub(crate) async fn show_index<E: Runtime>(
 }
 
 /// The machine's memory, or the limit of this process's container or systemd unit if that is less.
-pub(crate) fn allowed_bytes() -> Option<u64> {
+pub fn allowed_bytes() -> Option<u64> {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limit = group_bytes_max(&groups, Path::new("/sys/fs/cgroup"));
     limit.into_iter().chain(field_bytes("/proc/meminfo", "MemTotal:")).min()
 }
 
 /// Reads a line such as `MemTotal: 8000 kB`.
-pub(crate) fn field_bytes(file: &str, field: &str) -> Option<u64> {
+pub fn field_bytes(file: &str, field: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
     let line = text.lines().find_map(|line| line.strip_prefix(field))?;
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 /// How full the fullest cgroup is that limits this process, in percent.
-pub(crate) fn group_used_percent() -> Option<u64> {
+pub fn group_used_percent() -> Option<u64> {
     fullest_group(&fs::read_to_string("/proc/self/cgroup").ok()?, Path::new("/sys/fs/cgroup"))
 }
 

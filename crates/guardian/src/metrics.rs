@@ -15,7 +15,7 @@ use harbormint_worker::{Class, Cost, thread_time};
 
 /// A step on a request's way, or a kind of work beside it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Stage {
+pub enum Stage {
     Intake,
     Admit,
     Validate,
@@ -31,7 +31,7 @@ pub(crate) enum Stage {
 type Label = [(&'static str, &'static str); 1];
 type Histograms = raw::Family<Label, raw::Histogram, fn() -> raw::Histogram>;
 
-pub(crate) struct Metrics {
+pub struct Metrics {
     seconds: Registered<Histograms>,
     cpu_seconds: Registered<raw::Family<Label, raw::Counter<f64, AtomicU64>>>,
     depth: GaugeFamily<Label>,
@@ -61,14 +61,14 @@ pub(crate) struct Metrics {
 
 /// Some lengths of time, in sum.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Waits {
+pub struct Waits {
     pub count: u64,
     pub total: Duration,
     pub longest: Duration,
 }
 
 /// Counts towards a stage's queue depth until it is dropped.
-pub(crate) struct Queued(raw::Gauge);
+pub struct Queued(raw::Gauge);
 
 impl Metrics {
     pub fn new(context: &impl commonware_runtime::Metrics) -> Self {
@@ -177,7 +177,7 @@ impl Metrics {
 }
 
 /// Sets a gauge, unless the value is too large for one.
-pub(crate) fn show(gauge: &Gauge, value: impl TryInto<i64>) {
+pub fn show(gauge: &Gauge, value: impl TryInto<i64>) {
     let _ = gauge.try_set(value);
 }
 

@@ -17,7 +17,7 @@ use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing, roster};
 use harbormint_protocol::{Chain, Federation, GuardianKeys, Nonce};
-use harbormint_reserve::{Board, Reserve, RowKeeper};
+use harbormint_reserve::{Board, Reserve, TipKeeper};
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{
     fair::Rewarded,
@@ -28,7 +28,8 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Memory, Monitor, RunFile, WorkerList, amend, announce,
+    Channels, Checkpoint, Error, Memory, Monitor, RunFile, WorkerList, amend,
+    apply::{announce, follow},
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
@@ -38,29 +39,37 @@ use crate::{
     },
     connect,
     cpu_pool::CpuPool,
-    era::{gossip::Gossip, handover::EraFile},
-    evidence_pool, folder, follow,
+    evidence::pool,
     guardian::Guardian,
-    lag::Lag,
-    lifecycle::{
-        gate::Witnesses, history::History, roll_call::RollCall, rows::RowTask, securing::Securing,
+    lane::{
+        lag::Lag,
+        spread,
+        unapplied::Unapplied,
+        validate::{LaneQuota, Validation, Validator},
     },
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRY_BYTES, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         STRETCHES_AHEAD_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
     },
     lock::WriterFirst,
-    lost_history::{self, LostHistory},
     memory,
     metrics::Metrics,
     payouts::{self, PayoutRoom},
-    pin, quarantine, readiness,
-    serve::{resources::Commons, session, sign::Signer, watches::Watches, workers::WorkerDoor},
-    spread,
+    readiness,
+    recovery_io::{
+        era::{gossip::Gossip, handover::EraFile},
+        folder,
+        freshness::{
+            check::FreshnessSources, history::History, recorded_tips::TipTask,
+            recording::BlockRecorder, roll_call::RollCall,
+        },
+        lost_history::{self, LostHistory},
+        quarantine, reserve_cursor,
+    },
+    serve::{resources::Commons, session, workers::WorkerDoor},
+    sign::{Signer, watches::Watches},
     state::State,
     status::Instruments,
-    unapplied::Unapplied,
-    validate::{LaneQuota, Validation, Validator},
 };
 
 /// What a guardian needs from a commonware runtime.
@@ -118,7 +127,7 @@ type Task = Handle<Result<Infallible, Error>>;
 /// Runs a guardian until something stops it.
 pub async fn run<E: Runtime>(
     context: E,
-    setup: Setup<impl Reserve + RowKeeper + Board>,
+    setup: Setup<impl Reserve + TipKeeper + Board>,
 ) -> Result<Infallible, Error> {
     let channels = connect(&context, &setup)?;
     run_on(context.child("clients"), context, setup, channels).await
@@ -131,7 +140,7 @@ pub async fn run<E: Runtime>(
 pub async fn run_on<E: Runtime>(
     front: E,
     context: E,
-    setup: Setup<impl Reserve + RowKeeper + Board>,
+    setup: Setup<impl Reserve + TipKeeper + Board>,
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
     let Setup { federation: shared, keys, reserve, monitor, .. } = setup;
@@ -204,7 +213,7 @@ pub async fn run_on<E: Runtime>(
         lane,
         unapplied: Unapplied::default(),
         payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
-        pin: pin::Signals::default(),
+        pin: reserve_cursor::Signals::default(),
         claims,
         evidence_pool,
         monitor,
@@ -213,13 +222,13 @@ pub async fn run_on<E: Runtime>(
 
     let kept = store::load(&context, &quarantine, &federation).await?;
     kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));
-    let newest = kept.back().map(|newest| newest.checkpoint.anchor.clone());
+    let newest = kept.back().map(|newest| newest.checkpoint.frontier.clone());
     let config = ordering::Config {
         namespace: federation.id().0,
         restart: guardian.eras.restarts().last().copied(),
         signer: keys::signer(&guardian.keys.identity),
         roster: roster.clone(),
-        anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
+        frontier: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).frontier),
         replay_from: store::fallback(&kept, &files).await?,
         timing: setup.timing,
         window: checkpoint::window(federation.charter().epochs),
@@ -294,30 +303,30 @@ pub async fn run_on<E: Runtime>(
     );
     let (announcer, decided) = mpsc::channel(STRETCHES_AHEAD_MAX);
     let (go_live, live) = watch::channel(false);
-    let (hear_rows, rows) = watch::channel(None);
+    let (hear_tips, rows) = watch::channel(None);
     let era = guardian.eras.current();
-    let securing = Securing::open(
+    let recorder = BlockRecorder::open(
         context.child("securing"),
         &setup.folder,
         (era, answered_height),
         &ordering,
         guardian.metrics.clone(),
     );
-    let securing = Arc::new(securing.await?);
+    let recorder = Arc::new(recorder.await?);
     let (history, run_file) =
         (Arc::new(History::new(guardian.clone(), ordering.clone())), setup.run_file);
-    let row_task = RowTask {
+    let tip_task = TipTask {
         guardian: guardian.clone(),
         reserve: reserve.clone(),
         ordering: ordering.clone(),
         history: history.clone(),
-        securing: securing.clone(),
+        recorder: recorder.clone(),
         run_file: run_file.clone(),
     };
-    let witnesses = Witnesses {
+    let sources = FreshnessSources {
         history,
         roll_call,
-        securing: securing.clone(),
+        recorder: recorder.clone(),
         run_file,
         answered_height,
         rows,
@@ -325,13 +334,13 @@ pub async fn run_on<E: Runtime>(
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
-    let follow = follow::run(catch_up, events, ordering.clone(), announcer, witnesses, go_live);
+    let follow = follow::run(catch_up, events, ordering.clone(), announcer, sources, go_live);
     first_failure([
         // It sets the ledger's pace, so it waits for no other task, and keeps its caches.
         context.child("follow").dedicated().spawn(|_| own_failure(follow)),
         spawn(&context, "announce", announce::run(guardian.clone(), decided)),
-        spawn(&context, "rows", row_task.run(hear_rows)),
-        spawn(&context, "anchor", securing.keep_anchoring()),
+        spawn(&context, "rows", tip_task.run(hear_tips)),
+        spawn(&context, "anchor", recorder.keep_anchoring()),
         spawn(&context, "eras", eras),
         spawn(&context, "certifier", certifier),
         spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
@@ -356,18 +365,22 @@ pub async fn run_on<E: Runtime>(
                 live,
             ),
         ),
-        spawn(&context, "pin", pin::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "report", pin::report::run(guardian.clone(), reserve.clone())),
+        spawn(&context, "pin", reserve_cursor::run(guardian.clone(), reserve.clone())),
+        spawn(&context, "report", reserve_cursor::report::run(guardian.clone(), reserve.clone())),
         spawn(&context, "amend", amend::run(guardian.clone(), reserve.clone())),
         spawn(&context, "remind", amend::remind_reserve(guardian.clone(), reserve.clone())),
-        spawn(&context, "claims", pin::claims::run(guardian.clone(), reserve.clone(), claimed)),
-        spawn(&context, "repay", pin::repay::run(guardian.clone(), reserve.clone())),
+        spawn(
+            &context,
+            "claims",
+            reserve_cursor::claims::run(guardian.clone(), reserve.clone(), claimed),
+        ),
+        spawn(&context, "repay", reserve_cursor::repay::run(guardian.clone(), reserve.clone())),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "inquiries", inquiries),
         spawn(&context, "search", lost_history::search::run(guardian.clone())),
         spawn(&context, "compare", lost_history::reserve::run(guardian.clone(), reserve.clone())),
         spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),
-        spawn(&context, "evidence_pool", evidence_pool::run(guardian, quarantine, convictions)),
+        spawn(&context, "evidence_pool", pool::run(guardian, quarantine, convictions)),
     ])
     .await
 }

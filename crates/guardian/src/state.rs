@@ -99,7 +99,7 @@ impl<E: Runtime> Guardian<E> {
 }
 
 /// The deposits and redemptions in the ledger, for those who do not know the guardian's runtime.
-pub(crate) trait Auditable: Send + Sync {
+pub trait Auditable: Send + Sync {
     /// `None` if it is not yet so long, or a segment is damaged.
     fn credits(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>>;
 

@@ -13,16 +13,20 @@ use commonware_utils::sync::Mutex;
 use harbormint_ledger::{Books, Settled};
 use harbormint_ordering::Heard;
 use harbormint_protocol::{
-    Ballot, Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Pin, Position, RequestId,
+    Ballot, Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Position, RequestId,
+    ReserveCursor,
 };
 use harbormint_transport::peers::Links;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Conviction, Pause, Readiness, Totals, Wait, amend::Ballots, era::Inventory,
-    lifecycle::Lifecycle, lost_history::roll_call::RollCall, metrics::Metrics,
-    readiness::watchdog::Pulse, state::Auditable,
+    Conviction, Pause, Readiness, Totals, Wait,
+    amend::Ballots,
+    metrics::Metrics,
+    readiness::watchdog::Pulse,
+    recovery_io::{era::Inventory, lifecycle::Lifecycle, lost_history::roll_call::RollCall},
+    state::Auditable,
 };
 
 /// A window on a running guardian.
@@ -31,27 +35,27 @@ pub struct Monitor {
     status: Arc<Mutex<Status>>,
     convictions: Arc<Mutex<Vec<Conviction>>>,
     /// The newest certified checkpoint on its disk, encoded.
-    pub(crate) certified: Arc<Mutex<Option<Bytes>>>,
+    pub certified: Arc<Mutex<Option<Bytes>>>,
     /// What it tells operators who may restart the mint.
-    pub(crate) inventory: Arc<Mutex<Option<Inventory>>>,
+    pub inventory: Arc<Mutex<Option<Inventory>>>,
     lifecycle: Arc<Mutex<Lifecycle>>,
     /// The guardian puts it to its peers for as long as it is here.
-    pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
-    pub(crate) pulse: Arc<Pulse>,
-    pub(crate) links: Links,
+    pub roll_call: Arc<Mutex<Option<RollCall>>>,
+    pub pulse: Arc<Pulse>,
+    pub links: Links,
     /// While this is set, new requests are turned away.
-    pub(crate) is_short_of_disk: Arc<AtomicBool>,
+    pub is_short_of_disk: Arc<AtomicBool>,
     /// Set while no more than f guardians have room.
-    pub(crate) are_peers_short_of_disk: Arc<AtomicBool>,
-    pub(crate) ballots: Ballots,
+    pub are_peers_short_of_disk: Arc<AtomicBool>,
+    pub ballots: Ballots,
     /// While this is set, nothing is kept for peers that are behind.
-    pub(crate) is_disk_tight: watch::Sender<bool>,
+    pub is_disk_tight: watch::Sender<bool>,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
 /// What the dashboard and auditors read in a guardian that has started.
 #[derive(Clone)]
-pub(crate) struct Instruments {
+pub struct Instruments {
     pub metrics: Weak<Metrics>,
     pub ledger: Weak<dyn Auditable>,
     pub workers: harbormint_worker::Pool,
@@ -100,7 +104,7 @@ pub struct Status {
     pub settled: Digest,
     /// The part of the reserve's journal that its ledger relies on.
     #[serde(default)]
-    pub pin: Pin,
+    pub pin: ReserveCursor,
     /// Set while the reserve's journal does not extend that part.
     pub pause: Option<Pause>,
     /// Whether an adopted reserve may still lack payouts that the books count as made.
@@ -166,6 +170,26 @@ impl Status {
     }
 }
 
+impl From<&Status> for Totals {
+    fn from(status: &Status) -> Self {
+        let Status { mark, deposited, redeemed, fees, oldest_unpaid, .. } = *status;
+        let outstanding = Self::sum(status.outstanding.values());
+        let closed_keysets = status.closed.len() as u64;
+        Self {
+            position: mark.position,
+            deposited,
+            redeemed,
+            fees,
+            outstanding,
+            closed_keysets,
+            credits: status.credits,
+            settled: Settled(status.settled),
+            unpaid: status.unpaid_amount,
+            oldest_unpaid,
+        }
+    }
+}
+
 impl Monitor {
     /// A window for a guardian that is yet to start.
     pub fn new(federation: &Federation) -> Self {
@@ -188,7 +212,7 @@ impl Monitor {
             unpaid_amount: 0,
             oldest_unpaid: None,
             settled: Settled::default().0,
-            pin: Pin::default(),
+            pin: ReserveCursor::default(),
             pause: None,
             is_repaying: false,
             convicted: Vec::new(),
@@ -230,20 +254,20 @@ impl Monitor {
         self.is_disk_tight.send_if_modified(|was| replace(was, is_tight) != is_tight);
     }
 
-    pub(crate) fn read<T>(&self, read: impl FnOnce(&Status) -> T) -> T {
+    pub fn read<T>(&self, read: impl FnOnce(&Status) -> T) -> T {
         read(&self.status.lock())
     }
 
-    pub(crate) fn update(&self, update: impl FnOnce(&mut Status)) {
+    pub fn update(&self, update: impl FnOnce(&mut Status)) {
         update(&mut self.status.lock());
     }
 
     /// What the guardian may do.
-    pub(crate) fn lifecycle(&self) -> Lifecycle {
+    pub fn lifecycle(&self) -> Lifecycle {
         *self.lifecycle.lock()
     }
 
-    pub(crate) fn enter(&self, lifecycle: Lifecycle) {
+    pub fn enter(&self, lifecycle: Lifecycle) {
         *self.lifecycle.lock() = lifecycle;
         let phase = lifecycle.phase();
         self.update(|status| {
@@ -257,11 +281,11 @@ impl Monitor {
         });
     }
 
-    pub(crate) fn attach(&self, instruments: Instruments) {
+    pub fn attach(&self, instruments: Instruments) {
         *self.instruments.lock() = Some(instruments);
     }
 
-    pub(crate) fn instruments(&self) -> Option<Instruments> {
+    pub fn instruments(&self) -> Option<Instruments> {
         self.instruments.lock().clone()
     }
 
@@ -270,7 +294,7 @@ impl Monitor {
         self.ballots.hand_in(ballot);
     }
 
-    pub(crate) fn show_books(&self, books: &Books) {
+    pub fn show_books(&self, books: &Books) {
         self.update(|status| {
             status.mark = books.mark();
             status.deposited = books.deposited();
@@ -289,7 +313,7 @@ impl Monitor {
     }
 
     /// Returns whether it is news.
-    pub(crate) fn convict(&self, conviction: &Conviction) -> bool {
+    pub fn convict(&self, conviction: &Conviction) -> bool {
         let mut convictions = self.convictions.lock();
         if convictions.iter().any(|known| known.charge() == conviction.charge()) {
             return false;
@@ -303,7 +327,7 @@ impl Monitor {
         true
     }
 
-    pub(crate) fn has_convicted(&self, charge: (GuardianId, &str)) -> bool {
+    pub fn has_convicted(&self, charge: (GuardianId, &str)) -> bool {
         self.convictions.lock().iter().any(|known| known.charge() == charge)
     }
 }

@@ -8,7 +8,7 @@ use harbormint_audit::{Findings, Precision, Reckoning, audit};
 use harbormint_client::amendments::follow_mint;
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::fetch_federation;
 use serde::Serialize;
 use serde_json::json;
@@ -189,7 +189,7 @@ fn describe(federation: &Federation, findings: &Findings) {
 
 /// A sum as the mint's members write it.
 pub fn in_unit(federation: &Federation, sum: u128) -> String {
-    harbormint_guardian::dashboard::in_unit(federation.charter().unit.as_ref(), sum)
+    harbormint_guardian_server::dashboard::in_unit(federation.charter().unit.as_ref(), sum)
 }
 
 fn tabulate(federation: &Federation, it: &Reckoning) {

@@ -67,7 +67,7 @@ fn as_flag(value: &Value) -> String {
 #[cfg(test)]
 mod tests {
     use clap::{Args, FromArgMatches};
-    use harbormint_guardian::Config;
+    use harbormint_guardian_server::Config;
 
     use super::*;
 

@@ -15,7 +15,7 @@ use harbormint_devnet::{Layout, Local, LocalShop, Node, Ports, draft::Draft};
 use harbormint_protocol::{Address, Amount, GuardianId, Invite, PaymentRequest, Token};
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
     Delivery, Destination, Failure, Network, Progress, Route, Seed, Wallet, Written,
     fetch_federation,

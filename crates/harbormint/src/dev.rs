@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_devnet::{Layout, Local, Node, Ports};
-use harbormint_guardian::{Phase, confirm_copy};
+use harbormint_guardian::Phase;
+use harbormint_guardian_server::confirm_copy;
 use harbormint_protocol::{
     Amount, Charter, Invite, NoteFee, Unit,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN},

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::Args;
 use harbormint::{VERSION, allocator};
-use harbormint_guardian::{Config, Confirmation, Memory, serve};
+use harbormint_guardian::Memory;
+use harbormint_guardian_server::{Config, Confirmation, serve};
 
 /// Run one guardian.
 #[derive(Args)]

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_client::amendments::follow_mint;
-use harbormint_guardian::secrets::{self, Passphrase};
+use harbormint_guardian_server::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianId, GuardianKeys};
 
 use crate::files;

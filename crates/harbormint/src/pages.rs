@@ -5,7 +5,7 @@ use std::{ffi::OsStr, pin::pin, time::Duration};
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Arg, Command, builder::TypedValueParser, error::ErrorKind};
-use harbormint_transport::{read_body, tls};
+use harbormint_transport::{http::tls, read_body};
 use percent_encoding::percent_decode_str;
 use reqwest::{Url, header::AUTHORIZATION};
 use serde::de::DeserializeOwned;

@@ -10,7 +10,7 @@ use clap::Subcommand;
 use harbormint_client::amendments::follow;
 use harbormint_guardian::Misconduct;
 use harbormint_protocol::{Chain, Federation, GuardianId, decode, encode};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use reqwest::Url;
 use serde::Deserialize;
 use tokio::time::timeout;

@@ -9,12 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use harbormint_guardian::{
-    Totals,
-    dashboard::{
-        Backing, Charge, Headroom, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample,
-        Verdict, Worker, in_unit, local_passwords,
-    },
+use harbormint_guardian::Totals;
+use harbormint_guardian_server::dashboard::{
+    Backing, Charge, Headroom, Health, OVERVIEW_PATH, Overview, Peer, PeerState, Sample, Verdict,
+    Worker, in_unit, local_passwords,
 };
 use harbormint_protocol::GuardianId;
 use harbormint_runtime::{LinkReport, Transport};

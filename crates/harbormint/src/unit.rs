@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use harbormint_guardian::dashboard::in_unit;
+use harbormint_guardian_server::dashboard::in_unit;
 use harbormint_protocol::{Amount, NoteFee, Unit, limits::NOTE_FEE_MAX, parse_amount};
 
 #[derive(Args)]

@@ -7,7 +7,7 @@ use clap::Args;
 use commonware_runtime::Supervisor;
 use harbormint_client::amendments::follow_mint;
 use harbormint_crypto::{bls, ed25519::SigningKey};
-use harbormint_guardian::secrets;
+use harbormint_guardian_server::secrets;
 use harbormint_protocol::Federation;
 use harbormint_transport::address;
 use harbormint_worker::Remote;

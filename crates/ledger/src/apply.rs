@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Federation, GuardianId, LedgerKey, Pin, Record, Refusal, RequestId, Verified,
-    VerifiedEntry,
+    Acceptance, Federation, GuardianId, LedgerKey, Record, Refusal, RequestId, ReserveCursor,
+    Verified, VerifiedEntry,
 };
 
-use crate::{Accepted, Books, Imbalance, Pinned, ReadSet, RequestStatus};
+use crate::{Accepted, Books, CursorState, Imbalance, ReadSet, RequestStatus};
 
 /// An entry, after the guardian in whose lane it was ordered.
 pub type Ordered = (GuardianId, VerifiedEntry);
@@ -45,7 +45,7 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
     let mut keys = Vec::new();
     for (_, entry) in entries {
         match entry {
-            VerifiedEntry::Excerpt(excerpt) => keys.extend(Pinned::keys(excerpt)),
+            VerifiedEntry::Excerpt(excerpt) => keys.extend(CursorState::keys(excerpt)),
             VerifiedEntry::Adoption(step) => {
                 keys.extend(step.adoption().map(|(_, pin)| pin.ledger_key()))
             }
@@ -88,8 +88,8 @@ impl Books {
                     )?;
                     applied.decisions.push(decision);
                 }
-                // Logs from before the pin hold these. Now a cheat could settle an unpinned payout by one.
-                VerifiedEntry::Paid(_) if pin != Pin::default() => {}
+                // Logs from before the reserve cursor hold these. Now a cheat could settle an unpinned payout by one.
+                VerifiedEntry::Paid(_) if pin != ReserveCursor::default() => {}
                 VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id, era)),
                 VerifiedEntry::Amendment(step) => {
                     self.amend(federation, (*lane, step), era, &mut applied.inserts)

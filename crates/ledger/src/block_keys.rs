@@ -11,7 +11,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{LedgerKey, hash};
-use harbormint_refs::anchor::BlockRef;
+use harbormint_refs::block::BlockRef;
 
 use crate::Books;
 

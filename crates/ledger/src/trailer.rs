@@ -18,8 +18,8 @@ pub struct Trailer(BTreeMap<u8, Vec<u8>>);
 pub enum Section {
     /// The end of the list of restore notices.
     RestoreNotices = 0,
-    /// The pin on the reserve's journal.
-    Pin = 1,
+    /// The reserve cursor on the reserve's journal.
+    ReserveCursor = 1,
     /// The keysets that are only announced, and those that are retired.
     Keysets = 2,
     /// The amendments, and the operators' ballots.

@@ -28,7 +28,7 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use futures::executor::block_on;
 use harbormint_ordering::{
-    Anchor, Attesters, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, initialize,
+    Attesters, Config, Event, Frontier, Handle, MESSAGE_BYTES_MAX, Timing, Validator, initialize,
     start, tariffs,
 };
 use harbormint_runtime as runtime;
@@ -116,7 +116,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
         restart: None,
         signer: signers[me].clone(),
         roster: signers.iter().map(PrivateKey::public_key).collect(),
-        anchor: Anchor::origin([0; 32], 0, GUARDIANS),
+        frontier: Frontier::origin([0; 32], 0, GUARDIANS),
         replay_from: None,
         timing: Timing::default(),
         window: harbormint_ordering::Window::ENDLESS,

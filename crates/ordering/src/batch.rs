@@ -9,7 +9,7 @@ use commonware_cryptography::{
 };
 
 use crate::{
-    anchor::{Digest, LaneName, Tip, hash},
+    block::{Digest, LaneName, Tip, hash},
     limits::{BATCH_WEIGHT_BYTES_MIN, PAYLOAD_BYTES_MAX},
 };
 

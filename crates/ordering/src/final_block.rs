@@ -9,7 +9,7 @@ use harbormint_protocol::{Era, Federation};
 use harbormint_transport::keys::{self, PeerKey};
 
 use crate::{
-    Anchor, BlockRef, Cut,
+    BlockRef, Cut, Frontier,
     limits::{GUARDIANS_MAX, certificate_bytes_max},
     simplex::{finalization_of, sign_finalization},
 };
@@ -57,8 +57,8 @@ impl FinalBlock {
     }
 
     /// Where the chain stands after the block.
-    pub fn anchor(&self) -> Anchor {
-        self.cut.anchor()
+    pub fn frontier(&self) -> Frontier {
+        self.cut.frontier()
     }
 }
 

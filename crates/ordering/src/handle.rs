@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
-    Anchor, AppendError, Digest, Error, Evidence, FinalBlock, FinalizeVote, LastVotes,
+    AppendError, Digest, Error, Evidence, FinalBlock, FinalizeVote, Frontier, LastVotes,
     limits::PAYLOAD_BYTES_MAX, replica::Undelivered, simplex::VoteHook,
 };
 
@@ -89,7 +89,7 @@ impl<C> Handle<C> {
         });
     }
 
-    /// Lets blocks up to `height` be deleted. No later start may use an anchor below it.
+    /// Lets blocks up to `height` be deleted. No later start may use a frontier below it.
     pub fn prune(&self, height: u64) {
         self.wishes.send_modify(|wishes| wishes.prune = wishes.prune.max(height));
     }
@@ -99,14 +99,14 @@ impl<C> Handle<C> {
         self.wishes.send_modify(|wishes| wishes.certified = wishes.certified.max(height));
     }
 
-    /// Carries on from a certified checkpoint's anchor, unless ordering is past it already.
+    /// Carries on from a certified checkpoint's frontier, unless ordering is past it already.
     ///
-    /// Blocks up to the anchor may still be queued in [`Events`], and the caller skips them. Those
-    /// above it come without gaps. No later start may use an anchor below this one.
-    pub fn jump(&self, anchor: Anchor) {
+    /// Blocks up to the frontier may still be queued in [`Events`], and the caller skips them. Those
+    /// above it come without gaps. No later start may use a frontier below this one.
+    pub fn jump(&self, frontier: Frontier) {
         self.wishes.send_modify(|wishes| {
-            if wishes.jump.as_ref().is_none_or(|earlier| earlier.height < anchor.height) {
-                wishes.jump = Some(anchor);
+            if wishes.jump.as_ref().is_none_or(|earlier| earlier.height < frontier.height) {
+                wishes.jump = Some(frontier);
             }
         });
     }
@@ -271,7 +271,7 @@ pub enum Event<C> {
 #[derive(Clone, Debug)]
 pub struct Block<C> {
     /// Where the chain stands after this block.
-    pub anchor: Anchor,
+    pub frontier: Frontier,
     /// In the order to apply them. There may be none.
     pub batches: Vec<Batch<C>>,
 }
@@ -294,7 +294,7 @@ pub(crate) struct Wishes {
     pub certified: u64,
     pub is_short_of_disk: bool,
     pub ready: bool,
-    pub jump: Option<Anchor>,
+    pub jump: Option<Frontier>,
     pub is_open: bool,
     pub is_halted: bool,
     pub is_new: bool,

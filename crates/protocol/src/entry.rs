@@ -18,7 +18,7 @@ pub enum Entry {
     Paid(Paid) = 1,
     /// A step of an amendment.
     Amendment(Arc<AmendmentStep>) = 4,
-    /// The reserve's word that moves the pin, or that says what the pin covers.
+    /// The reserve's word that moves the reserve cursor, or that says what the reserve cursor covers.
     Excerpt(Arc<Excerpt>) = 5,
     /// A step in going on with a reserve that has gone back.
     Adoption(Arc<AdoptionStep>) = 6,

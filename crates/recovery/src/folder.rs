@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_checkpoint::Provenance;
 use harbormint_protocol::{Era, Eras, trailing};
-use harbormint_refs::{anchor::BlockRef, vote::LastVotes};
+use harbormint_refs::{block::BlockRef, vote::LastVotes};
 
 use crate::approvals;
 
@@ -23,7 +23,7 @@ pub struct AnchorNote {
 /// Why a data folder was given an anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Occasion {
-    /// Its guardian had passed the gate, or its operator confirmed it.
+    /// Its guardian had passed the freshness check, or its operator confirmed it.
     Opened,
     /// It was a copy when its era was sealed. It is the original of any later era.
     SealedAsCopy,
@@ -42,7 +42,7 @@ pub enum Folder {
     Original,
     /// Other files, of any age.
     Copy,
-    /// It came empty, and has not passed the gate since.
+    /// It came empty, and has not passed the freshness check since.
     Blank,
     /// See [`Occasion::Inherited`].
     Inherited,
@@ -106,7 +106,7 @@ pub struct RunNote {
 /// How a guardian has run on this machine since its reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Run {
-    /// It has passed the gate, and cast these votes.
+    /// It has passed the freshness check, and cast these votes.
     Open(LastVotes),
     /// It has heard from the reserve that the era is sealed, and not yet restarted.
     Sealed {

@@ -13,7 +13,7 @@
 //!    stored its vote to finalize that block, or a certificate. It goes on without the reserve only
 //!    after a new connection has had its time ([`recording`]).
 //! 3. **A row names the row that it replaces,** and the reserve rejects any other. A guardian names
-//!    only a row that its folder holds ([`recording`], [`freshness::Rows::own_is_held`]).
+//!    only a row that its folder holds ([`recording`], [`freshness::RecordedTips::own_is_held`]).
 //! 4. **A halt is final.** A guardian whose ledger lacks a receipt neither votes nor answers. Only
 //!    another folder or a signed restart ends that ([`permissions`], [`inquiry`], [`restart`]).
 //! 5. **The reserve waits for its guardians.** It answers members only once t of them have confirmed

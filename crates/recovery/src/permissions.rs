@@ -2,13 +2,13 @@
 
 use harbormint_protocol::Position;
 
-use crate::freshness::{Wait, Witness};
+use crate::freshness::{FreshnessSource, Wait};
 
 /// All that decides what a guardian may do.
 #[derive(Clone, Copy, Debug)]
 pub struct Permissions {
-    /// Who has let it through the gate, or what it waits for there.
-    pub gate: Result<Witness, Wait>,
+    /// Who has let it through the freshness check, or what it waits for there.
+    pub freshness: Result<FreshnessSource, Wait>,
     /// Whether it has come to vote, and has applied a block that was made after its start.
     pub is_caught_up: bool,
     /// How far the ledger has been held against the reserve's latest payouts since the start.
@@ -34,7 +34,7 @@ pub enum Comparison {
 impl Permissions {
     /// Those of a guardian that has just started, which are none.
     pub const AT_START: Self = Self {
-        gate: Err(Wait::Reserve),
+        freshness: Err(Wait::Reserve),
         is_caught_up: false,
         payouts: Comparison::Asking,
         was_answering: false,
@@ -43,13 +43,13 @@ impl Permissions {
 
     /// Whether ordering may sign votes and milestones, once its probe or recovery has ended too.
     pub fn may_vote(&self) -> bool {
-        self.gate.is_ok() && self.halt.is_none()
+        self.freshness.is_ok() && self.halt.is_none()
     }
 
     /// Whether the ledger is past all that this guardian has signed, so that peers and auditors can
     /// rely on its position. A halt leaves that true.
     pub fn may_testify(&self) -> bool {
-        self.gate.is_ok() && self.is_caught_up
+        self.freshness.is_ok() && self.is_caught_up
     }
 
     /// Whether it may report to auditors. One that has halted at its gate never passes it, and an
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn each_fact_takes_away_what_depends_on_it() {
         let live = Permissions {
-            gate: Ok(Witness::RunFile),
+            freshness: Ok(FreshnessSource::RunFile),
             is_caught_up: true,
             payouts: Comparison::Done,
             ..Permissions::AT_START
@@ -94,7 +94,7 @@ mod tests {
             (uncompared, [1, 1, 0, 0]),
             (Permissions { halt: Some(Position(7)), ..live }, [0, 1, 0, 0]),
             (Permissions { is_caught_up: false, ..live }, [1, 0, 0, 0]),
-            (Permissions { gate: Err(Wait::Ledger), ..live }, [0; 4]),
+            (Permissions { freshness: Err(Wait::Ledger), ..live }, [0; 4]),
             (Permissions::AT_START, [0; 4]),
         ] {
             let may = [it.may_vote(), it.may_testify(), it.may_answer(), it.may_pay()];

@@ -47,7 +47,7 @@ pub enum EraOrder {
 pub enum Standing {
     /// Too few guardians have reported.
     Waiting,
-    /// An honest guardian has a pin or an era that the folder lacks. The keeper's word is void.
+    /// An honest guardian has a reserve cursor or an era that the folder lacks. The keeper's word is void.
     Outdated,
     /// It answers on its keeper's word.
     Alone,

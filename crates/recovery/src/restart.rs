@@ -242,7 +242,7 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use harbormint_protocol::{Approval, Carried, Dealt, Digest, Era, LedgerHead};
-    use harbormint_refs::{anchor::BlockRef, vote::FinalizeVote};
+    use harbormint_refs::{block::BlockRef, vote::FinalizeVote};
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng;
 

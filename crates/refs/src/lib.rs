@@ -2,6 +2,6 @@
 //!
 //! They are apart from ordering and the store so that a checkpoint can be read without either.
 
-pub mod anchor;
+pub mod block;
 pub mod manifest;
 pub mod vote;

@@ -1,6 +1,6 @@
 //! Notices that the folder is a copy, or that a backup has been copied over it.
 //!
-//! The pin shows whether a copy lacks a verdict, but not whether it lacks rows, nor whether the
+//! The reserve cursor shows whether a copy lacks a verdict, but not whether it lacks rows, nor whether the
 //! original still runs. Only the keeper knows whether there is a newer folder.
 
 use std::{
@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use harbormint_anchor::Anchor;
+use harbormint_anchor::DirectoryId;
 use harbormint_protocol::{Era, FederationId, decode, encode};
 use rusqlite::{Connection, Params, Result};
 
@@ -88,8 +88,9 @@ impl Anchorage {
         fs::create_dir_all(&anchorage.folder)?;
         File::open(folder)?.sync_all()?;
         let recorded = book.tables.read("SELECT anchor FROM folder", (), |row| row.get(0));
-        let is_there =
-            |it: Vec<u8>| decode::<Anchor>(&it).map_or(Ok(false), |it| it.is_in(&anchorage.folder));
+        let is_there = |it: Vec<u8>| {
+            decode::<DirectoryId>(&it).map_or(Ok(false), |it| it.is_in(&anchorage.folder))
+        };
         let is_original = recorded.map_err(io::Error::other)?.map_or(Ok(true), is_there)?;
         let (tallies, commits) = (anchorage.tallies()?, book.commits().map_err(io::Error::other)?);
         let is_original = is_original && tallies.iter().all(|tally| *tally <= commits);
@@ -141,7 +142,7 @@ impl Anchorage {
         let done = book.transact(|book| {
             let changes = changes_beside_rows(book);
             let answers = calls(book)?;
-            let renew = || Anchor::create(&self.folder, "../lock");
+            let renew = || DirectoryId::create(&self.folder, "../lock");
             let anchor = (changes_beside_rows(book) > changes).then(renew).transpose();
             if let Ok(Some(anchor)) = &anchor {
                 book.tables.write("UPDATE folder SET anchor = ?", [encode(anchor)])?;

@@ -1,4 +1,4 @@
-//! Notices rot while the reserve runs. [A start](crate::rot) has found the database sound.
+//! Notices rot while the reserve runs. [A start](crate::corruption) has found the database sound.
 //!
 //! A checksum in a row cannot show that the row is missing, as when its key has rotted, and the reserve
 //! would then pay twice. So memory has a few bytes for each row that an answer rests on.

@@ -13,7 +13,7 @@ use harbormint_reserve::Terms;
 use rusqlite::{Connection, OpenFlags, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, copies::Anchorage, rot, schema, tables};
+use crate::{book::Book, copies::Anchorage, corruption, schema, tables};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -114,7 +114,7 @@ pub(crate) fn commits_in(database: &Path) -> io::Result<u64> {
     }
     let commits = tables::commits(&connection).map_err(unreadable)?;
     if commits > 0
-        && let Some(rot) = rot::find(&connection).map_err(unreadable)?
+        && let Some(rot) = corruption::find(&connection).map_err(unreadable)?
     {
         return Err(io::Error::other(format!("{} is damaged: {rot}", database.display())));
     }

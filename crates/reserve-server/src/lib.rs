@@ -9,22 +9,22 @@ mod board;
 mod book;
 mod chain;
 mod copies;
+mod corruption;
 mod endorsements;
 mod excerpts;
 mod fingerprints;
 mod folder;
+mod freshness;
 mod local;
 mod merit;
 mod metrics;
 mod price;
+mod recorded_tips;
 mod refusals;
-mod rot;
-mod rows;
 mod schema;
 mod server;
 mod tables;
 mod verdicts;
-mod witnesses;
 
 use harbormint_protocol::{Federation, Unit};
 

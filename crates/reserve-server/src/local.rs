@@ -4,7 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Excerpt, Federation, Nonce, Paid, Pin, Receipt, TransferId,
+    Account, Amount, Bulletin, Deposit, Excerpt, Federation, Nonce, Paid, Receipt, ReserveCursor,
+    TransferId,
 };
 use harbormint_reserve::{
     Accounts, Error, Page, Question, Reserve, SignedTransfer, Subject, Terms, Transfer,
@@ -60,7 +61,7 @@ impl LocalReserve {
 const IN_MEMORY: &str = "a database in memory does not fail";
 
 impl Reserve for LocalReserve {
-    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+    async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         let question = Question { salt: Nonce([0; 32]), pin, subject };
         Ok(self.call(|book| book.excerpt(self.mint.id(), &question))?)
     }

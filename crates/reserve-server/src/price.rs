@@ -40,7 +40,7 @@ pub fn page(movements: usize, signatures: usize) -> Duration {
     LOOK_UP + Duration::from_micros(24) * (movements * signatures) as u32
 }
 
-/// Finding the pin, and a row for each item of `subject`.
+/// Finding the reserve cursor, and a row for each item of `subject`.
 pub fn excerpt(subject: &Subject) -> Duration {
     let items = match subject {
         Subject::Extension { hashes } => *hashes as usize,

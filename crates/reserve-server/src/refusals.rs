@@ -1,7 +1,7 @@
 //! Records refusals, and bounds how many are recorded.
 //!
 //! An overdraft is refused for good only if that is recorded, since anybody could send it again once
-//! the money is there. The record is a line of the journal, so that the pin covers it, and lines are
+//! the money is there. The record is a line of the journal, so that the reserve cursor covers it, and lines are
 //! never removed. So each payer has room for a few, and earns one more with each transfer that it
 //! makes. Keys are free, so those that have never had money only share one room.
 

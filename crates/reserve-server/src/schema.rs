@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    arrears, board, chain, copies, refusals, rows,
+    arrears, board, chain, copies, recorded_tips, refusals,
     tables::{Tables, decoded},
 };
 
@@ -19,7 +19,7 @@ const PARTS: &[&str] = &[
     BOOK,
     chain::SCHEMA,
     refusals::SCHEMA,
-    rows::SCHEMA,
+    recorded_tips::SCHEMA,
     board::SCHEMA,
     copies::SCHEMA,
     arrears::SCHEMA,
@@ -122,7 +122,7 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
             Some(0) => copy_from_0(tables)?,
             _ => chain::fill(connection)?,
         }
-        rows::note_used_mints(connection)?;
+        recorded_tips::note_used_mints(connection)?;
     }
     if found != Some(VERSION) {
         connection.execute_batch(DROP_BEFORE_9)?;

@@ -50,10 +50,10 @@ use crate::{
     endorsements::Delivery,
     excerpts::excerpt,
     folder,
+    freshness::{FreshnessSources, Hold},
     merit::Known,
     metrics::Metrics,
     price,
-    witnesses::{Hold, Witnesses},
 };
 
 /// The server's settings.
@@ -117,7 +117,7 @@ async fn run(
     }
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
-    let witnesses = Witnesses::new(&mints, witness)?;
+    let witnesses = FreshnessSources::new(&mints, witness)?;
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let metrics = Arc::new(Metrics::new());
     let (commits, answers) = (metrics.clone(), metrics.clone());
@@ -147,9 +147,9 @@ async fn run(
         .route("/accounts/{account}", get(balance))
         .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
-        .merge(crate::rows::routes())
+        .merge(crate::recorded_tips::routes())
         .merge(crate::board::routes())
-        .merge(crate::witnesses::routes())
+        .merge(crate::freshness::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(middleware::map_response(count))
@@ -187,7 +187,7 @@ pub(crate) struct Desk {
     pub run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
     pub mints: Vec<Federation>,
-    pub witnesses: Witnesses,
+    pub witnesses: FreshnessSources,
     calls: mpsc::Sender<Call>,
     pub known: Known,
 }

@@ -16,8 +16,8 @@ use axum::{Router, extract::Request};
 use common::{Cast, PAYEE, listen, redemption, start_alone};
 use futures::future::join_all;
 use harbormint_protocol::{
-    Acceptance, Amount, Federation, Finding, GuardianId, JournalHead, Paid, Pin, Position,
-    TransferId, encode, hash,
+    Acceptance, Amount, Federation, Finding, GuardianId, JournalHead, Paid, Position,
+    ReserveCursor, TransferId, encode, hash,
 };
 use harbormint_reserve::{
     Accounts, Error, HttpReserve, Movement, Refusal, Rejection, Reserve, Subject, Terms, Turnover,
@@ -372,14 +372,15 @@ async fn an_excerpt_answers_only_its_own_question() {
         (unknown, Finding::Diverged),
         (JournalHead { length: u64::MAX, ..heads[2] }, Finding::Diverged),
     ] {
-        let pin = Pin { generation: None, head };
+        let pin = ReserveCursor { generation: None, head };
         let excerpt = reserve.excerpt(pin, subject.clone()).await.unwrap();
         assert_eq!((excerpt.head, &excerpt.finding), (heads[2], &finding));
         let recording = serde_json::to_string(&Hex(excerpt)).unwrap();
         let liar = impostor(&cast.dealt.federation, recording).await;
         assert!(matches!(liar.excerpt(pin, subject.clone()).await, Err(Error::Unknown(_))));
     }
-    let greedy = reserve.excerpt(Pin::default(), Subject::Extension { hashes: u32::MAX }).await;
+    let greedy =
+        reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: u32::MAX }).await;
     assert_eq!(greedy, Err(Rejection::Malformed.into()));
 }
 

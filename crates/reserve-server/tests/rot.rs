@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Cast, redemption};
-use harbormint_protocol::Pin;
+use harbormint_protocol::ReserveCursor;
 use harbormint_reserve::{Accounts, Error, HttpReserve, Reserve, Subject, Terms};
 use rusqlite::Connection;
 
@@ -23,7 +23,7 @@ async fn answers(cast: &Cast, reserve: &HttpReserve) -> Vec<Result<String, Error
         reserve.balance(cast.dealt.federation.account()).await.map(text),
         reserve.deposit(deposit.transfer.id(&cast.dealt.reserve.public())).await.map(text),
         reserve.transfers(cast.account(), 0).await.map(text),
-        (reserve.excerpt(Pin::default(), Subject::Extension { hashes: 9 }).await)
+        (reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: 9 }).await)
             .map(|it| text((it.head, it.finding))),
         reserve.journal(0).await.map(text),
     ]

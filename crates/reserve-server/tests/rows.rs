@@ -12,8 +12,8 @@ use harbormint_protocol::{
     encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
-    wire::Hex,
+    Accounts, Board, Error, HttpReserve, RecordedTip, RecordedTips, Refusal, Rejection, Reserve,
+    Terms, TipKeeper, wire::Hex,
 };
 use harbormint_reserve_server::serve_on;
 use rusqlite::Connection;
@@ -23,12 +23,12 @@ fn block(cast: &Cast, era: Era, height: u64, branch: u8) -> FinalBlock {
     cast.block(era, height, branch)
 }
 
-fn sign(cast: &Cast, guardian: u8, block: FinalBlock) -> Row {
+fn sign(cast: &Cast, guardian: u8, block: FinalBlock) -> RecordedTip {
     let identity = &cast.dealt.guardians[usize::from(guardian)].identity;
-    Row::sign(identity, cast.dealt.federation.id(), GuardianId(guardian), block)
+    RecordedTip::sign(identity, cast.dealt.federation.id(), GuardianId(guardian), block)
 }
 
-fn row(cast: &Cast, guardian: u8, height: u64, branch: u8) -> Row {
+fn row(cast: &Cast, guardian: u8, height: u64, branch: u8) -> RecordedTip {
     cast.row(guardian, height, branch)
 }
 
@@ -37,15 +37,20 @@ fn change(folder: &Path, statements: &str) {
     database.execute_batch(statements).expect("they fit its tables");
 }
 
-const NO_ROWS: Rows =
-    Rows { era: Era::FIRST, is_frozen: false, has_opened: false, rows: Vec::new(), is_copy: false };
+const NO_ROWS: RecordedTips = RecordedTips {
+    era: Era::FIRST,
+    is_frozen: false,
+    has_opened: false,
+    rows: Vec::new(),
+    is_copy: false,
+};
 
 /// Guardian 0's row with a vote for the next block, in place of any of `earlier`.
-fn successor(cast: &Cast, height: u64, earlier: &[&Row]) -> Row {
+fn successor(cast: &Cast, height: u64, earlier: &[&RecordedTip]) -> RecordedTip {
     let vote = FinalizeVote { view: 70, block: block(cast, Era::FIRST, height + 1, 0).block() };
     let replaces = earlier.iter().map(|row| row.id()).collect();
     let said = (block(cast, Era::FIRST, height, 0), Some(vote), replaces);
-    Row::sign_successor(
+    RecordedTip::sign_successor(
         &cast.dealt.guardians[0].identity,
         cast.dealt.federation.id(),
         GuardianId(0),
@@ -63,19 +68,19 @@ fn a_row_replaces_only_one_that_it_names_and_outlasts_a_restart() {
     run(&cast, folder.path(), async |reserve, _| {
         assert_eq!(reserve.rows().await, Ok(NO_ROWS));
         for row in [&first, &last, &last, &row(&cast, 1, 2, 0)] {
-            reserve.put_row(row.clone()).await.unwrap();
+            reserve.record_tip(row.clone()).await.unwrap();
         }
     });
     run(&cast, folder.path(), async |reserve, _| {
         for row in [&first, &overtaken, &resumed, &row(&cast, 0, 9, 0)] {
-            assert_eq!(reserve.put_row(row.clone()).await, Err(Rejection::OtherRow.into()));
+            assert_eq!(reserve.record_tip(row.clone()).await, Err(Rejection::OtherRow.into()));
         }
-        let renamed = Row { replaces: vec![last.id()], ..overtaken.clone() };
-        for forged in [renamed, Row { vote: None, ..last.clone() }] {
-            assert_eq!(reserve.put_row(forged).await, Err(Rejection::BadSignature.into()));
+        let renamed = RecordedTip { replaces: vec![last.id()], ..overtaken.clone() };
+        for forged in [renamed, RecordedTip { vote: None, ..last.clone() }] {
+            assert_eq!(reserve.record_tip(forged).await, Err(Rejection::BadSignature.into()));
         }
         let rows = vec![last.clone(), row(&cast, 1, 2, 0)];
-        assert_eq!(reserve.rows().await, Ok(Rows { has_opened: true, rows, ..NO_ROWS }));
+        assert_eq!(reserve.rows().await, Ok(RecordedTips { has_opened: true, rows, ..NO_ROWS }));
     });
 }
 
@@ -85,14 +90,16 @@ fn rows_of_earlier_releases_stay_valid_and_must_be_named() {
     for second_signature in ["", " || hex(zeroblob(64))"] {
         let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
         let old = row(&cast, 0, 5, 0);
-        run(&cast, folder.path(), async |reserve, _| reserve.put_row(old.clone()).await.unwrap());
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.record_tip(old.clone()).await.unwrap()
+        });
         let bytes = format!("unhex(hex(substr(row, 1, length(row) - 5)){second_signature})");
         change(folder.path(), &format!("UPDATE guardian_rows SET row = {bytes}"));
         run(&cast, folder.path(), async |reserve, _| {
             assert_eq!(reserve.rows().await.unwrap().of(GuardianId(0)), Some(&old));
-            let put = reserve.put_row(successor(&cast, 6, &[])).await;
+            let put = reserve.record_tip(successor(&cast, 6, &[])).await;
             assert_eq!(put, Err(Rejection::OtherRow.into()));
-            reserve.put_row(successor(&cast, 6, &[&old])).await.unwrap();
+            reserve.record_tip(successor(&cast, 6, &[&old])).await.unwrap();
         });
     }
 }
@@ -110,10 +117,10 @@ fn a_commit_of_rows_alone_syncs_only_the_database() {
         (anchors, std::fs::read(folder.path().join("commits")).unwrap())
     };
     run(&cast, folder.path(), async |reserve, _| {
-        reserve.put_row(row(&cast, 0, 5, 0)).await.unwrap();
+        reserve.record_tip(row(&cast, 0, 5, 0)).await.unwrap();
         let before = synced_files();
         for guardian in 1..7 {
-            reserve.put_row(row(&cast, guardian, 5, 0)).await.unwrap();
+            reserve.record_tip(row(&cast, guardian, 5, 0)).await.unwrap();
         }
         assert_eq!(synced_files(), before);
     });
@@ -135,11 +142,11 @@ fn a_backup_that_lacks_only_a_row_is_a_copy_when_it_is_written_over_the_folder()
         run(&cast, folder, async |reserve, _| {
             assert_eq!(reserve.is_copy().await, Ok(false));
             for guardian in 0..rows_before {
-                reserve.put_row(row(&cast, guardian, 5, 0)).await.unwrap();
+                reserve.record_tip(row(&cast, guardian, 5, 0)).await.unwrap();
             }
             commits = std::fs::read(folder.join("commits")).unwrap();
             connect().backup("main", &backup, None::<fn(_)>).unwrap();
-            reserve.put_row(successor(&cast, 9, &[&row(&cast, 0, 5, 0)])).await.unwrap();
+            reserve.record_tip(successor(&cast, 9, &[&row(&cast, 0, 5, 0)])).await.unwrap();
         });
         connect().restore("main", &backup, None::<fn(_)>).unwrap();
         std::fs::write(folder.join("commits"), commits).unwrap();
@@ -158,12 +165,12 @@ fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature()
         FinalBlock { era: Era::FIRST, ..other_era.clone() },
         block(&Cast::new(2), Era::FIRST, 5, 0),
     ];
-    let misnamed = [1, 7].map(|it| Row { guardian: GuardianId(it), ..row(&cast, 0, 5, 0) });
+    let misnamed = [1, 7].map(|it| RecordedTip { guardian: GuardianId(it), ..row(&cast, 0, 5, 0) });
     run(&cast, folder.path(), async |reserve, _| {
         for row in false_blocks.map(|block| sign(&cast, 0, block)).into_iter().chain(misnamed) {
-            assert_eq!(reserve.put_row(row).await, Err(Rejection::BadSignature.into()));
+            assert_eq!(reserve.record_tip(row).await, Err(Rejection::BadSignature.into()));
         }
-        let put = reserve.put_row(sign(&cast, 0, other_era)).await;
+        let put = reserve.record_tip(sign(&cast, 0, other_era)).await;
         assert_eq!(put, Err(Rejection::ClosedEra.into()));
         assert_eq!(reserve.rows().await, Ok(NO_ROWS));
     });
@@ -173,7 +180,7 @@ fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature()
 fn an_unsigned_success_does_not_pass_for_a_stored_row() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     run(&cast, folder.path(), async |_, _| {
-        let said = impostor(&cast, "null".into()).await.put_row(row(&cast, 0, 5, 0)).await;
+        let said = impostor(&cast, "null".into()).await.record_tip(row(&cast, 0, 5, 0)).await;
         assert!(said.is_err(), "it was believed");
     });
 }
@@ -190,7 +197,7 @@ fn a_rows_success_is_signed_only_for_a_nonce_and_its_recording_is_not_believed()
         assert!(!post("").await.contains("signature"));
         let recording = post(&format!("?nonce={}", Nonce([0; 32]))).await;
         assert!(recording.contains("signature"), "{recording}");
-        assert!(impostor(&cast, recording).await.put_row(row(&cast, 0, 5, 0)).await.is_err());
+        assert!(impostor(&cast, recording).await.record_tip(row(&cast, 0, 5, 0)).await.is_err());
     });
 }
 
@@ -218,7 +225,7 @@ fn a_recorded_answer_is_not_believed() {
 fn a_rotten_row_gives_way_to_its_guardians_next() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     let put = async |reserve: HttpReserve, _| {
-        reserve.put_row(row(&cast, 0, 5, 0)).await.unwrap();
+        reserve.record_tip(row(&cast, 0, 5, 0)).await.unwrap();
         assert_eq!(reserve.rows().await.unwrap().rows, [row(&cast, 0, 5, 0)]);
     };
     run(&cast, folder.path(), put);
@@ -262,7 +269,7 @@ fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
             if !is_upgraded {
                 reserve.deposit(deposit).await.unwrap();
             }
-            assert_eq!(reserve.rows().await, Ok(Rows { has_opened: true, ..NO_ROWS }));
+            assert_eq!(reserve.rows().await, Ok(RecordedTips { has_opened: true, ..NO_ROWS }));
         });
     }
 }
@@ -337,13 +344,13 @@ fn approvals_last_for_one_run_and_cannot_be_posted_again() {
 fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     run(&cast, folder.path(), async |reserve, _| {
-        reserve.put_row(row(&cast, 3, 5, 0)).await.unwrap();
+        reserve.record_tip(row(&cast, 3, 5, 0)).await.unwrap();
         assert_eq!(approve(&cast, &reserve, 0..7, restart_at(5)).await, Eras::default());
         approve(&cast, &reserve, 0..7, SEAL).await;
     });
     run(&cast, folder.path(), async |reserve, _| {
-        assert_eq!(reserve.put_row(row(&cast, 3, 9, 0)).await, Err(Rejection::ClosedEra.into()));
-        let Rows { is_frozen, rows, .. } = reserve.rows().await.unwrap();
+        assert_eq!(reserve.record_tip(row(&cast, 3, 9, 0)).await, Err(Rejection::ClosedEra.into()));
+        let RecordedTips { is_frozen, rows, .. } = reserve.rows().await.unwrap();
         assert_eq!((is_frozen, rows), (true, vec![row(&cast, 3, 5, 0)]));
         assert!(approve(&cast, &reserve, 0..7, restart_at(4)).await.is_sealed());
 
@@ -351,8 +358,8 @@ fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
         assert!(eras.verify(&cast.dealt.federation) && eras.current() != Era::FIRST);
         assert_eq!(approve(&cast, &reserve, 0..7, restart_at(6)).await, eras);
         assert_eq!(approve(&cast, &reserve, 0..7, SEAL).await, eras);
-        assert_eq!(reserve.put_row(row(&cast, 3, 9, 0)).await, Err(Rejection::ClosedEra.into()));
-        let void = Rows { era: eras.current(), has_opened: true, ..NO_ROWS };
+        assert_eq!(reserve.record_tip(row(&cast, 3, 9, 0)).await, Err(Rejection::ClosedEra.into()));
+        let void = RecordedTips { era: eras.current(), has_opened: true, ..NO_ROWS };
         assert_eq!(reserve.rows().await, Ok(void));
     });
 }

@@ -7,12 +7,13 @@ use std::{fs, ops::Range, path::Path};
 use common::{Cast, PAYEE, entry, redemption, run_waiting as run};
 use harbormint_protocol::{
     Amendment, Amount, Change, Dealt, Digest, Endorsement, Era, Finding, GuardianId, JournalHead,
-    Link, Pin,
+    Link, ReserveCursor,
 };
 use harbormint_reserve::{
     Accounts, Awaited, Board, Cursor, CursorReport,
     Direction::{Credit, Debit},
-    Error, HttpReserve, Refusal, Rejection, Reserve, Row, RowKeeper, Standing, Subject, Transfer,
+    Error, HttpReserve, RecordedTip, Refusal, Rejection, Reserve, Standing, Subject, TipKeeper,
+    Transfer,
     limits::DEPOSIT_LEASE,
 };
 use rand::SeedableRng;
@@ -22,8 +23,8 @@ const UNHEARD: Error = Error::Rejected(Rejection::MintUnheard);
 
 /// What a guardian that has pinned the whole journal would report now.
 async fn cursor(cast: &Cast, reserve: &HttpReserve) -> Cursor {
-    let excerpt = reserve.excerpt(Pin::default(), Subject::Extension { hashes: 0 }).await;
-    let pin = Pin { generation: None, head: excerpt.expect("it answers").head };
+    let excerpt = reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: 0 }).await;
+    let pin = ReserveCursor { generation: None, head: excerpt.expect("it answers").head };
     let Awaited { run, uptime_ms, .. } = reserve.awaited(None).await.expect("it answers");
     Cursor {
         run,
@@ -38,9 +39,9 @@ async fn report(cast: &Cast, reserve: &HttpReserve, guardians: Range<u8>, cursor
     for guardian in guardians.map(GuardianId) {
         let identity = &cast.dealt.guardians[guardian.index()].identity;
         let report = CursorReport::sign(identity, cast.dealt.federation.id(), guardian, cursor);
-        let row = Row { cursor: Some(report), ..cast.row(guardian.0, 5, 0) };
+        let row = RecordedTip { cursor: Some(report), ..cast.row(guardian.0, 5, 0) };
         let reserve = reserve.clone().of_guardian(guardian, identity);
-        reserve.put_row(row).await.expect("the row is sound");
+        reserve.record_tip(row).await.expect("the row is sound");
     }
 }
 
@@ -102,7 +103,10 @@ fn members_and_the_keeper_get_no_answer_until_t_guardians_have_confirmed_this_ru
         report(&cast, &reserve, 4..5, Cursor { era: Era([1; 32]), ..sound }).await;
         let forged =
             CursorReport::sign(&cast.member, cast.dealt.federation.id(), GuardianId(6), sound);
-        reserve.put_row(Row { cursor: Some(forged), ..cast.row(6, 5, 0) }).await.unwrap();
+        reserve
+            .record_tip(RecordedTip { cursor: Some(forged), ..cast.row(6, 5, 0) })
+            .await
+            .unwrap();
 
         let (receipt, keeper) = (cast.receipt(0..5, redemption(1, 5)), cast.keeper(&url));
         let answers = tokio::join!(
@@ -234,7 +238,7 @@ fn a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments
                 sound,
             );
             reserve
-                .put_row(Row { cursor: Some(report), ..cast.row(guardian.0, 5, 0) })
+                .record_tip(RecordedTip { cursor: Some(report), ..cast.row(guardian.0, 5, 0) })
                 .await
                 .unwrap();
         }
@@ -267,7 +271,7 @@ fn only_the_witness_holds_members_up_and_f_cheats_do_not() {
         report(&second, &other, 0..7, sound).await;
         assert_eq!(reserve.status().await.unwrap().standing, Standing::Waiting);
 
-        let pin = Pin { generation: None, head: JournalHead::EMPTY.then(&0) };
+        let pin = ReserveCursor { generation: None, head: JournalHead::EMPTY.then(&0) };
         report(&second, &other, 0..7, Cursor { pin, ..sound }).await;
         report(&first, &reserve, 5..7, Cursor { pin, ..cursor(&first, &reserve).await }).await;
         pinning(&first, &reserve, 0..5, reserve.transfer(first.faucet(9, 0))).await.unwrap();

@@ -7,10 +7,10 @@ use std::{
 
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Excerpt, Federation, GuardianId, Nonce, Paid, Pin, Receipt,
-    RequestId, TransferId,
+    Account, Amount, Bulletin, Deposit, Excerpt, Federation, GuardianId, Nonce, Paid, Receipt,
+    RequestId, ReserveCursor, TransferId,
 };
-use harbormint_transport::{proxy::Proxy, read_body};
+use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, Method, RequestBuilder, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -169,7 +169,7 @@ impl HttpReserve {
 }
 
 impl Reserve for HttpReserve {
-    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+    async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         let question = Hex(Question { salt: Nonce(rand::random()), pin, subject });
         let path = format!("/mints/{}/excerpts", self.federation.id());
         let Hex::<Excerpt>(excerpt) = self.post(&path, &question).await?;

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_protocol::{
-    Digest, Era, Federation, FederationId, GuardianId, Nonce, Pin, Unit, hash,
+    Digest, Era, Federation, FederationId, GuardianId, Nonce, ReserveCursor, Unit, hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,8 @@ pub struct Cursor {
     pub uptime_ms: u64,
     /// The era in which the guardian answers.
     pub era: Era,
-    /// Its ledger's pin.
-    pub pin: Pin,
+    /// Its ledger's reserve cursor.
+    pub pin: ReserveCursor,
     /// The head of its ledger's amendments.
     pub amendments: Digest,
 }

@@ -1,17 +1,17 @@
-//! How guardians ask whether the journal extends their pin, and what the pin covers.
+//! How guardians ask whether the journal extends their pin, and what the reserve cursor covers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Nonce, Paid, Pin, RequestId, TransferId, hash};
+use harbormint_protocol::{Nonce, Paid, RequestId, ReserveCursor, TransferId, hash};
 
 /// What an [`Excerpt`](harbormint_protocol::Excerpt) is to be about.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Subject {
-    /// The journal beyond the pin.
+    /// The journal beyond the reserve cursor.
     Extension {
-        /// How many of the hashes that follow the pin are wanted.
+        /// How many of the hashes that follow the reserve cursor are wanted.
         hashes: u32,
     },
-    /// Whether the pin covers this deposit.
+    /// Whether the reserve cursor covers this deposit.
     Deposit(TransferId),
     /// Whether it covers the payouts that the reserve has acknowledged so.
     Paid(Paid),
@@ -24,8 +24,8 @@ pub enum Subject {
 pub struct Question {
     /// Fresh randomness.
     pub salt: Nonce,
-    /// The ledger's pin.
-    pub pin: Pin,
+    /// The ledger's reserve cursor.
+    pub pin: ReserveCursor,
     /// What is asked.
     pub subject: Subject,
 }

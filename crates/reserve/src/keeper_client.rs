@@ -2,7 +2,7 @@
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::Nonce;
-use harbormint_transport::tls;
+use harbormint_transport::http::tls;
 use reqwest::{Method, RequestBuilder};
 
 use crate::{

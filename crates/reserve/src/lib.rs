@@ -1,6 +1,6 @@
 //! The reserve: the ledger that holds the asset which backs the notes.
 //!
-//! Guardians need only [`Reserve`] and `RowKeeper`, and members only [`Accounts`]. A bank's ledger
+//! Guardians need only [`Reserve`] and `TipKeeper`, and members only [`Accounts`]. A bank's ledger
 //! could implement them. [`HttpReserve`] does so by calling the crate `reserve-server`.
 //! `docs/reserve.md` describes the API.
 //!
@@ -18,12 +18,12 @@ mod keeper_client;
 pub mod limits;
 mod pass;
 #[cfg(feature = "rows")]
-mod rows;
+mod recorded_tips;
 mod transfer;
 pub mod wire;
 
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Excerpt, Paid, Pin, Receipt, TransferId,
+    Account, Amount, Bulletin, Deposit, Excerpt, Paid, Receipt, ReserveCursor, TransferId,
 };
 
 pub use board::{Board, FreshMinutes, Minutes};
@@ -37,7 +37,7 @@ pub use keeper::{Adjustment, Direction, Terms};
 pub use keeper_client::Keeper;
 pub use pass::{Holder, PASS_HEADER, Pass};
 #[cfg(feature = "rows")]
-pub use rows::{FreshRows, Row, RowKeeper, Rows, StoredRow};
+pub use recorded_tips::{FreshTips, RecordedTip, RecordedTips, StoredTip, TipKeeper};
 pub use transfer::{SignedTransfer, Transfer};
 
 /// What one federation's guardians need from the reserve. Every call is safe to repeat or to drop.
@@ -54,7 +54,7 @@ pub trait Reserve: Clone + Send + Sync + 'static {
     /// than this call.
     fn excerpt(
         &self,
-        pin: Pin,
+        pin: ReserveCursor,
         subject: Subject,
     ) -> impl Future<Output = Result<Excerpt, Error>> + Send;
 

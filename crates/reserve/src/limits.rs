@@ -37,7 +37,7 @@ pub const PAGE_MOVEMENTS_MAX: usize = 256;
 /// Transfers that one call for a mint's holdings may ask about.
 pub const INQUIRY_TRANSFERS_MAX: usize = 256;
 
-/// Hashes in one excerpt. To void an honest guardian's move, a cheat must move the pin further.
+/// Hashes in one excerpt. To void an honest guardian's move, a cheat must move the reserve cursor further.
 pub const EXCERPT_HASHES_MAX: u32 = 4096;
 
 /// An HTTP body, either way. A page of the largest receipts has just under 8 MiB.

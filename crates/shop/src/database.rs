@@ -3,7 +3,7 @@
 //! | The books | How that shows | What follows |
 //! |---|---|---|
 //! | have lost commits, with their log or a bit of it | the [`Watermark`] is ahead of them | they are refused, and left as they are |
-//! | are a backup or a copy | their [`Anchor`] or their watermark is missing | API keys are void, and numbers skip ahead |
+//! | are a backup or a copy | their [`DirectoryId`] or their watermark is missing | API keys are void, and numbers skip ahead |
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use harbormint_anchor::{Anchor, Watermark};
+use harbormint_anchor::{DirectoryId, Watermark};
 use harbormint_protocol::{decode, encode};
 use rusqlite::{
     Connection, TransactionBehavior::Immediate, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE,
@@ -76,7 +76,7 @@ impl Database {
     /// for the books even if it is written over them.
     fn settle_in(&mut self) -> Result<()> {
         let (folder, answered) = (self.folder.clone(), self.watermark.commits());
-        let anchor = Anchor::create(&folder, FILE)?;
+        let anchor = DirectoryId::create(&folder, FILE)?;
         self.commit(|books| {
             match standing(books)? {
                 None => {
@@ -138,7 +138,7 @@ fn open_watermark(folder: &Path) -> Result<Watermark> {
     let path = folder.join(Watermark::NAME);
     if !fs::exists(&path)? {
         // Nothing says now that any books here are whole, so they lose their anchor.
-        Anchor::create(folder, FILE)?.remove_others(folder)?;
+        DirectoryId::create(folder, FILE)?.remove_others(folder)?;
         let draft = NamedTempFile::new_in(folder)?;
         fs::write(&draft, Watermark::text(0))?;
         draft.as_file().sync_all()?;
@@ -183,7 +183,7 @@ fn connect(folder: &Path, answered: u64) -> Result<Connection> {
 }
 
 /// The commits of books that are not new, and their anchor unless they are from [`back_up`].
-fn standing(books: &Connection) -> Result<Option<(u64, Option<Anchor>)>> {
+fn standing(books: &Connection) -> Result<Option<(u64, Option<DirectoryId>)>> {
     let version: u32 = books.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!(version <= VERSION, "it is from a newer version of this program");
     if version == 0 {

@@ -4,7 +4,11 @@ use std::{net::SocketAddr, path::Path, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use harbormint_protocol::{Federation, Invite, Unit};
-use harbormint_transport::{address::check_gateway_via, descriptors_max, http, proxy::Proxy};
+use harbormint_transport::{
+    address::check_gateway_via,
+    descriptors_max,
+    http::{self, proxy::Proxy},
+};
 use harbormint_wallet::{Network, Seed, Wallet, fetch_federation_via};
 use rusqlite::Connection;
 use tokio::{

@@ -13,7 +13,7 @@ use crate::{Error, Files, Hash, Runtime, segment};
 
 pub(crate) enum Chunk {
     Sound(Bytes),
-    Rotten(Bytes),
+    Corrupt(Bytes),
 }
 
 impl Chunk {
@@ -22,7 +22,7 @@ impl Chunk {
         if segment::chunk_hash(&bytes) == *hash {
             return Some(Self::Sound(bytes));
         }
-        bytes.iter().any(|byte| *byte != 0).then_some(Self::Rotten(bytes))
+        bytes.iter().any(|byte| *byte != 0).then_some(Self::Corrupt(bytes))
     }
 
     /// Chunk `number` of `len` bytes of pages: the first sound copy in these files, or else the

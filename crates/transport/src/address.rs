@@ -6,7 +6,7 @@ use commonware_p2p::Ingress;
 use commonware_utils::Hostname;
 use socket2::SockRef;
 
-use crate::{Error, proxy::Proxy};
+use crate::{Error, http::proxy::Proxy};
 
 /// Why members must not be sent to a gateway's URL.
 #[derive(Debug, thiserror::Error)]

@@ -56,10 +56,12 @@ mod tests {
                 let config = deterministic::Config::default().with_start_time(start);
                 let real = real.child("guardian");
                 deterministic::Runner::new(config).start(|wrong| async move {
-                    let client =
-                        handshake::<crate::cipher::Aes256Gcm>(&SigningKey::from_seed([1; 32]));
-                    let guardian =
-                        handshake::<crate::cipher::Aes256Gcm>(&SigningKey::from_seed([2; 32]));
+                    let client = handshake::<crate::peer::cipher::Aes256Gcm>(
+                        &SigningKey::from_seed([1; 32]),
+                    );
+                    let guardian = handshake::<crate::peer::cipher::Aes256Gcm>(
+                        &SigningKey::from_seed([2; 32]),
+                    );
                     let ((up, from_client), (down, from_guardian)) =
                         (mocks::Channel::init(), mocks::Channel::init());
                     let (dialled, accepted) = futures::join!(

@@ -5,7 +5,7 @@
 use std::{env, error::Error, time::Duration};
 
 use harbormint_protocol::{Amount, Invite};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
     Label, Network, Operation, Payment, Progress, Recipient, Seed, Wallet, fetch_federation,
 };

@@ -12,7 +12,7 @@ use std::{
 };
 
 use harbormint_protocol::{Amount, Invite};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
     Destination, Network, Operation, Progress, Seed, Wallet, fetch_federation,
 };

@@ -7,7 +7,7 @@ use harbormint_protocol::{
     Amount, Cheque, Note, PaymentEvidence, PaymentRequest, PaymentTerms, Salt,
 };
 use harbormint_reserve::{Accounts, Reserve};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 
 use crate::{
     Error, Kind, Network, Operation, Pointer, Status, Wallet, Written, change::price,

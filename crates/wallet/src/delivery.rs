@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{Digest, PaymentRequest};
-use harbormint_transport::{proxy::Proxy, read_body};
+use harbormint_transport::{http::proxy::Proxy, read_body};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

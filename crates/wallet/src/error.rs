@@ -4,7 +4,7 @@ use std::{fmt, io, path::PathBuf};
 
 use harbormint_protocol::{Amount, BadAmount, BadTerms, Overflow, Rejection, TextError};
 use harbormint_reserve::Refusal;
-use harbormint_transport::{address::BadGateway, proxy::BadProxy};
+use harbormint_transport::{address::BadGateway, http::proxy::BadProxy};
 
 use crate::{
     Failure, Kind, Operation, ShopRefusal, Status, WordsError,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Federation, Invite, UncheckedFederation};
-use harbormint_transport::{address::check_gateway_via, proxy::Proxy, read_body};
+use harbormint_transport::{address::check_gateway_via, http::proxy::Proxy, read_body};
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 

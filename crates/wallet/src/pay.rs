@@ -7,7 +7,7 @@ use harbormint_protocol::{
     Amount, Conflict, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt, Tag, Token,
 };
 use harbormint_reserve::{Accounts, Reserve};
-use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
+use harbormint_transport::{address::check_gateway_via, http::proxy::Proxy};
 
 use crate::{
     Error, Failure, Kind, Network, Operation, Pointer, Progress, Status, Wallet, Written,

@@ -19,7 +19,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
-use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
+use harbormint_transport::{address::check_gateway_via, http::proxy::Proxy};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{

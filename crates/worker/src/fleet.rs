@@ -20,8 +20,8 @@ use tokio::sync::mpsc;
 use crate::{
     job::Job,
     limits::{
-        JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE, JOB_PATIENCE_MAX, JOB_PATIENCE_MIN,
-        JOB_PATIENCE_TIMES, JOB_TIME_TARGET, WORKER_CORES_PER_GUARDIAN_CORE,
+        JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE, JOB_TIME_TARGET, JOB_TIMEOUT_MAX, JOB_TIMEOUT_MIN,
+        JOB_TIMEOUT_TIMES, WORKER_CORES_PER_GUARDIAN_CORE,
     },
 };
 
@@ -152,7 +152,7 @@ impl Fleet {
         worker.status.busy = worker.status.busy.saturating_add(busy);
         // Slow workers must not raise the patience by which they are judged.
         if !worker.status.is_on_trial {
-            self.usual = (self.usual * 15 + took.min(JOB_PATIENCE_MAX)) / 16;
+            self.usual = (self.usual * 15 + took.min(JOB_TIMEOUT_MAX)) / 16;
         }
         // With some margin, or one that is only just fast enough would come and go.
         if worker.running.is_empty() && took <= patience * 2 / 3 {
@@ -223,7 +223,7 @@ impl Fleet {
     }
 
     fn patience(&self) -> Duration {
-        (self.usual * JOB_PATIENCE_TIMES).clamp(JOB_PATIENCE_MIN, JOB_PATIENCE_MAX)
+        (self.usual * JOB_TIMEOUT_TIMES).clamp(JOB_TIMEOUT_MIN, JOB_TIMEOUT_MAX)
     }
 
     fn assign(&mut self, job: Job, now: SystemTime) {
@@ -318,7 +318,7 @@ mod tests {
 
         // Workers that are late need none of its cores.
         let mut three = filled(64);
-        assert_eq!(three.0.reassign(START + JOB_PATIENCE_MIN), 2);
+        assert_eq!(three.0.reassign(START + JOB_TIMEOUT_MIN), 2);
         assert_eq!(three.sent()[0].len(), 8);
     }
 
@@ -358,7 +358,7 @@ mod tests {
 
     #[test]
     fn a_late_worker_gets_only_copies_until_it_does_one_promptly() {
-        let (mut three, late) = (Three::new(), START + JOB_PATIENCE_MIN);
+        let (mut three, late) = (Three::new(), START + JOB_TIMEOUT_MIN);
         three.start([0], START);
         three.sent();
         assert_eq!((three.0.deadline(), three.0.reassign(late - MOMENT)), (Some(late), 0));
@@ -369,7 +369,7 @@ mod tests {
 
         three.finish(2, 1, late);
         three.finish(1, 0, late);
-        for (number, took) in [(2, JOB_PATIENCE_MIN - MOMENT), (3, MOMENT)] {
+        for (number, took) in [(2, JOB_TIMEOUT_MIN - MOMENT), (3, MOMENT)] {
             three.start([number], late);
             assert_eq!(three.sent(), [vec![], vec![number], vec![number]]);
             three.finish(2, number, late);
@@ -381,7 +381,7 @@ mod tests {
 
     #[test]
     fn a_job_that_is_reported_while_it_waits_for_room_is_not_done_again() {
-        let (mut three, late) = (Three::new(), START + JOB_PATIENCE_MIN);
+        let (mut three, late) = (Three::new(), START + JOB_TIMEOUT_MIN);
         three.start(0..5, START);
         three.sent();
         assert_eq!(three.0.reassign(late), 2);
@@ -393,7 +393,7 @@ mod tests {
 
     #[test]
     fn workers_that_stay_slow_stay_on_trial() {
-        let (mut three, slow) = (Three::new(), START + JOB_PATIENCE_MIN * 5 / 2);
+        let (mut three, slow) = (Three::new(), START + JOB_TIMEOUT_MIN * 5 / 2);
         three.start(0..2, START);
         assert_eq!(three.0.reassign(slow), 2);
         [(1, 0), (2, 1), (0, 0)].into_iter().for_each(|(id, job)| three.finish(id, job, slow));
@@ -407,13 +407,13 @@ mod tests {
 
     #[test]
     fn patience_grows_where_all_workers_are_slow() {
-        let (mut three, took) = (Three::new(), 2 * JOB_PATIENCE_MIN);
+        let (mut three, took) = (Three::new(), 2 * JOB_TIMEOUT_MIN);
         for number in 0..40 {
             three.start([number], START);
             three.finish(1 + number % 2, number, START + took);
         }
         three.start([40], START);
         assert_eq!(three.0.reassign(START + took), 0);
-        assert_eq!(three.0.reassign(START + JOB_PATIENCE_MAX), 1);
+        assert_eq!(three.0.reassign(START + JOB_TIMEOUT_MAX), 1);
     }
 }

@@ -25,11 +25,11 @@ pub const SIGNING_OVERTAKEN_MAX: usize = 2;
 pub const WORKER_CORES_PER_GUARDIAN_CORE: usize = 4;
 
 /// A worker is late with a job that takes this many times as long as jobs have lately taken,
-pub const JOB_PATIENCE_TIMES: u32 = 3;
+pub const JOB_TIMEOUT_TIMES: u32 = 3;
 /// but never before this,
-pub const JOB_PATIENCE_MIN: Duration = Duration::from_millis(100);
+pub const JOB_TIMEOUT_MIN: Duration = Duration::from_millis(100);
 /// and always after this.
-pub const JOB_PATIENCE_MAX: Duration = Duration::from_millis(500);
+pub const JOB_TIMEOUT_MAX: Duration = Duration::from_millis(500);
 
 /// A link that has carried no job for this long carries a ping.
 pub const LINK_PING_INTERVAL: Duration = Duration::from_secs(1);

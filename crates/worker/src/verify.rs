@@ -68,7 +68,7 @@ pub fn vouched(
 mod tests {
     use harbormint_protocol::{
         Adoption, AdoptionStep, Approval, Carried, Excerpt, Finding, JournalHead, Motion, Nonce,
-        Paid, Pin, RequestId,
+        Paid, RequestId, ReserveCursor,
     };
 
     use super::*;
@@ -105,7 +105,8 @@ mod tests {
         let (federation, head) = (&DEALT.federation, JournalHead::EMPTY.then(&0));
         let is_valid = |entry| verify(&[entry])[0].is_some();
         let moved = |key| {
-            let (asked, finding) = ((Nonce([0; 32]), Pin::default()), Finding::Extends(Vec::new()));
+            let (asked, finding) =
+                ((Nonce([0; 32]), ReserveCursor::default()), Finding::Extends(Vec::new()));
             Entry::Excerpt(Excerpt::sign(key, federation.id(), asked, head, finding).into())
         };
         assert_eq!(

@@ -9,7 +9,7 @@ use harbormint_testkit::attackers;
 #[derive(clap::Args)]
 pub struct Command {
     #[command(flatten)]
-    config: harbormint_guardian::Config,
+    config: harbormint_guardian_server::Config,
 
     /// The attacks to make, such as {"bad_shares": 0.01}. It is read again and again.
     #[arg(long, value_name = "FILE")]

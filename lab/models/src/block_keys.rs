@@ -6,7 +6,7 @@
 
 use harbormint_recovery::{
     folder::Folder,
-    freshness::{Fit, Observations, Peer, Row, Rows, RunFile, Sighting},
+    freshness::{Fit, Observations, Peer, RecordedTip, RecordedTips, RunFile, Sighting},
 };
 
 use crate::{
@@ -39,7 +39,7 @@ struct Rules {
 }
 
 impl Rules {
-    fn rows(&self, all: &[Guardian; N], index: usize) -> Rows {
+    fn rows(&self, all: &[Guardian; N], index: usize) -> RecordedTips {
         let last = all[index].height;
         let first_keyed_height = Some(self.first_keyed_height).filter(|it| *it <= last);
         let row = |(owner, it): (usize, &Guardian)| {
@@ -52,10 +52,16 @@ impl Rules {
                     Fit::by_key(height, last, first_keyed_height, is_filed || self.trusts_jumps)
                 }
             };
-            Row { is_own: owner == index, block: Sighting { height, fit }, vote: None }
+            RecordedTip { is_own: owner == index, block: Sighting { height, fit }, vote: None }
         };
         let rows = all.iter().enumerate().map(row).collect();
-        Rows { are_of_open_era: true, has_opened: true, is_copy: false, rows, first_keyed_height }
+        RecordedTips {
+            are_of_open_era: true,
+            has_opened: true,
+            is_copy: false,
+            rows,
+            first_keyed_height,
+        }
     }
 
     /// Every peer agrees with the folder. A run file opens it before the reserve has answered.

@@ -6,7 +6,7 @@
 
 use harbormint_protocol::{Nonce, Position};
 use harbormint_recovery::{
-    freshness::{Wait, Witness},
+    freshness::{FreshnessSource, Wait},
     inquiry::Inquiry,
     permissions::{Comparison, Permissions},
 };
@@ -57,7 +57,7 @@ impl Guardian {
     fn permissions(self) -> Permissions {
         let is_held = self.is_halted && !self.is_caught_up;
         Permissions {
-            gate: if is_held { Err(Wait::Halt) } else { Ok(Witness::RollCall) },
+            freshness: if is_held { Err(Wait::Halt) } else { Ok(FreshnessSource::RollCall) },
             is_caught_up: self.is_caught_up,
             payouts: Comparison::Done,
             was_answering: false,

@@ -8,7 +8,7 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
     TransferId, decode, encode,
 };
-use harbormint_transport::{proxy::Proxy, read_body, version::VERSION};
+use harbormint_transport::{http::proxy::Proxy, read_body, version::VERSION};
 use http::{HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
 use reqwest::Client;
 use serde::de::DeserializeOwned;

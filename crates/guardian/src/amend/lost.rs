@@ -8,8 +8,8 @@ use harbormint_reserve::Board;
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_RETRY_INTERVAL},
-    spread::Admitted,
+    lane::spread::Admitted,
+    limits::{ENTRY_ORDERING_TIMEOUT, RESERVE_RETRY_INTERVAL},
 };
 
 /// Returns once the ledger has the head that the last restart names, or cannot get there.
@@ -47,7 +47,7 @@ pub(super) async fn take_in<E: Runtime>(
                 return Ok(());
             };
             guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
-            offered = Some((length, context.current() + ENTRY_ORDERING_PATIENCE));
+            offered = Some((length, context.current() + ENTRY_ORDERING_TIMEOUT));
         }
         context.sleep(RESERVE_RETRY_INTERVAL).await;
     }

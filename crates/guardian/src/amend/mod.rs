@@ -29,14 +29,14 @@ pub(crate) use self::shown::Shown;
 use crate::{
     Error, Misconduct, Runtime,
     guardian::Guardian,
-    limits::{ENTRY_ORDERING_PATIENCE, RESERVE_REMINDER_INTERVAL, RESERVE_RETRY_INTERVAL},
+    lane::spread::Admitted,
+    limits::{ENTRY_ORDERING_TIMEOUT, RESERVE_REMINDER_INTERVAL, RESERVE_RETRY_INTERVAL},
     metrics::Stage,
-    spread::Admitted,
 };
 
 /// What passes between a guardian and the pages at which operators decide.
 #[derive(Clone, Default)]
-pub(crate) struct Ballots {
+pub struct Ballots {
     /// As the ledger has them.
     pub ledger: Arc<Shown>,
     /// Each operator's newest that was handed in here, verified.
@@ -107,7 +107,7 @@ async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<
 
         if clock.current() >= retry_at {
             under_way.clear();
-            retry_at = clock.current() + ENTRY_ORDERING_PATIENCE;
+            retry_at = clock.current() + ENTRY_ORDERING_TIMEOUT;
         }
         let is_waiting = !due.is_empty() || has_rotations && !may_answer;
         let timer =

@@ -10,7 +10,7 @@ use harbormint_protocol::{
 use rand_core::CryptoRng;
 
 use super::{Keyring, inspection::Inspection};
-use crate::limits::REPAIR_PATIENCE_S;
+use crate::limits::REPAIR_TIMEOUT_S;
 
 /// All that it remembers can be worked out again, so a restart loses nothing.
 pub(super) struct Rotator {
@@ -162,7 +162,7 @@ impl Attempt {
         rng: &mut impl CryptoRng,
     ) -> Option<Act> {
         (now_s >= self.ask_again_at_s).then_some(())?;
-        self.ask_again_at_s = now_s + REPAIR_PATIENCE_S;
+        self.ask_again_at_s = now_s + REPAIR_TIMEOUT_S;
         tracing::warn!("a dealer has sent false key shares: asking other guardians to repair them");
         let (federation, (me, _)) = (&keyring.federation, keyring.owner());
         let last = sharing.repairs.get(&me);

@@ -8,7 +8,7 @@ use tokio::sync::{Notify, futures::Notified};
 
 /// Not a `watch`, which wakes its receivers in random order: a simulated run could not be replayed.
 #[derive(Default)]
-pub(crate) struct Shown {
+pub struct Shown {
     amendments: Mutex<Arc<Amendments>>,
     changed: Notify,
 }

@@ -19,7 +19,7 @@ use super::{Certified, Checkpoint, certifier::Desk, store::CheckpointStore};
 use crate::{
     Error, Phase, Runtime,
     guardian::Guardian,
-    limits::{FETCH_OFFER_PATIENCES, NEWS_INTERVAL, OFFER_PATIENCE, SUPERSEDED_PATIENCE},
+    limits::{FETCH_OFFER_TIMEOUTS, NEWS_INTERVAL, OFFER_TIMEOUT, SUPERSEDED_TIMEOUT},
 };
 
 pub(crate) struct CatchUp<E: Runtime, S: Sender> {
@@ -36,7 +36,11 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             let checkpoints = self.checkpoints.lock().await;
             checkpoints.show(&self.guardian);
             let height = checkpoints.ordering.first_height();
-            checkpoints.kept.iter().rfind(|kept| kept.checkpoint.anchor.height() == height).cloned()
+            checkpoints
+                .kept
+                .iter()
+                .rfind(|kept| kept.checkpoint.frontier.height() == height)
+                .cloned()
         };
         let Some(own) = own else { return Ok(Checkpoint::genesis(&self.guardian.federation)) };
         if self.install(&own.checkpoint).await? {
@@ -46,33 +50,33 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         if let Some(newest) = self.checkpoints.lock().await.kept.back() {
             self.guardian.show_amendments(newest.checkpoint.books.amendments());
         }
-        let mut offer_patience = OFFER_PATIENCE;
+        let mut offer_timeout = OFFER_TIMEOUT;
         // Every later checkpoint needs these too, so none is a reason to give up our own for them.
         let mut sealed = own.checkpoint.clone();
         sealed.manifest.tail = None;
-        while !self.fetch(&sealed, offer_patience).await? {
-            offer_patience *= 2;
+        while !self.fetch(&sealed, offer_timeout).await? {
+            offer_timeout *= 2;
         }
         loop {
-            match self.run(Some(own.clone()), offer_patience).await? {
+            match self.run(Some(own.clone()), offer_timeout).await? {
                 Some(checkpoint) => return Ok(checkpoint),
-                None => offer_patience *= 2,
+                None => offer_timeout *= 2,
             }
         }
     }
 
     /// Moves to `target`, which is our own and not loaded, or else to the newest certified checkpoint.
     ///
-    /// Returns `None`, with the state as it was, if no peer sends that within `offer_patience`. A
+    /// Returns `None`, with the state as it was, if no peer sends that within `offer_timeout`. A
     /// cheat can keep an endorsement back until they have dropped its checkpoint, and no later one
     /// may be certified without us.
     pub async fn run(
         &self,
         mut target: Option<Certified>,
-        offer_patience: Duration,
+        offer_timeout: Duration,
     ) -> Result<Option<Checkpoint>, Error> {
         let mut checkpoints = self.checkpoints.lock().await;
-        let mut patience = SUPERSEDED_PATIENCE;
+        let mut patience = SUPERSEDED_TIMEOUT;
         let unloaded_epoch = target.as_ref().map(|own| own.checkpoint.epoch);
         let certified = loop {
             let endorsement = match &target {
@@ -85,14 +89,14 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                     Some(target) => target,
                     None => select! {
                         certified = self.desk.download(endorsement) => certified?,
-                        () = self.guardian.context.sleep(offer_patience) => return Ok(None),
+                        () = self.guardian.context.sleep(offer_timeout) => return Ok(None),
                     },
                 };
                 // The store checks this too, but only against a state that it could load.
                 if !checkpoints.leads_to(&certified.checkpoint) {
                     return Err(Error::LostByOthers(epoch));
                 }
-                let is_here = self.fetch(&certified.checkpoint, offer_patience).await?;
+                let is_here = self.fetch(&certified.checkpoint, offer_timeout).await?;
                 Ok::<_, Error>(is_here.then_some(certified))
             };
             let certified = select! {
@@ -115,9 +119,9 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         if unloaded_epoch.is_some_and(|epoch| epoch < checkpoint.epoch) {
             checkpoints.set_aside(&self.guardian.context, &checkpoint).await?;
         }
-        // The checkpoint store first: once ordering has jumped, no restart may begin from an older anchor.
+        // The checkpoint store first: once ordering has jumped, no restart may begin from an older frontier.
         checkpoints.keep(&self.guardian, certified).await?;
-        checkpoints.ordering.jump(checkpoint.anchor.clone());
+        checkpoints.ordering.jump(checkpoint.frontier.clone());
         tracing::info!(epoch = checkpoint.epoch, position = %checkpoint.books.mark().position, "caught up to a checkpoint");
         Ok(Some(checkpoint))
     }
@@ -144,11 +148,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     }
 
     /// Returns false if the files stop coming. The blocks may then still lead there.
-    async fn fetch(
-        &self,
-        checkpoint: &Checkpoint,
-        offer_patience: Duration,
-    ) -> Result<bool, Error> {
+    async fn fetch(&self, checkpoint: &Checkpoint, offer_timeout: Duration) -> Result<bool, Error> {
         let context = &self.guardian.context;
         let mut fetch = self.fetcher.fetch(&checkpoint.manifest.files());
         let (progress, since) = (fetch.progress(), context.current());
@@ -158,7 +158,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             let now = context.current();
             if progress.borrow().done_bytes > done_bytes {
                 (done_bytes, last_news) = (progress.borrow().done_bytes, now);
-            } else if now > last_news + offer_patience * FETCH_OFFER_PATIENCES {
+            } else if now > last_news + offer_timeout * FETCH_OFFER_TIMEOUTS {
                 return Ok(false);
             }
             let phase = phase(*progress.borrow(), now.duration_since(since).unwrap_or_default());

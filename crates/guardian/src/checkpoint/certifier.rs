@@ -32,13 +32,13 @@ use super::{
 };
 use crate::{
     Error, Misconduct, Runtime,
-    checked::Checked,
-    era::epochs,
     guardian::Guardian,
+    lane::checked::Checked,
     limits::{
         ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SAMPLE_INTERVAL, SIGNED_CHECKPOINTS_MAX,
         SNAPSHOTS_QUEUED_MAX,
     },
+    recovery_io::era::epochs,
 };
 
 /// A checkpoint of our own, ready once its files are fsynced.

@@ -14,7 +14,7 @@ use harbormint_store::SegmentRef;
 use super::{Certified, Checkpoint, digest};
 use crate::limits::{
     CHECKPOINT_PART_BYTES, HELD_BLOCKS_MAX, HELD_DISK_BYTES_MAX, HELD_MEMORY_BYTES_MAX,
-    HOLD_PATIENCE,
+    HOLD_TIMEOUT,
 };
 
 pub(crate) struct Offers {
@@ -82,7 +82,7 @@ impl Offers {
     ) -> Hold {
         self.shelved = offer_all(checkpoints);
         let newest = self.shelved.last().map_or(0, |offer| offer.height);
-        let running = self.peers.iter().flatten().filter(|(_, heard)| now < *heard + HOLD_PATIENCE);
+        let running = self.peers.iter().flatten().filter(|(_, heard)| now < *heard + HOLD_TIMEOUT);
         let mut height = running.map(|(height, _)| *height).fold(newest, u64::min);
 
         let tail_bytes: u64 = self.tails_below(newest).iter().map(|tail| tail.len).sum();
@@ -112,7 +112,7 @@ impl Offers {
 
 impl Offer {
     fn new(checkpoint: &Checkpoint) -> Self {
-        let (bytes, height) = (encode(checkpoint), checkpoint.anchor.height());
+        let (bytes, height) = (encode(checkpoint), checkpoint.frontier.height());
         Self { digest: digest(&bytes), bytes, height, tail: checkpoint.manifest.tail }
     }
 }
@@ -123,7 +123,7 @@ fn offer_all(checkpoints: &VecDeque<Certified>) -> Vec<Offer> {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_ordering::Anchor;
+    use harbormint_ordering::Frontier;
     use harbormint_protocol::Dealt;
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng;
@@ -139,7 +139,7 @@ mod tests {
             Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
         let checkpoint = |height| {
             let mut checkpoint = Checkpoint::genesis(&federation);
-            checkpoint.anchor = Anchor::origin([0; 32], height, 4);
+            checkpoint.frontier = Frontier::origin([0; 32], height, 4);
             checkpoint.manifest.tail =
                 Some(SegmentRef { hash: [height as u8; 32], len: tail_bytes, entries: 1 });
             checkpoint
@@ -162,7 +162,7 @@ mod tests {
         assert_eq!(offers.renew(&checkpoints, SHORT, false, NOW), Hold { height: 3, tails });
         assert_eq!(offered(&offers), 7);
         assert_eq!(
-            offers.renew(&checkpoints, SHORT, false, NOW + HOLD_PATIENCE),
+            offers.renew(&checkpoints, SHORT, false, NOW + HOLD_TIMEOUT),
             Hold { height: 10, tails: Vec::new() }
         );
         assert_eq!((offered(&offers), offers.made_bytes), (1, 0));

@@ -14,8 +14,8 @@ use harbormint_store::{Files, Manifest};
 
 use super::{Certified, Checkpoint, offers::Offers};
 use crate::{
-    Error, Runtime, checked::Checked, era::epochs::is_void, guardian::Guardian,
-    limits::CHECKPOINTS_KEPT, metrics::show,
+    Error, Runtime, guardian::Guardian, lane::checked::Checked, limits::CHECKPOINTS_KEPT,
+    metrics::show, recovery_io::era::epochs::is_void,
 };
 
 const PARTITION: Partition = Partition::CHECKPOINTS;
@@ -57,7 +57,7 @@ pub(crate) async fn fallback<E: Runtime>(
 ) -> Result<Option<u64>, Error> {
     for (age, Certified { checkpoint, .. }) in kept.iter().rev().enumerate() {
         if files.has_tail(&checkpoint.manifest).await? {
-            return Ok((age > 0).then_some(checkpoint.anchor.height()));
+            return Ok((age > 0).then_some(checkpoint.frontier.height()));
         }
     }
     Ok((!kept.is_empty()).then_some(0))
@@ -162,7 +162,7 @@ impl<E: Runtime> CheckpointStore<E> {
         let is_tight = *guardian.monitor.is_disk_tight.borrow();
         let hold = self.offers.lock().renew(&self.kept, log, is_tight, guardian.context.current());
         if self.kept.len() == CHECKPOINTS_KEPT {
-            self.ordering.prune(self.kept[0].checkpoint.anchor.height().min(hold.height));
+            self.ordering.prune(self.kept[0].checkpoint.frontier.height().min(hold.height));
         }
         let held = Manifest { segments: hold.tails, tail: None };
         let kept = self.kept.iter().map(|kept| kept.checkpoint.manifest.clone());

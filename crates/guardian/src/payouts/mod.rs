@@ -21,11 +21,11 @@ pub(crate) use room::PayoutRoom;
 use crate::{
     Error, Runtime,
     guardian::Guardian,
+    lane::spread::Admitted,
     limits::{
-        DELIVERY_PAYOUTS_MIN, ENTRY_ORDERING_PATIENCE, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX,
+        DELIVERY_PAYOUTS_MIN, ENTRY_ORDERING_TIMEOUT, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX,
         RESERVE_TIMEOUT,
     },
-    spread::Admitted,
 };
 
 /// The acknowledgements on their way through this guardian's lane: the position of each one's last
@@ -98,7 +98,7 @@ async fn due<E: Runtime>(
     unpaid.after(acknowledged).take(size).copied().collect()
 }
 
-/// The entry that settles what is `paid` of `due` once the pin covers it, and how far that goes.
+/// The entry that settles what is `paid` of `due` once the reserve cursor covers it, and how far that goes.
 async fn settlement<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Reserve,
@@ -132,7 +132,7 @@ impl Unordered {
     fn reach(&mut self, oldest: Position, now: SystemTime) -> Position {
         self.0.retain(|(last, _)| *last >= oldest);
         // The ledger settles in order, so those behind a lost acknowledgement are lost too.
-        if self.0.front().is_some_and(|(_, since)| now >= *since + ENTRY_ORDERING_PATIENCE) {
+        if self.0.front().is_some_and(|(_, since)| now >= *since + ENTRY_ORDERING_TIMEOUT) {
             self.0.clear();
         }
         self.0.back().map_or(Position(0), |(last, _)| *last)
@@ -146,7 +146,7 @@ mod tests {
     #[test]
     fn delivery_starts_over_only_if_an_acknowledgement_is_not_ordered_in_time() {
         let start = SystemTime::UNIX_EPOCH;
-        let late = start + ENTRY_ORDERING_PATIENCE;
+        let late = start + ENTRY_ORDERING_TIMEOUT;
         let reach = |oldest, now| {
             let sent = [(Position(5), start), (Position(9), start + PAYOUT_INTERVAL)];
             Unordered(sent.into()).reach(Position(oldest), now).0

@@ -18,7 +18,7 @@ use std::{
 use commonware_utils::sync::Mutex;
 use harbormint_transport::Source;
 
-use crate::{checked::Waiting, limits::PAYOUT_ROOM_KEPT_PARTS};
+use crate::{lane::checked::Waiting, limits::PAYOUT_ROOM_KEPT_PARTS};
 
 pub(crate) struct PayoutRoom {
     places: usize,

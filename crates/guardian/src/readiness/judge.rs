@@ -1,7 +1,7 @@
 //! The rules of readiness, in two steps.
 //!
 //! First a guardian looks for an [`Obstacle`] of its own. It has none if it is live, hears a quorum
-//! that votes or sees its batches ordered all the same, and no work has waited [`STALL_PATIENCE`]
+//! that votes or sees its batches ordered all the same, and no work has waited [`STALL_TIMEOUT`]
 //! without any of it getting done. The work is its own batches and the blocks that are final, so no
 //! f cheats can invent it or hide it. It tells its peers the result. Then it counts: ordering works
 //! if t guardians have no obstacle.
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Phase,
-    limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX, STALL_PATIENCE},
+    limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX, STALL_TIMEOUT},
 };
 
 /// Whether a guardian and the mint serve, as that guardian sees it.
@@ -156,7 +156,7 @@ impl Judge {
         let voting = voters.clone().count() + usize::from(seen.is_voting);
 
         // Each ordered batch shows a quorum of voters, some of which may be behind a cut link.
-        let is_ordering = seen.ordered_at.is_some_and(|at| age(at) <= STALL_PATIENCE);
+        let is_ordering = seen.ordered_at.is_some_and(|at| age(at) <= STALL_TIMEOUT);
         let unheard = if is_ordering { quorum.saturating_sub(voting) } else { 0 };
         let has_quorum = voting + unheard >= quorum;
 
@@ -224,7 +224,7 @@ impl<T: PartialEq> Queue<T> {
         if self.0.as_ref().map(|(known, _)| known) != first.as_ref() {
             self.0 = first.map(|first| (first, now));
         }
-        self.0.as_ref().is_some_and(|(_, since)| now >= *since + STALL_PATIENCE)
+        self.0.as_ref().is_some_and(|(_, since)| now >= *since + STALL_TIMEOUT)
     }
 }
 

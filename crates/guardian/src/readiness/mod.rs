@@ -6,7 +6,7 @@
 mod judge;
 #[cfg(test)]
 mod tests;
-pub(crate) mod watchdog;
+pub mod watchdog;
 
 use std::{
     convert::Infallible,
@@ -17,7 +17,7 @@ use commonware_runtime::telemetry::metrics::{Gauge, GaugeFamily, MetricsExt};
 use harbormint_ordering::{Handle, Role};
 
 use crate::{
-    Error, Phase, Runtime, Status, checked::Checked, guardian::Guardian,
+    Error, Phase, Runtime, Status, guardian::Guardian, lane::checked::Checked,
     limits::READINESS_INTERVAL, metrics::show, serve::admit::shortage,
 };
 pub use judge::{Census, Obstacle, Outage, Readiness};
@@ -25,7 +25,7 @@ use judge::{Judge, Observation};
 
 type Reasons = GaugeFamily<[(&'static str, &'static str); 1]>;
 
-pub(crate) struct Gauges {
+pub struct Gauges {
     ready: Gauge,
     obstacle: Reasons,
     outage: Reasons,

@@ -8,7 +8,7 @@ use harbormint_protocol::Position;
 use super::{Judge, Observation, Obstacle, Outage, Readiness};
 use crate::{
     Phase,
-    limits::{PEER_SILENCE_MAX, READINESS_INTERVAL, STALL_PATIENCE},
+    limits::{PEER_SILENCE_MAX, READINESS_INTERVAL, STALL_TIMEOUT},
 };
 
 const OPEN: Verdict = (None, None);
@@ -128,7 +128,7 @@ fn a_guardian_that_hears_no_quorum_is_ready_while_its_batches_are_ordered() {
     let order = |scene: &mut Scene, verdict| {
         for _ in 0..5 {
             scene.seen.ordered_at = Some(scene.now);
-            scene.stays(verdict, STALL_PATIENCE);
+            scene.stays(verdict, STALL_TIMEOUT);
         }
     };
     order(&mut scene, OPEN);
@@ -167,7 +167,7 @@ fn three_recovering_guardians_are_no_quorum() {
 fn a_window_that_stays_full_is_a_pause_even_with_no_work() {
     let mut scene = Scene::healthy();
     scene.seen.is_window_full = true;
-    scene.stays(OPEN, STALL_PATIENCE);
+    scene.stays(OPEN, STALL_TIMEOUT);
     scene.peers = [Ready, Ready, Unready, Unready, Unready, Nothing];
     let words = scene.becomes((Some(Obstacle::WindowFull), Some(Outage::NotCertifying)));
     assert!(words.contains("fewer than 5 guardians sign checkpoints"), "{words}");
@@ -184,7 +184,7 @@ fn a_window_that_stays_full_is_a_pause_even_with_no_work() {
 fn a_batch_that_waits_in_vain_is_a_halt_though_all_vote() {
     let mut scene = Scene::healthy();
     scene.seen.awaited_batch = Some(4);
-    scene.stays(OPEN, STALL_PATIENCE);
+    scene.stays(OPEN, STALL_TIMEOUT);
     // While the others get their batches ordered, the fault is this guardian's alone.
     scene.stays((Some(Obstacle::NotOrdered), None), A_WHILE);
     scene.peers.fill(Unready);
@@ -204,7 +204,7 @@ fn a_batch_that_waits_in_vain_is_a_halt_though_all_vote() {
 fn a_guardian_that_does_not_apply_is_unready_and_three_halt_the_mint() {
     let mut scene = Scene::healthy();
     scene.seen.finalized_height += 1;
-    scene.stays(OPEN, STALL_PATIENCE);
+    scene.stays(OPEN, STALL_TIMEOUT);
     scene.seen.finalized_height += 1;
     scene.peers[0] = Unready;
     let words = scene.becomes((Some(Obstacle::NotApplying), None));
@@ -224,7 +224,7 @@ fn queues_that_never_empty_are_no_stall_while_they_move() {
             0 => scene.seen.applied.0 += 1,
             _ => scene.seen.applied.1.0 += 1,
         }
-        scene.stays(OPEN, STALL_PATIENCE);
+        scene.stays(OPEN, STALL_TIMEOUT);
     }
 }
 
@@ -276,7 +276,7 @@ fn a_guardian_that_has_thawed_is_unready_until_it_is_near_the_others() {
     scene.seen.peers[2].height = 780;
     for height in (10..700).step_by(64) {
         scene.seen.applied.0 = height;
-        scene.stays((Some(Obstacle::Behind), None), STALL_PATIENCE);
+        scene.stays((Some(Obstacle::Behind), None), STALL_TIMEOUT);
     }
     scene.seen.applied.0 = 770;
     scene.stays(OPEN, A_WHILE);
@@ -288,7 +288,7 @@ fn turning_requests_away_is_an_obstacle_only_while_none_is_decided() {
     scene.seen.is_turning_away = true;
     for _ in 0..10 {
         scene.seen.applied.1.0 += 1;
-        scene.stays(OPEN, STALL_PATIENCE);
+        scene.stays(OPEN, STALL_TIMEOUT);
     }
     let words = scene.becomes((Some(Obstacle::TurningAway), Some(Outage::Unknown)));
     assert!(!words.contains("works"), "{words}");

@@ -19,7 +19,7 @@ use crate::{
 
 /// What the judge shares with the tasks that watch from another runtime.
 #[derive(Default)]
-pub(crate) struct Pulse {
+pub struct Pulse {
     /// The watchdog's turns since the judge's last. Unlike time, they stop when the whole process does.
     pub(super) misses: AtomicU32,
     /// Set while a check of the disk is overdue, or has failed.
@@ -27,7 +27,7 @@ pub(crate) struct Pulse {
     pub(super) gauges: Mutex<Weak<Gauges>>,
 }
 
-pub(crate) async fn run(clock: impl Clock, monitor: Monitor) {
+pub async fn run(clock: impl Clock, monitor: Monitor) {
     let Pulse { misses, gauges, .. } = &*monitor.pulse;
     loop {
         clock.sleep(WATCHDOG_INTERVAL).await;

@@ -25,12 +25,12 @@ use super::reply::Outbox;
 use crate::{
     Runtime,
     guardian::Guardian,
+    lane::spread::Admitted,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
         OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, UNPOOLED_EARNINGS, VERIFY_GAP,
     },
-    pin::claims::Claim,
-    spread::Admitted,
+    recovery_io::reserve_cursor::claims::Claim,
 };
 
 /// One session's requests, waiting to be paid for.

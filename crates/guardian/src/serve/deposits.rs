@@ -1,7 +1,7 @@
-//! Attests the deposits that a session asks about, each only once the ledger's pin covers it.
+//! Attests the deposits that a session asks about, each only once the ledger's reserve cursor covers it.
 
 use futures::future::join;
-use harbormint_protocol::{Deposit, Finding, Notice, Pin, Statement, Topic, price};
+use harbormint_protocol::{Deposit, Finding, Notice, ReserveCursor, Statement, Topic, price};
 use harbormint_reserve::{Reserve, Subject};
 
 use super::{
@@ -10,14 +10,14 @@ use super::{
 };
 use crate::{Runtime, guardian::Guardian, limits::DEPOSIT_WAIT_MAX};
 
-/// A deposit that waits for the pin to go on from `pin` to `length`.
+/// A deposit that waits for the reserve cursor to go on from `pin` to `length`.
 pub(crate) struct Unpinned {
     deposit: Deposit,
-    pin: Pin,
+    pin: ReserveCursor,
     length: u64,
 }
 
-/// Deposits wait for the pin in a queue of their own, so that any number share one move of it.
+/// Deposits wait for the reserve cursor in a queue of their own, so that any number share one move of it.
 pub(crate) async fn attest<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Reserve,
@@ -46,7 +46,7 @@ pub(crate) async fn attest<E: Runtime>(
         }
     };
     let wait = |Unpinned { deposit, pin, length }| async move {
-        if guardian.pin_reaches(pin, length).await {
+        if guardian.cursor_reaches(pin, length).await {
             let _payment = outbox.resources().deposits.pay(price::DEPOSIT).await;
             let _call = guardian.reserve_calls.acquire().await;
             if attest_if_pinned(guardian, reserve, outbox, deposit).await.is_none() {
@@ -58,7 +58,7 @@ pub(crate) async fn attest<E: Runtime>(
     join(transfers.for_each(outbox, look_up), waiting.for_each(outbox, wait)).await;
 }
 
-/// Answers the session, unless the deposit must wait for the pin.
+/// Answers the session, unless the deposit must wait for the reserve cursor.
 async fn attest_if_pinned<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Reserve,
@@ -67,7 +67,7 @@ async fn attest_if_pinned<E: Runtime>(
 ) -> Option<Unpinned> {
     let excerpt = guardian.excerpt(reserve, Subject::Deposit(deposit.transfer)).await;
     match excerpt.map(|it| (it.finding, it.pin)) {
-        // Promise 4: a reserve that loses this deposit no longer extends the pin.
+        // Promise 4: a reserve that loses this deposit no longer extends the reserve cursor.
         Some((Finding::Deposited(it), _)) if it == deposit.transfer => {
             outbox.state(vec![Statement::Deposited(deposit)]);
         }

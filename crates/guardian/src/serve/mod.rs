@@ -1,8 +1,7 @@
 //! Serving clients: from a session's frames to the signed statements that answer them.
 //!
-//! A request goes through `session`, `intake` and `admit` on its way to ordering, and through `sign`
-//! and `reply` once the ledger has decided it. `read` answers questions, and `watches` remembers who
-//! waits for which outcome.
+//! A request goes through `session`, `intake` and `admit` on its way to ordering, and through `reply`
+//! once the ledger has decided it. `read` answers questions.
 
 pub(crate) mod admit;
 pub(crate) mod background;
@@ -13,6 +12,4 @@ pub(crate) mod read;
 pub(crate) mod reply;
 pub(crate) mod resources;
 pub(crate) mod session;
-pub(crate) mod sign;
-pub(crate) mod watches;
 pub(crate) mod workers;

@@ -9,14 +9,17 @@ use harbormint_ledger::Amendments;
 use harbormint_protocol::{
     Amendment, Ballot, Digest, Guardian, GuardianId, decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
-use harbormint_transport::{proxy::Proxy, read_body, tls};
+use harbormint_transport::{
+    http::{proxy::Proxy, tls},
+    read_body,
+};
 use reqwest::{Client, Method};
 use tokio::time::{sleep, timeout};
 
 use crate::operator::{Operator, PATIENCE};
 
 /// How long the mint may take to order a ballot, and to endorse what it carries.
-const ORDERING_PATIENCE: Duration = Duration::from_secs(60);
+const ORDERING_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_GAP: Duration = Duration::from_millis(200);
 
 /// A guardian's page of ballots.
@@ -85,7 +88,7 @@ impl<'a> Guardians<'a> {
                 sleep(POLL_GAP).await;
             }
         };
-        timeout(ORDERING_PATIENCE, settled).await.context(
+        timeout(ORDERING_TIMEOUT, settled).await.context(
             "the guardians have your word, but the mint has not acted on it yet. It may still: \
              see `harbormint status`, and later `harbormint amend list`",
         )?

@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_crypto::ed25519::Signature;
-use harbormint_guardian::{Certified, checkpoint::Endorsement, confirm_copy, initialize_from};
+use harbormint_guardian::{Certified, checkpoint::Endorsement};
+use harbormint_guardian_server::{confirm_copy, initialize_from};
 use harbormint_protocol::{Era, Motion};
 
 use super::board::{NO_RESERVE, Signatory};

@@ -9,8 +9,8 @@ use harbormint_protocol::{
     Digest, Eras, Federation, Guardian, GuardianId, Link, Motion, ReserveInfo, Restart, Succession,
     decode, encode, limits::AMENDMENT_BYTES_MAX,
 };
-use harbormint_reserve::{Board, Minutes, RowKeeper};
-use harbormint_transport::{read_body, tls};
+use harbormint_reserve::{Board, Minutes, TipKeeper};
+use harbormint_transport::{http::tls, read_body};
 use tokio::time::{Instant, sleep};
 
 use super::board::{NO_RESERVE, Signatory};
@@ -19,9 +19,9 @@ use crate::operator::say;
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the guardians may take to save a seal, and start again.
-const SEALING_PATIENCE: Duration = Duration::from_secs(60);
+const SEALING_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long their ledgers may trail the rows, since a row is stored before its block is applied.
-const LAG_PATIENCE: Duration = Duration::from_secs(2);
+const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_GAP: Duration = Duration::from_millis(200);
 
 /// Fails if the next step would be refused.
@@ -120,7 +120,7 @@ async fn close(federation: &Federation, eras: &Eras) -> Result<()> {
     let http = tls::client_for(sites.iter().map(|it| it.url.as_str())).timeout(TIMEOUT).build()?;
     let has_left =
         |it: Inventory| it.is_sealed && it.era == eras.current() || !eras.has_ended(it.era);
-    let deadline = Instant::now() + SEALING_PATIENCE;
+    let deadline = Instant::now() + SEALING_TIMEOUT;
     let seal = encode(&eras.parts().last().unwrap_or_default());
     let hand_over = async |guardian: GuardianId| loop {
         for Guardian { url, .. } in federation.sites(guardian) {
@@ -186,7 +186,7 @@ async fn survey(
 ) -> Result<Survey> {
     let (federation, eras) = (&operator.federation, &minutes.eras);
     let rows = operator.reserve.rows().await.context(NO_RESERVE)?;
-    let deadline = Instant::now() + LAG_PATIENCE;
+    let deadline = Instant::now() + LAG_TIMEOUT;
     let sum_up =
         |inventories| Survey::new(federation, eras.clone(), &rows.tips(federation), inventories);
     let (answers, survey) = loop {

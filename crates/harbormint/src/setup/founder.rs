@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use harbormint_guardian::secrets::{self, Passphrase};
+use harbormint_guardian_server::secrets::{self, Passphrase};
 use harbormint_protocol::{
     Charter, Digest, EpochRules, Federation, GuardianCode, GuardianKeys, ReserveInfo,
 };
@@ -112,7 +112,7 @@ impl Founder {
             "the keys that were saved here are not for that fingerprint"
         );
         files::write_json(&self.file.federation, &federation)?;
-        harbormint_guardian::initialize(&self.data, &federation)?;
+        harbormint_guardian_server::initialize(&self.data, &federation)?;
         files::rename(&self.unfinished(), &self.keys)?;
         if let Err(error) = fs::remove_file(&self.identity.path) {
             tracing::warn!(%error, "cannot delete {}", self.identity.path.display());

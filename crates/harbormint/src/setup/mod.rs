@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_guardian::secrets::{self, Passphrase};
+use harbormint_guardian_server::secrets::{self, Passphrase};
 use harbormint_protocol::{Federation, GuardianCode, Invite};
 use zeroize::Zeroizing;
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use harbormint_guardian::secrets::{self, Passphrase};
+use harbormint_guardian_server::secrets::{self, Passphrase};
 
 use super::protect;
 use crate::files;

@@ -1,7 +1,7 @@
 //! What a member is told before a command takes a fee, or does what cannot be undone.
 
 use harbormint_protocol::{Address, Amount, Payee, PaymentRequest};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{AnyToken, Error, Wallet};
 
 use super::{Action, input, output::tell, requests::describe};

@@ -29,7 +29,7 @@ use consent::Audience;
 use harbormint_protocol::{Amount, Invite, Unit};
 use harbormint_transport::{
     address::{BadGateway, check_gateway},
-    proxy::Proxy,
+    http::proxy::Proxy,
 };
 use harbormint_wallet::{
     Backup, Error, Network, Seed, Waiting, Wallet, WordsError, fetch_federation_via,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use harbormint_protocol::{Amount, PaymentRequest};
 use harbormint_reserve::HttpReserve;
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
     AnyToken, Backup, Doubt, Error, Failure, Kind, Network, Operation, Progress, Route, Status,
     Waiting, Wallet,

@@ -450,7 +450,7 @@ fn forgetful(url: String) -> Router {
         if method == Method::POST && !has_lost.swap(true, SeqCst) {
             return (StatusCode::OK, HeaderMap::new(), Bytes::new());
         }
-        let http = harbormint_transport::tls::client_for([url.as_str()]).build().unwrap();
+        let http = harbormint_transport::http::tls::client_for([url.as_str()]).build().unwrap();
         let answer = http.request(method, format!("{url}{path}")).body(body).send().await.unwrap();
         (answer.status(), answer.headers().clone(), answer.bytes().await.unwrap())
     })

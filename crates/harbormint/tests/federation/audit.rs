@@ -20,7 +20,8 @@ use axum::{
     routing::{any, get, post},
 };
 use futures::future::join_all;
-use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals, secrets::read_keys};
+use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals};
+use harbormint_guardian_server::secrets::read_keys;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_seeds as seeds;
@@ -96,7 +97,7 @@ pub async fn bury_thefts(local: &mut Local) -> Arc<RwLock<()>> {
     let (reserve, listener) =
         (local.url(Node::Reserve), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    let http = harbormint_transport::http::tls::client_for([]).build().unwrap();
     let gate = Arc::new(RwLock::new(()));
     let passage = gate.clone();
     let pass = async move |method: Method, uri: Uri, body: Bytes| {
@@ -256,7 +257,7 @@ enum Lie {
 }
 
 pub async fn fetch(url: String) -> Vec<u8> {
-    let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    let http = harbormint_transport::http::tls::client_for([]).build().unwrap();
     http.get(url).send().await.unwrap().bytes().await.unwrap().into()
 }
 
@@ -288,7 +289,7 @@ async fn through_liar(local: &Local, lie: Lie, old_checkpoint: &[u8]) -> Invite 
         };
         let redemptions = format!("{real}/redemptions");
         let redemptions = async move |body: Bytes| {
-            let http = harbormint_transport::tls::client_for([]).build().unwrap();
+            let http = harbormint_transport::http::tls::client_for([]).build().unwrap();
             http.post(redemptions).body(body).send().await.unwrap().bytes().await.unwrap()
         };
         router = router.route(&format!("/{number}/redemptions"), post(redemptions));
@@ -651,7 +652,7 @@ impl Rounds {
 }
 
 async fn pass_on(method: Method, url: String, body: Bytes) -> (StatusCode, Bytes) {
-    let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    let http = harbormint_transport::http::tls::client_for([]).build().unwrap();
     let answer = http.request(method, url).body(body).send().await.unwrap();
     (answer.status(), answer.bytes().await.unwrap())
 }

@@ -5,7 +5,7 @@ use std::{fs, ops::Range};
 
 use harbormint_guardian::{Phase, Wait};
 use harbormint_protocol::{Nonce, OwnedNote};
-use harbormint_reserve::{Row, RowKeeper};
+use harbormint_reserve::{RecordedTip, TipKeeper};
 use harbormint_testkit::local::{Local, Node};
 use tokio::time::{sleep, timeout};
 
@@ -32,7 +32,8 @@ fn no_receipt_is_given_before_its_row_unless_the_reserve_is_late() {
             let before = local.settled_status().unwrap().height;
             notes = member.reissue(&notes).await;
             let rows = member.reserve.rows().await.unwrap().rows;
-            let height = |row: &Row| row.vote.map_or(row.block.height(), |vote| vote.block.height);
+            let height =
+                |row: &RecordedTip| row.vote.map_or(row.block.height(), |vote| vote.block.height);
             let stored = rows.iter().filter(|row| height(row) > before).count();
             assert!(stored + count_late(local) >= 3, "{stored} rows cover the receipt");
         }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use harbormint_guardian::dashboard::{OVERVIEW_PATH, Overview};
+use harbormint_guardian_server::dashboard::{OVERVIEW_PATH, Overview};
 use harbormint_protocol::{GuardianId, Position, Unit};
 use harbormint_testkit::local::{Layout, Local, Node, seeded};
 

@@ -3,7 +3,8 @@
 use std::fs;
 
 use harbormint_client::Mint;
-use harbormint_guardian::{Wait, secrets::read_keys};
+use harbormint_guardian::Wait;
+use harbormint_guardian_server::secrets::read_keys;
 use harbormint_protocol::*;
 use harbormint_testkit::local::{Local, Node};
 

@@ -5,9 +5,9 @@
 use std::{fs, ops::Range, path::Path, process::Command, time::Duration};
 
 use harbormint_client::{Answer, Mint};
-use harbormint_guardian::{Phase, Wait, Witness};
+use harbormint_guardian::{FreshnessSource, Phase, Wait};
 use harbormint_protocol::{EpochRules, OwnedNote};
-use harbormint_reserve::RowKeeper;
+use harbormint_reserve::TipKeeper;
 use harbormint_testkit::local::{Layout, Local, Node, seeded};
 use tokio::time::{sleep, timeout};
 
@@ -181,7 +181,9 @@ fn the_run_files_know_of_the_very_last_answer_and_overrule_the_reserve() {
         local.start(Node::Reserve).unwrap();
         start(local, 0..4);
         assert_closed(local, &member, 0..3, &spent).await;
-        wait_at_gate(local, 0..3, |it| matches!(it, Wait::Block { witness: Witness::RunFile, .. }));
+        wait_at_gate(local, 0..3, |it| {
+            matches!(it, Wait::Block { witness: FreshnessSource::RunFile, .. })
+        });
         reopen_on_true_folders(local, &member, 0..3, &spent).await;
     });
 }
@@ -221,7 +223,8 @@ fn a_mint_that_has_been_open_starts_neither_from_empty_folders_nor_from_first_on
             empty(local, 0..4);
             reboot(local, 0..4);
             for data in local.guardians().filter(|_| is_first).map(|it| local.layout().data(it)) {
-                let initialize = || harbormint_guardian::initialize(&data, local.federation());
+                let initialize =
+                    || harbormint_guardian_server::initialize(&data, local.federation());
                 std::thread::scope(|scope| scope.spawn(initialize).join()).unwrap().unwrap();
             }
             if !has_rows {

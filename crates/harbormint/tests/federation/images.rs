@@ -2,7 +2,7 @@
 
 use std::{fs, ops::Range};
 
-use harbormint_guardian::{Phase, Wait, Witness};
+use harbormint_guardian::{FreshnessSource, Phase, Wait};
 use harbormint_protocol::{GuardianId, OwnedNote, Query};
 use harbormint_testkit::local::{Local, Node};
 
@@ -147,7 +147,7 @@ fn images_that_lack_only_votes_stay_closed_on_machines_that_have_not_rebooted() 
         stop(local, ALL);
         load(local, ALL, "old");
         start(local, ALL);
-        wait_at_gate(local, ALL, |wait| wait == Wait::Vote { witness: Witness::RunFile });
+        wait_at_gate(local, ALL, |wait| wait == Wait::Vote { witness: FreshnessSource::RunFile });
         assert_closed(local, &member, ALL, &notes).await;
     });
 }

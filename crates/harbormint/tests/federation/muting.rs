@@ -11,8 +11,8 @@ use harbormint_guardian::{
         Endorsement, Heading,
         wire::{Message, News},
     },
-    secrets::read_keys,
 };
+use harbormint_guardian_server::secrets::read_keys;
 use harbormint_protocol::{GuardianId, encode};
 use harbormint_runtime::{Context, without_disk};
 use harbormint_testkit::local::Local;

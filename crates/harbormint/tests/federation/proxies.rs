@@ -7,8 +7,8 @@ use axum::{
     http::{HeaderMap, Uri},
 };
 use harbormint_protocol::Invite;
-use harbormint_transport::{
-    http::{self, Capacity, Entrance},
+use harbormint_transport::http::{
+    self, Capacity, Entrance,
     tls::{self, Tls},
 };
 use tokio::{

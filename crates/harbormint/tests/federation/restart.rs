@@ -14,12 +14,13 @@ use std::{
 };
 
 use harbormint_client::{Issued, Mint};
-use harbormint_guardian::{Phase, Wait, Witness, secrets::read_keys};
+use harbormint_guardian::{FreshnessSource, Phase, Wait};
+use harbormint_guardian_server::secrets::read_keys;
 use harbormint_protocol::{
     Approval, Attested, Carried, EpochRules, GuardianId, Invite, Motion, Nonce, OwnedNote, Proof,
     Query, Request, Restart, Statement, encode,
 };
-use harbormint_reserve::{Board, RowKeeper};
+use harbormint_reserve::{Board, TipKeeper};
 use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
@@ -384,7 +385,7 @@ fn run_files_of_a_later_era_hold_back_backups_though_the_reserve_went_back_too()
             start(local, 0..4);
             wait_at_gate(local, 0..4, |wait| match table {
                 "eras" => wait == Wait::LaterEra,
-                _ => matches!(wait, Wait::Block { witness: Witness::RunFile, .. }),
+                _ => matches!(wait, Wait::Block { witness: FreshnessSource::RunFile, .. }),
             });
             assert_closed(local, &member, 0..4, &history.spent).await;
         }

@@ -32,7 +32,8 @@ fn one_sealed_guardian_seals_those_that_still_serve_and_a_forged_seal_is_refused
         cut_off_from_the_reserve(local, 1..4);
         for node in (0..3).map(guardian) {
             let path = local.layout().keys(node);
-            let (federation, keys) = harbormint_guardian::secrets::read_keys(&path, None).unwrap();
+            let (federation, keys) =
+                harbormint_guardian_server::secrets::read_keys(&path, None).unwrap();
             let minutes = member.reserve.minutes().await.unwrap();
             let approval =
                 minutes.next_approval(&federation, &keys, Some(Motion::Seal(Era::FIRST)));

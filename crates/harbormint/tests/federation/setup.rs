@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::PermissionsExt,
 };
 
-use harbormint_guardian::secrets;
+use harbormint_guardian_server::secrets;
 use harbormint_protocol::{Federation, GuardianCode, GuardianId};
 use harbormint_seeds as seeds;
 use harbormint_testkit::local::Ports;

@@ -9,10 +9,8 @@ use std::{
 };
 
 use futures::{StreamExt, stream::iter};
-use harbormint_guardian::{
-    Phase,
-    dashboard::{Backing, Overview, Verdict},
-};
+use harbormint_guardian::Phase;
+use harbormint_guardian_server::dashboard::{Backing, Overview, Verdict};
 use harbormint_protocol::*;
 use harbormint_reserve::{Reserve, limits::INQUIRY_TRANSFERS_MAX};
 use harbormint_testkit::local::Local;

@@ -10,7 +10,8 @@ use std::{
 
 use commonware_runtime::Runner as _;
 use harbormint_client::{Config, Quorum};
-use harbormint_guardian::{Checkpoint, Phase, Status, initialize_from};
+use harbormint_guardian::{Checkpoint, Phase, Status};
+use harbormint_guardian_server::initialize_from;
 use harbormint_ledger::Books;
 use harbormint_protocol::{Amount, Dealt, EpochRules, GuardianId, Position};
 use harbormint_runtime as runtime;

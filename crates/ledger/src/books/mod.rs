@@ -13,7 +13,7 @@ use harbormint_protocol::{
 };
 
 use crate::{
-    Amendments, BlockKeys, Credited, Pinned, RestoreNotices, Section, Supply, Trailer, Unpaid,
+    Amendments, BlockKeys, Credited, CursorState, RestoreNotices, Section, Supply, Trailer, Unpaid,
     read_set::redemption_value,
 };
 
@@ -33,7 +33,7 @@ pub struct Books {
     #[borsh(skip)]
     restore_notices: RestoreNotices,
     #[borsh(skip)]
-    pub(crate) pinned: Pinned,
+    pub(crate) pinned: CursorState,
     #[borsh(skip)]
     amendments: Arc<Amendments>,
     #[borsh(skip)]
@@ -67,7 +67,7 @@ impl Books {
             unpaid: Unpaid::default(),
             credited: Credited::default(),
             restore_notices: RestoreNotices::default(),
-            pinned: Pinned::default(),
+            pinned: CursorState::default(),
             amendments: Arc::default(),
             block_keys: BlockKeys::default(),
         }
@@ -99,7 +99,7 @@ impl Books {
     /// Adds what the books' own encoding leaves out.
     pub fn write_trailer(&self, trailer: &mut Trailer) {
         trailer.put(Section::RestoreNotices, &self.restore_notices);
-        trailer.put(Section::Pin, &self.pinned);
+        trailer.put(Section::ReserveCursor, &self.pinned);
         trailer.put(Section::Keysets, &self.supply.inactive);
         self.amendments.write_trailer(trailer);
         trailer.put(Section::BlockKeys, &self.block_keys);
@@ -108,7 +108,7 @@ impl Books {
     /// Completes books that have just been decoded.
     pub fn read_trailer(&mut self, trailer: &mut Trailer) -> io::Result<()> {
         self.restore_notices = trailer.take(Section::RestoreNotices)?;
-        self.pinned = trailer.take(Section::Pin)?;
+        self.pinned = trailer.take(Section::ReserveCursor)?;
         self.supply.inactive = trailer.take(Section::Keysets)?;
         self.amendments = Arc::new(Amendments::read_trailer(trailer)?);
         self.block_keys = trailer.take(Section::BlockKeys)?;
@@ -161,7 +161,7 @@ impl Books {
     }
 
     /// The part of the reserve's journal that they rely on.
-    pub fn pinned(&self) -> &Pinned {
+    pub fn pinned(&self) -> &CursorState {
         &self.pinned
     }
 

@@ -2,7 +2,7 @@
 
 use harbormint_ledger::{RestoreNotices, Trailer, block_key};
 use harbormint_protocol::{Memo, NoticeMac, RestoreNotice, Salt, encode};
-use harbormint_refs::anchor::BlockRef;
+use harbormint_refs::block::BlockRef;
 
 use super::*;
 

@@ -1,9 +1,9 @@
-//! What a cheat can order about the pin, with any excerpt that the reserve has ever signed.
+//! What a cheat can order about the reserve cursor, with any excerpt that the reserve has ever signed.
 
 use harbormint_ledger::{Trailer, redemption_in};
 use harbormint_protocol::{
     Adoption, AdoptionStep, Carried, Digest, Excerpt, Finding, JournalHead, Memo, Motion, Nonce,
-    Pin, Salt, decode, encode, limits::OUTPUTS_MAX,
+    ReserveCursor, Salt, decode, encode, limits::OUTPUTS_MAX,
 };
 
 use super::*;
@@ -13,7 +13,7 @@ fn head(journal: &str) -> JournalHead {
     journal.bytes().fold(JournalHead::EMPTY, |head, movement| head.then(&movement))
 }
 
-fn excerpt(pin: Pin, journal: &str, finding: Finding) -> VerifiedEntry {
+fn excerpt(pin: ReserveCursor, journal: &str, finding: Finding) -> VerifiedEntry {
     let (mint, asked) = (DEALT.federation.id(), (Nonce([0; 32]), pin));
     VerifiedEntry::Excerpt(
         Excerpt::sign(&DEALT.reserve, mint, asked, head(journal), finding).into(),
@@ -22,7 +22,7 @@ fn excerpt(pin: Pin, journal: &str, finding: Finding) -> VerifiedEntry {
 
 fn extension(generation: Option<Digest>, from: &str, to: &str) -> VerifiedEntry {
     let hashes = (from.len() + 1..to.len()).map(|length| head(&to[..length]).hash).collect();
-    excerpt(Pin { generation, head: head(from) }, to, Finding::Extends(hashes))
+    excerpt(ReserveCursor { generation, head: head(from) }, to, Finding::Extends(hashes))
 }
 
 fn adoption(generation: Option<Digest>, credits: u64, journal: &str) -> VerifiedEntry {
@@ -35,7 +35,7 @@ fn claim(transfer: u8) -> VerifiedEntry {
 }
 
 impl Ledger {
-    fn pin_after(&mut self, entries: &[VerifiedEntry]) -> Pin {
+    fn cursor_after(&mut self, entries: &[VerifiedEntry]) -> ReserveCursor {
         self.decide(0, entries).unwrap();
         self.books.pinned().pin()
     }
@@ -55,7 +55,7 @@ fn a_move_counts_only_if_it_passes_through_the_pin() {
         ("ab", "abcd", "abcd"),
     ] {
         assert_eq!(
-            ledger.pin_after(&[extension(None, from, to)]).head,
+            ledger.cursor_after(&[extension(None, from, to)]).head,
             head(pinned),
             "{from} to {to}"
         );
@@ -68,28 +68,28 @@ fn a_pinned_ledger_settles_only_what_one_of_its_pins_covers() {
     let (mut ledger, redeemed) = (Ledger::owing(1), redemption(1, &[1]));
     let covered_by = |journal| {
         let finding = Finding::Paid(vec![redeemed.id(DEALT.federation.id())]);
-        excerpt(Pin { generation: None, head: head(journal) }, journal, finding)
+        excerpt(ReserveCursor { generation: None, head: head(journal) }, journal, finding)
     };
-    ledger.pin_after(&[
+    ledger.cursor_after(&[
         entry(redeemed.clone()),
         extension(None, "", "a"),
         extension(None, "a", "ab"),
     ]);
-    ledger.pin_after(&[paid([&redeemed]), covered_by("abc"), covered_by("x")]);
+    ledger.cursor_after(&[paid([&redeemed]), covered_by("abc"), covered_by("x")]);
     assert_eq!(ledger.books.unpaid().count(), 1);
-    ledger.pin_after(&[covered_by("a")]);
+    ledger.cursor_after(&[covered_by("a")]);
     assert_eq!(ledger.books.unpaid().count(), 0);
 }
 
 #[test]
 fn nothing_from_before_an_adoption_undoes_it() {
     let (mut ledger, redeemed) = (Ledger::owing(1), redemption(1, &[1]));
-    let old = ledger.pin_after(&[
+    let old = ledger.cursor_after(&[
         entry(redeemed.clone()),
         extension(None, "", "a"),
         extension(None, "a", "ab"),
     ]);
-    let generation = ledger.pin_after(&[adoption(None, 0, "a")]).generation;
+    let generation = ledger.cursor_after(&[adoption(None, 0, "a")]).generation;
     let settlement = excerpt(old, "ab", Finding::Paid(vec![redeemed.id(DEALT.federation.id())]));
     let stale = [
         extension(None, "a", "abc"),
@@ -97,18 +97,19 @@ fn nothing_from_before_an_adoption_undoes_it() {
         settlement,
         adoption(None, 0, ""),
     ];
-    assert_eq!(ledger.pin_after(&stale), Pin { generation, head: head("a") });
+    assert_eq!(ledger.cursor_after(&stale), ReserveCursor { generation, head: head("a") });
     assert_eq!(ledger.books.unpaid().count(), 1);
-    assert_eq!(ledger.pin_after(&[extension(generation, "a", "ax")]).head, head("ax"));
+    assert_eq!(ledger.cursor_after(&[extension(generation, "a", "ax")]).head, head("ax"));
 }
 
 #[test]
 fn a_claim_that_overtakes_an_adoption_spoils_only_the_first() {
     let mut ledger = Ledger::owing(0);
-    let spoilt = ledger.pin_after(&[extension(None, "", "ab"), claim(1), adoption(None, 0, "x")]);
+    let spoilt =
+        ledger.cursor_after(&[extension(None, "", "ab"), claim(1), adoption(None, 0, "x")]);
     assert_eq!(spoilt.head, head("ab"));
     assert_eq!(
-        ledger.pin_after(&[claim(2), adoption(spoilt.generation, 1, "xy")]).head,
+        ledger.cursor_after(&[claim(2), adoption(spoilt.generation, 1, "xy")]).head,
         head("xy")
     );
     assert_eq!(ledger.books.deposited(), 1);
@@ -117,11 +118,12 @@ fn a_claim_that_overtakes_an_adoption_spoils_only_the_first() {
 #[test]
 fn after_an_adoption_a_claim_counts_only_behind_an_excerpt_in_its_lane() {
     let mut ledger = Ledger::owing(0);
-    let old = ledger.pin_after(&[extension(None, "", "ab")]);
-    let pin = ledger.pin_after(&[adoption(None, 0, "x")]);
+    let old = ledger.cursor_after(&[extension(None, "", "ab")]);
+    let pin = ledger.cursor_after(&[adoption(None, 0, "x")]);
     let shown = |pin, transfer| excerpt(pin, "", Finding::Deposited(TransferId([transfer; 32])));
     ledger.decide(1, &[shown(pin, 1)]).unwrap();
-    for wrong in [shown(old, 1), shown(Pin { head: head("xy"), ..pin }, 1), shown(pin, 2)] {
+    for wrong in [shown(old, 1), shown(ReserveCursor { head: head("xy"), ..pin }, 1), shown(pin, 2)]
+    {
         let decisions = ledger.decide(0, &[wrong, claim(1)]).unwrap();
         assert!(matches!(decisions[..], [Decision::Deferred { .. }]));
     }
@@ -131,7 +133,7 @@ fn after_an_adoption_a_claim_counts_only_behind_an_excerpt_in_its_lane() {
 #[test]
 fn repayment_stays_due_past_checkpoints_until_an_honest_guardian_has_seen_it_done() {
     let mut ledger = Ledger::owing(0);
-    let generation = ledger.pin_after(&[adoption(None, 0, "x")]).generation.unwrap();
+    let generation = ledger.cursor_after(&[adoption(None, 0, "x")]).generation.unwrap();
     for (lane, said) in [(0, generation), (0, generation), (1, Digest([0; 32])), (1, generation)] {
         let (mut books, mut trailer) =
             (decode::<Books>(&encode(&ledger.books)).unwrap(), Trailer::default());
@@ -148,7 +150,11 @@ fn repayment_stays_due_past_checkpoints_until_an_honest_guardian_has_seen_it_don
 #[test]
 fn before_any_adoption_an_excerpt_of_a_deposit_changes_nothing() {
     let mut ledger = Ledger::owing(0);
-    ledger.pin_after(&[excerpt(Pin::default(), "", Finding::Deposited(TransferId([1; 32])))]);
+    ledger.cursor_after(&[excerpt(
+        ReserveCursor::default(),
+        "",
+        Finding::Deposited(TransferId([1; 32])),
+    )]);
     assert_eq!(ledger.books, Ledger::owing(0).books);
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbormint_disk::flipped_bit;
 
 use crate::{
-    Cut, FinalBlock, PAYLOAD_BYTES_MAX, SignedBatch, SignedHeader, anchor::Place, wire::encode,
+    Cut, FinalBlock, PAYLOAD_BYTES_MAX, SignedBatch, SignedHeader, block::Place, wire::encode,
 };
 
 const CHECKSUM_BYTES: usize = 16;

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{Commit, Ordered, Record, record::Frame};
-use crate::Anchor;
+use crate::Frontier;
 
 /// Each committed block with its batches' payloads. `sections` has each file under its first offset.
 ///
 /// A block is left out if any part of it is pruned, torn or damaged.
-pub fn blocks_of_version_0(sections: BTreeMap<u64, Bytes>) -> Vec<(Anchor, Vec<Bytes>)> {
+pub fn blocks_of_version_0(sections: BTreeMap<u64, Bytes>) -> Vec<(Frontier, Vec<Bytes>)> {
     let (mut payloads, mut blocks) = (BTreeMap::new(), Vec::new());
     for (start, bytes) in sections {
         let mut at = 0;
@@ -25,7 +25,7 @@ pub fn blocks_of_version_0(sections: BTreeMap<u64, Bytes>) -> Vec<(Anchor, Vec<B
             if let Record::Commit(Commit { cut, batches }) = &frame.record {
                 let payload = |batch: &Ordered| payloads.get(&batch.location.offset).cloned();
                 let whole: Option<_> = batches.iter().map(payload).collect();
-                blocks.extend(whole.map(|whole| (cut.anchor(), whole)));
+                blocks.extend(whole.map(|whole| (cut.frontier(), whole)));
             }
             payloads.extend(frame.into_batch().map(|batch| (offset, batch.payload)));
         }

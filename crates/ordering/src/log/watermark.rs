@@ -7,7 +7,7 @@
 use commonware_runtime::{Blob, Storage, WriteOptions};
 use harbormint_disk::{Partition, Quarantine};
 
-use crate::{Error, anchor::hash};
+use crate::{Error, block::hash};
 
 const PARTITION: Partition = Partition::WATERMARK;
 const NAME: &[u8] = b"end";

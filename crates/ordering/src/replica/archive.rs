@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::{
     Cut, Digest,
-    anchor::Place,
+    block::Place,
     log::{Commit, Location},
 };
 

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::{
-    Anchor, Cut, Digest, Tip,
+    Cut, Digest, Frontier, Tip,
     limits::{CATCH_UP_BLOCKS, FINAL_BLOCKS_MAX, FINAL_DIGESTS_MAX, LOOSE_BLOCKS_MAX},
     log::Location,
 };
 
 pub(super) struct Chain {
-    head: Anchor,
+    head: Frontier,
     blocks: BTreeMap<Digest, Candidate>,
     by_height: BTreeSet<(u64, Digest)>,
     /// What each peer sent lately. A block that is not final, logged or pinned lives only here.
@@ -33,7 +33,7 @@ pub(super) struct Candidate {
 }
 
 impl Chain {
-    pub fn new(head: Anchor) -> Self {
+    pub fn new(head: Frontier) -> Self {
         Self {
             loose: vec![VecDeque::new(); head.tips.len()],
             head,
@@ -47,7 +47,7 @@ impl Chain {
     }
 
     /// The last committed block.
-    pub fn head(&self) -> &Anchor {
+    pub fn head(&self) -> &Frontier {
         &self.head
     }
 
@@ -172,7 +172,7 @@ impl Chain {
     }
 
     /// Moves the head forward, and drops the blocks that it passes.
-    pub fn advance(&mut self, head: Anchor) {
+    pub fn advance(&mut self, head: Frontier) {
         while let Some(&(height, digest)) = self.by_height.first()
             && height <= head.height
         {

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::archive::Archive;
 use crate::{
-    Anchor, Batch, Block, Error, Event, Evidence,
+    Batch, Block, Error, Event, Evidence, Frontier,
     batch::weight,
     limits::EVENTS_MAX,
     log::{Location, Log, Reader},
@@ -42,7 +42,7 @@ pub(super) struct Delivery<C> {
 
 enum Job<C> {
     Send(Undelivered<C>),
-    Read(Anchor, Vec<Location>),
+    Read(Frontier, Vec<Location>),
 }
 
 impl<C: Send + 'static> Delivery<C> {
@@ -121,12 +121,14 @@ impl<C: Send + 'static> Delivery<C> {
         // The guardian signs what it is given, so it must be given the same after a power cut.
         let block = archive.at(self.queued_height + 1).filter(|it| log.is_synced(it.location))?;
         self.queued_height += 1;
-        let anchor = block.commit.cut.anchor();
-        Some(match self.in_memory.remove(&anchor.height) {
+        let frontier = block.commit.cut.frontier();
+        Some(match self.in_memory.remove(&frontier.height) {
             Some((batches, room)) => {
-                Job::Send((Event::Block(Block { anchor, batches }), Some(room)))
+                Job::Send((Event::Block(Block { frontier, batches }), Some(room)))
             }
-            None => Job::Read(anchor, block.commit.batches.iter().map(|it| it.location).collect()),
+            None => {
+                Job::Read(frontier, block.commit.batches.iter().map(|it| it.location).collect())
+            }
         })
     }
 }
@@ -142,14 +144,14 @@ async fn run<C>(
     while let Some(job) = jobs.recv().await {
         let event = match job {
             Job::Send(event) => Some(event),
-            Job::Read(anchor, locations) => {
+            Job::Read(frontier, locations) => {
                 let bytes: usize = locations.iter().map(|it| it.length as usize).sum();
                 let room = read_room.clone().acquire_many_owned(bytes.min(room_bytes) as u32).await;
-                read(&reader, anchor, &locations).await?.map(|event| (event, room.ok()))
+                read(&reader, frontier, &locations).await?.map(|event| (event, room.ok()))
             }
         };
         let height = match &event {
-            Some((Event::Block(block), _)) => block.anchor.height,
+            Some((Event::Block(block), _)) => block.frontier.height,
             _ => *delivered.borrow(),
         };
         if let Some(event) = event {
@@ -163,7 +165,7 @@ async fn run<C>(
 /// `None` if the block was pruned meanwhile, which means that the guardian has no use for it.
 async fn read<C>(
     reader: &Reader<impl Blob>,
-    anchor: Anchor,
+    frontier: Frontier,
     locations: &[Location],
 ) -> Result<Option<Event<C>>, Error> {
     let mut batches = Vec::new();
@@ -174,5 +176,5 @@ async fn read<C>(
             batches.push(Batch { author, payload: batch.payload, checked: None });
         }
     }
-    Ok(Some(Event::Block(Block { anchor, batches })))
+    Ok(Some(Event::Block(Block { frontier, batches })))
 }

@@ -24,7 +24,7 @@ use super::{
     salvager, serve,
 };
 use crate::{
-    Anchor, Config, Cut, Error, FinalBlock, Runtime, Tip, Validator,
+    Config, Cut, Error, FinalBlock, Frontier, Runtime, Tip, Validator,
     limits::PEER_REQUESTS_MAX,
     log::{Commit, Location, Log, Opened, Record},
     metrics::Metrics,
@@ -84,7 +84,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     ) -> Result<(Self, Vec<Task>), Error> {
         let roster = outbox.roster.clone();
         let guardians = roster.size();
-        let head = found.head(&config.anchor, reader.start())?;
+        let head = found.head(&config.frontier, reader.start())?;
 
         let first = config.replay_from.filter(|height| found.archive.pruned_height() <= *height);
         let may_lack_state = first != config.replay_from;
@@ -93,7 +93,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         if may_lack_state || is_cut_off {
             reader.keep_copy(&*context, &config.quarantine, log.end()).await?;
         }
-        let first = first.unwrap_or(config.anchor.height);
+        let first = first.unwrap_or(config.frontier.height);
         let (delivery, deliver) = Delivery::new(
             first,
             found.greatest_height,
@@ -126,7 +126,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             restart_height: config.restart.map_or(0, |restart| restart.height),
             pruned_height: 0,
             window: config.window,
-            certified_height: config.anchor.height,
+            certified_height: config.frontier.height,
             fresh_height: None,
             fresh_commit: None,
             peers: Peers::new(guardians),
@@ -213,8 +213,8 @@ impl Found {
         }
     }
 
-    /// The last committed block that follows on from `anchor`, in a log pruned up to `start`.
-    fn head(&mut self, anchor: &Anchor, start: u64) -> Result<Anchor, Error> {
+    /// The last committed block that follows on from `frontier`, in a log pruned up to `start`.
+    fn head(&mut self, frontier: &Frontier, start: u64) -> Result<Frontier, Error> {
         for (commit, location) in self.commits.drain(..) {
             if commit.cut.height != self.archive.height() + 1 {
                 // There was a jump here.
@@ -226,12 +226,14 @@ impl Found {
         if let Some(height) = partial.last().map(|block| block.commit.cut.height) {
             self.archive.prune(height);
         }
-        match self.archive.digest_at(anchor.height) {
-            Some(digest) if digest != anchor.digest => return Err(Error::Conflict(anchor.height)),
+        match self.archive.digest_at(frontier.height) {
+            Some(digest) if digest != frontier.digest => {
+                return Err(Error::Conflict(frontier.height));
+            }
             Some(_) => {}
-            None => self.archive = Archive::after(anchor.height),
+            None => self.archive = Archive::after(frontier.height),
         }
         let last = self.archive.at(self.archive.height());
-        Ok(last.map_or_else(|| anchor.clone(), |block| block.commit.cut.anchor()))
+        Ok(last.map_or_else(|| frontier.clone(), |block| block.commit.cut.frontier()))
     }
 }

@@ -9,7 +9,7 @@ use harbormint_crypto::Committee;
 
 use crate::{
     Heard, Tip,
-    anchor::Place,
+    block::Place,
     limits::{LEAD_BLOCKS_MAX, QUIET_REPORT_GAP, QUIET_SILENCE_MAX},
     wire::{Activity, Report},
 };

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Tip, Validator,
-    anchor::Place,
+    block::Place,
     wire::{Ack, Activity, Control, Report},
 };
 

@@ -20,7 +20,7 @@ use commonware_utils::{non_empty, ordered::Set};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
 
-use crate::{Cut, FinalBlock, LastVotes, anchor::hash, limits::TERM_VIEWS};
+use crate::{Cut, FinalBlock, LastVotes, block::hash, limits::TERM_VIEWS};
 
 /// A vote as it travels on the first channel.
 pub type Vote = types::Vote<Scheme, blake3::Digest>;

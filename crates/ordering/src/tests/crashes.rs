@@ -4,7 +4,7 @@ use bytes::Bytes;
 use commonware_codec::DecodeExt as _;
 
 use super::world::{World, ms, simulate};
-use crate::{Anchor, Error, Role, Vote, limits::OPTIMISTIC_VIEWS};
+use crate::{Error, Frontier, Role, Vote, limits::OPTIMISTIC_VIEWS};
 
 #[test]
 fn two_dead_leaders_in_a_row_cost_under_a_second() {
@@ -92,7 +92,8 @@ fn a_guardian_with_another_origin_delivers_nothing_until_it_jumps() {
     for stray in [0, 1] {
         simulate(0, 4, async |world| {
             for node in (0..4).filter(|node| *node != stray) {
-                world.nodes[node].memory.lock().checkpoint = Anchor::origin([2; 32], 1_000_000, 4);
+                world.nodes[node].memory.lock().checkpoint =
+                    Frontier::origin([2; 32], 1_000_000, 4);
             }
             world.start_all();
             world.wait_until(3, "it jumps", |world| world.memory(stray).jumps > 0).await;

@@ -17,14 +17,14 @@ use super::{
     network::{Inlet, Port},
 };
 use crate::{
-    Anchor, Attesters, Block, Channels, Config, Error, Event, Evidence, Handle, LastVotes, Status,
-    Validator,
+    Attesters, Block, Channels, Config, Error, Event, Evidence, Frontier, Handle, LastVotes,
+    Status, Validator,
 };
 
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
 
-const ATTESTER_PATIENCE: Duration = Duration::from_millis(150);
+const ATTESTER_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// Like the real guardian, it waits for its turn, and skips the work once it has enough attesters.
 #[derive(Clone)]
@@ -53,9 +53,9 @@ impl Validator for Checker {
         }
         async move {
             let own_verdict = async {
-                attesters.turn(&*clock, ATTESTER_PATIENCE).await;
+                attesters.turn(&*clock, ATTESTER_TIMEOUT).await;
                 if short_of_cores {
-                    attesters.linger(&*clock, ATTESTER_PATIENCE).await;
+                    attesters.linger(&*clock, ATTESTER_TIMEOUT).await;
                 }
                 clock.sleep(cost + extra_time).await;
                 payload[0] != POISON || guardian.history.lock().credulous.contains(&guardian.node)
@@ -72,7 +72,7 @@ impl Validator for Checker {
 /// What all guardians together have seen.
 #[derive(Default)]
 pub struct History {
-    pub blocks: BTreeMap<u64, (Anchor, Vec<(u8, Bytes)>)>,
+    pub blocks: BTreeMap<u64, (Frontier, Vec<(u8, Bytes)>)>,
     /// Appended by a guardian that is still up, and when.
     pub waiting: BTreeMap<Bytes, (usize, SystemTime)>,
     pub ordered: BTreeSet<Bytes>,
@@ -112,7 +112,7 @@ pub struct History {
 #[derive(Clone)]
 pub struct Memory {
     /// Where its next boot starts.
-    pub checkpoint: Anchor,
+    pub checkpoint: Frontier,
     /// The highest block that it has been given, in any boot on this disk.
     pub seen_height: u64,
     pub height: u64,
@@ -129,7 +129,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn new(checkpoint: Anchor) -> Self {
+    pub fn new(checkpoint: Frontier) -> Self {
         Self {
             checkpoint,
             seen_height: 0,
@@ -166,14 +166,16 @@ impl Guardian {
         let channels = channels.map(|(port, inlet)| {
             (port, policer.guard(machine.child("policer"), tariffs.next().unwrap(), inlet))
         });
-        let Config { namespace, roster, anchor, .. } = config.clone();
+        let Config { namespace, roster, frontier, .. } = config.clone();
         let started = crate::start(machine.child("ordering"), config, checker, channels).await;
         let (handle, mut events) = started.unwrap();
         // Whatever a crash has cut off the log, it can prove every block that it still has.
         let proof = handle.status().borrow().proof.clone();
         let proof =
             proof.filter(|it| crate::simplex::finalization_of(it, &namespace, &roster).is_some());
-        assert!(handle.recalled_height() <= proof.map_or(0, |it| it.height()).max(anchor.height()));
+        assert!(
+            handle.recalled_height() <= proof.map_or(0, |it| it.height()).max(frontier.height())
+        );
         let (history, node) = (self.history.clone(), self.node);
         handle.before_each_vote(move |vote| {
             let mut history = history.lock();
@@ -250,12 +252,12 @@ impl Guardian {
 
     fn jump(&self, handle: &Handle<Bytes>) {
         let (history, mut memory) = (self.history.lock(), self.memory.lock());
-        if let Some((anchor, _)) = history.blocks.values().next_back()
-            && anchor.height() > memory.height
+        if let Some((frontier, _)) = history.blocks.values().next_back()
+            && frontier.height() > memory.height
         {
-            (memory.checkpoint, memory.height) = (anchor.clone(), anchor.height());
+            (memory.checkpoint, memory.height) = (frontier.clone(), frontier.height());
             memory.jumps += 1;
-            handle.jump(anchor.clone());
+            handle.jump(frontier.clone());
         }
     }
 
@@ -267,17 +269,18 @@ impl Guardian {
                 assert!(!std::mem::replace(&mut memory.replayed, true), "replayed twice");
                 assert!(memory.height >= memory.seen_height, "a delivered block was lost");
             }
-            Event::Block(block) if memory.jumps > 0 && block.anchor.height() <= memory.height => {}
+            Event::Block(block) if memory.jumps > 0 && block.frontier.height() <= memory.height => {
+            }
             Event::Block(block) => {
-                let height = block.anchor.height();
+                let height = block.frontier.height();
                 assert_eq!(height, memory.height + 1, "blocks come in order, without gaps");
                 (memory.height, memory.seen_height) = (height, memory.seen_height.max(height));
                 history.record(block, now);
                 if let Some(old) = history.retention.and_then(|kept| height.checked_sub(kept))
-                    && let Some((anchor, _)) = history.blocks.get(&old)
+                    && let Some((frontier, _)) = history.blocks.get(&old)
                     && old > memory.checkpoint.height()
                 {
-                    memory.checkpoint = anchor.clone();
+                    memory.checkpoint = frontier.clone();
                     handle.prune(old);
                 }
             }
@@ -286,16 +289,16 @@ impl Guardian {
 }
 
 impl History {
-    fn record(&mut self, Block { anchor, batches }: Block<Bytes>, now: SystemTime) {
+    fn record(&mut self, Block { frontier, batches }: Block<Bytes>, now: SystemTime) {
         for batch in &batches {
             assert_ne!(batch.payload[0], POISON, "an invalid batch was ordered");
             assert!(batch.checked.as_ref().is_none_or(|checked| *checked == batch.payload));
         }
-        let first = anchor.height() as usize % anchor.tips.len();
+        let first = frontier.height() as usize % frontier.tips.len();
         let turn = |author: u8| (usize::from(author) < first, author);
         assert!(batches.is_sorted_by_key(|batch| turn(batch.author)), "lanes rotate");
 
-        let block = (anchor, batches.into_iter().map(|it| (it.author, it.payload)).collect());
+        let block = (frontier, batches.into_iter().map(|it| (it.author, it.payload)).collect());
         if let Some(known) = self.blocks.get(&block.0.height()) {
             return assert_eq!(*known, block, "the chain forked");
         }

@@ -9,7 +9,7 @@ use super::{
     world::{World, ms, simulate},
 };
 use crate::{
-    Anchor,
+    Frontier,
     wire::{Bulk, Control, Report, encode},
 };
 
@@ -137,7 +137,7 @@ fn lie(packet: &mut Packet, alter: impl FnOnce(&mut Report)) {
 }
 
 /// Claims to hold nothing of a lane.
-fn deny(report: &mut Report, lane: usize, origin: &Anchor) {
+fn deny(report: &mut Report, lane: usize, origin: &Frontier) {
     report.tips[lane] = origin.tips[lane];
 }
 

@@ -20,7 +20,7 @@ use super::{
     network::Network,
 };
 use crate::{
-    Anchor, Config, Evidence, Role, Timing, Verdict, Window,
+    Config, Evidence, Frontier, Role, Timing, Verdict, Window,
     limits::{BLOCK_LANE_BYTES_MAX, LANE_HELD_WINDOWS_MAX, LANE_PUSHED_WINDOWS_MAX, TERM_VIEWS},
 };
 
@@ -52,7 +52,7 @@ pub fn simulate<T>(seed: u64, guardians: usize, story: impl AsyncFnOnce(&mut Wor
             history: Arc::new(Mutex::new(history)),
             clock: Arc::new(context.child("clock")),
             roster: signers.iter().map(PrivateKey::public_key).collect(),
-            origin: Anchor::origin([1; 32], 0, guardians),
+            origin: Frontier::origin([1; 32], 0, guardians),
             nodes: Vec::new(),
             boots: 0,
             signers,
@@ -70,7 +70,7 @@ pub struct World {
     pub network: Network,
     pub signers: Vec<PrivateKey>,
     pub roster: Vec<PublicKey>,
-    pub origin: Anchor,
+    pub origin: Frontier,
     pub nodes: Vec<Node>,
     history: Arc<Mutex<History>>,
     clock: Arc<Context>,
@@ -126,7 +126,7 @@ impl World {
             task,
             ..
         } = &mut self.nodes[node];
-        let anchor = {
+        let frontier = {
             let mut memory = memory.lock();
             (memory.height, memory.replayed) = (memory.checkpoint.height(), false);
             memory.checkpoint.clone()
@@ -138,7 +138,7 @@ impl World {
             restart: *restart,
             signer,
             roster,
-            anchor,
+            frontier,
             replay_from: None,
             timing: *timing,
             window: *window,

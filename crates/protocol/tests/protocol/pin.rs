@@ -6,15 +6,16 @@ use crate::{eras::carried, mint::*};
 
 const NONCE: Nonce = Nonce([1; 32]);
 
-fn pin() -> Pin {
-    Pin { generation: None, head: JournalHead::EMPTY.then(&1_u8) }
+fn pin() -> ReserveCursor {
+    ReserveCursor { generation: None, head: JournalHead::EMPTY.then(&1_u8) }
 }
 
 #[test]
 fn a_pin_covers_every_movement_before_it() {
     let [one, other] = [1_u8, 2].map(|first| JournalHead::EMPTY.then(&first).then(&3_u8));
     assert_eq!((one.length, other.length), (2, 2));
-    let [one, other] = [one, other].map(|head| Pin { generation: None, head }.ledger_key());
+    let [one, other] =
+        [one, other].map(|head| ReserveCursor { generation: None, head }.ledger_key());
     assert_ne!(one, other);
 }
 
@@ -24,7 +25,7 @@ fn an_excerpt_answers_one_question() {
     let excerpt = Excerpt::sign(reserve, SMALL.id(), (NONCE, pin()), pin().head, finding);
     let changes: [fn(&mut Excerpt); 4] = [
         |it| it.nonce.0[0] += 1,
-        |it| it.pin = Pin::default(),
+        |it| it.pin = ReserveCursor::default(),
         |it| it.head.length += 1,
         |it| it.finding = Finding::Diverged,
     ];
@@ -33,7 +34,7 @@ fn an_excerpt_answers_one_question() {
 
 #[test]
 fn a_report_opens_only_for_its_guardian_and_nonce() {
-    let report = PinReport::sign(SMALL.identity(0), SMALL.id(), NONCE, pin());
+    let report = CursorReport::sign(SMALL.identity(0), SMALL.id(), NONCE, pin());
     let open = |guardian, nonce| report.open(SMALL.federation(), GuardianId(guardian), nonce);
     assert_eq!(
         [open(0, NONCE), open(1, NONCE), open(0, Nonce([2; 32]))],

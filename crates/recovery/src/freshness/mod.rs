@@ -1,4 +1,4 @@
-//! The gate that every start must pass before the guardian signs a vote or an answer.
+//! The freshness check that every start must pass before the guardian signs a vote or an answer.
 //!
 //! It opens in three ways, and for a mint that has never been open.
 //!
@@ -19,7 +19,7 @@ use crate::folder::Folder;
 /// Who vouches that a data folder is current, or shows that it is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Witness {
+pub enum FreshnessSource {
     /// A block that was made after this start, and became final without this guardian's vote.
     FreshBlock,
     /// The file in the machine's memory that names its last answer and its last votes.
@@ -32,7 +32,7 @@ pub enum Witness {
     Operator,
 }
 
-/// What keeps a guardian at the gate. A fresh block would end most of these.
+/// What keeps a guardian at the freshness check. A fresh block would end most of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "for", rename_all = "snake_case")]
 pub enum Wait {
@@ -43,19 +43,19 @@ pub enum Wait {
         /// That block's.
         height: u64,
         /// Who knows of it.
-        witness: Witness,
+        witness: FreshnessSource,
     },
     /// The ledger has another block in the place of one that is final.
     OtherHistory {
         /// That block's.
         height: u64,
         /// Who knows of it.
-        witness: Witness,
+        witness: FreshnessSource,
     },
     /// The data folder lacks a vote that this guardian has cast.
     Vote {
         /// Who knows of it.
-        witness: Witness,
+        witness: FreshnessSource,
     },
     /// A row's block is from before the ledger filed blocks, and cannot be compared.
     OldRow {
@@ -124,7 +124,7 @@ pub enum RunFile {
 
 /// The reserve's answer since this start, held against the data folder.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Rows {
+pub struct RecordedTips {
     /// Whether they are of this guardian's era, and the reserve takes that for open.
     pub are_of_open_era: bool,
     /// Whether the mint may have a ledger.
@@ -132,14 +132,14 @@ pub struct Rows {
     /// Whether the reserve runs from a copy that nobody has confirmed.
     pub is_copy: bool,
     /// The valid rows.
-    pub rows: Vec<Row>,
+    pub rows: Vec<RecordedTip>,
     /// The height of the first block that has a key in the ledger.
     pub first_keyed_height: Option<u64>,
 }
 
 /// One guardian's row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Row {
+pub struct RecordedTip {
     /// Whether it is this guardian's.
     pub is_own: bool,
     /// The block of its certificate.
@@ -162,7 +162,7 @@ pub enum LooseVote {
 /// A peer's latest answer to this start's roll call, if it is in the same open era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Peer {
-    /// Whether it says that it has passed the gate, and votes.
+    /// Whether it says that it has passed the freshness check, and votes.
     pub is_open: bool,
     /// The highest final block that it has.
     pub fit: Fit,
@@ -192,7 +192,7 @@ pub struct Observations {
     /// What the run file says.
     pub run_file: RunFile,
     /// `None` until the reserve has answered.
-    pub rows: Option<Rows>,
+    pub rows: Option<RecordedTips>,
     /// The peers that have answered the roll call.
     pub peers: Vec<Peer>,
 }
@@ -202,8 +202,8 @@ fn faults_max(n: usize) -> usize {
 }
 
 impl Observations {
-    /// Who opens the gate, or else what it waits for.
-    pub fn judge(&self) -> Result<Witness, Wait> {
+    /// Who opens the freshness check, or else what it waits for.
+    pub fn judge(&self) -> Result<FreshnessSource, Wait> {
         if self.is_sealed {
             return Err(Wait::Restart);
         } else if self.is_halted {
@@ -214,7 +214,7 @@ impl Observations {
             // It could not replace its own row, and would only come back here.
             let rows = self.rows.as_ref().filter(|it| it.are_of_open_era);
             rows.map_or(Ok(()), |rows| rows.own_is_held(self.n, true))?;
-            return Ok(Witness::FreshBlock);
+            return Ok(FreshnessSource::FreshBlock);
         }
         self.heed_witnesses()?;
         let is_first = matches!(self.folder, Folder::Blank | Folder::Inherited);
@@ -222,10 +222,12 @@ impl Observations {
             (RunFile::Empty, _) if self.rows.is_none() => return Err(Wait::Reserve),
             // An anchor from an opening shows that the mint has been open, whatever an old reserve
             // says. A first folder may come with a ledger, as those of a benchmark do.
-            _ if self.mint_never_opened() && (self.is_empty || is_first) => Witness::Reserve,
+            _ if self.mint_never_opened() && (self.is_empty || is_first) => {
+                FreshnessSource::Reserve
+            }
             // It may be left over from before the guardian ran on another machine.
-            (RunFile::Open { .. }, folder) if folder != Folder::Copy => Witness::RunFile,
-            (RunFile::Confirmed, Folder::Original) => Witness::Operator,
+            (RunFile::Open { .. }, folder) if folder != Folder::Copy => FreshnessSource::RunFile,
+            (RunFile::Confirmed, Folder::Original) => FreshnessSource::Operator,
             (_, Folder::Original) => self.call_the_roll()?,
             // A first folder, whose guardian was too slow for the mint's first blocks.
             (_, Folder::Blank) if self.rows.as_ref().is_some_and(|it| it.own().is_none()) => {
@@ -242,7 +244,7 @@ impl Observations {
             && self.rows.as_ref().is_some_and(|it| !it.has_opened && it.rows.is_empty())
     }
 
-    /// Whichever way the gate opens, the run file and the rows must agree if they are at hand.
+    /// Whichever way the freshness check opens, the run file and the rows must agree if they are at hand.
     fn heed_witnesses(&self) -> Result<(), Wait> {
         let (answered, has_votes) = match self.run_file {
             RunFile::Open { block, has_votes } => (Some(block), has_votes),
@@ -257,17 +259,17 @@ impl Observations {
             _ => {}
         }
         let rows = self.rows.iter().flat_map(|it| &it.rows).map(|row| row.block);
-        let secured = rows.chain(self.era_start).map(|block| (Witness::Reserve, block));
-        reach(answered.map(|block| (Witness::RunFile, block)).into_iter().chain(secured))?;
+        let secured = rows.chain(self.era_start).map(|block| (FreshnessSource::Reserve, block));
+        reach(answered.map(|block| (FreshnessSource::RunFile, block)).into_iter().chain(secured))?;
         if !has_votes {
-            return Err(Wait::Vote { witness: Witness::RunFile });
+            return Err(Wait::Vote { witness: FreshnessSource::RunFile });
         }
         self.rows.as_ref().map_or(Ok(()), |rows| rows.own_is_held(self.n, false))
     }
 
     /// f+1 open peers include an honest one, which has passed this gate itself. Failing that, one true
     /// disk among all n is enough to show what the others have lost.
-    fn call_the_roll(&self) -> Result<Witness, Wait> {
+    fn call_the_roll(&self) -> Result<FreshnessSource, Wait> {
         let (rows, f) = (self.rows.as_ref().ok_or(Wait::Reserve)?, faults_max(self.n));
         if rows.is_copy {
             return Err(Wait::ReserveCopy);
@@ -280,12 +282,16 @@ impl Observations {
         }
         // A roll call cannot find a vote that nobody heard, and a fresh block outlives it.
         let closed = self.peers.iter().filter(|peer| !peer.is_open).count();
-        if closed >= f || self.is_stalled { Ok(Witness::RollCall) } else { Err(Wait::FreshBlock) }
+        if closed >= f || self.is_stalled {
+            Ok(FreshnessSource::RollCall)
+        } else {
+            Err(Wait::FreshBlock)
+        }
     }
 }
 
 /// Fails unless the ledger has each of `blocks`. A conflict counts first, and then the furthest.
-fn reach(blocks: impl Iterator<Item = (Witness, Sighting)>) -> Result<(), Wait> {
+fn reach(blocks: impl Iterator<Item = (FreshnessSource, Sighting)>) -> Result<(), Wait> {
     let (mut verdict, mut furthest) = (Ok(()), 0);
     for (witness, Sighting { height, fit }) in blocks {
         match fit {
@@ -322,7 +328,7 @@ impl Fit {
     }
 }
 
-impl Rows {
+impl RecordedTips {
     /// Whether the folder holds this guardian's row, so that its next row may name that one.
     ///
     /// A vote can be for a block that never became final. But a block with a receipt is in more than f
@@ -332,12 +338,12 @@ impl Rows {
     /// `is_outlived` says that the row is from before a fresh block, which has settled every vote.
     pub fn own_is_held(&self, n: usize, is_outlived: bool) -> Result<(), Wait> {
         let Some(own) = self.own() else { return Ok(()) };
-        reach([(Witness::Reserve, own.block)].into_iter())?;
+        reach([(FreshnessSource::Reserve, own.block)].into_iter())?;
         let loose = self.rows.iter().filter(|row| row.vote.is_some() || !row.block.fit.is_held());
         match own.vote.filter(|_| !is_outlived) {
             None | Some(LooseVote::Journaled) => Ok(()),
             Some(LooseVote::Abandoned) if loose.count() <= faults_max(n) => Ok(()),
-            Some(_) => Err(Wait::Vote { witness: Witness::Reserve }),
+            Some(_) => Err(Wait::Vote { witness: FreshnessSource::Reserve }),
         }
     }
 
@@ -358,12 +364,12 @@ impl Rows {
         blocks().find(|it| it.fit == Fit::Unknown && !have_lapsed).map(|it| it.height)
     }
 
-    fn own(&self) -> Option<&Row> {
+    fn own(&self) -> Option<&RecordedTip> {
         self.rows.iter().find(|row| row.is_own)
     }
 }
 
-impl fmt::Display for Witness {
+impl fmt::Display for FreshnessSource {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::FreshBlock => "a new block",

@@ -1,4 +1,4 @@
-use super::{Fit::*, Witness::*, *};
+use super::{Fit::*, FreshnessSource::*, *};
 
 /// A ledger of ten blocks, with keys from block 3 on.
 fn block(height: u64, is_ours: bool) -> Sighting {
@@ -7,13 +7,13 @@ fn block(height: u64, is_ours: bool) -> Sighting {
 }
 
 /// The first row is the guardian's own.
-fn rows(blocks: &[(u64, bool)]) -> Rows {
-    let row = |(nth, &(height, is_ours))| Row {
+fn rows(blocks: &[(u64, bool)]) -> RecordedTips {
+    let row = |(nth, &(height, is_ours))| RecordedTip {
         is_own: nth == 0,
         block: block(height, is_ours),
         vote: None,
     };
-    Rows {
+    RecordedTips {
         are_of_open_era: true,
         has_opened: true,
         is_copy: false,
@@ -93,7 +93,7 @@ fn the_ledger_must_contain_every_row_by_hash() {
     ] {
         assert_eq!(with_rows(blocks).judge(), verdict, "{blocks:?}");
     }
-    let ended = Rows { are_of_open_era: false, ..rows(&[]) };
+    let ended = RecordedTips { are_of_open_era: false, ..rows(&[]) };
     assert_eq!(Observations { rows: Some(ended), ..cold() }.judge(), Err(Wait::Era));
 }
 
@@ -179,7 +179,7 @@ fn a_first_folder_whose_guardian_has_never_had_a_row_answers_to_the_roll_call() 
 
 #[test]
 fn rows_of_a_copy_of_the_reserve_hold_back_and_do_not_open() {
-    let copied = |height| Some(Rows { is_copy: true, ..rows(&[(height, true)]) });
+    let copied = |height| Some(RecordedTips { is_copy: true, ..rows(&[(height, true)]) });
     assert_eq!(Observations { rows: copied(10), ..cold() }.judge(), Err(Wait::ReserveCopy));
     assert_eq!(Observations { rows: copied(10), ..killed(10, true) }.judge(), Ok(RunFile));
     assert!(Observations { rows: copied(11), ..killed(10, true) }.judge().is_err());
@@ -200,7 +200,7 @@ fn only_a_mint_that_never_opened_starts_from_nothing() {
     let empty = |has_opened| Observations {
         folder: Folder::Blank,
         is_empty: true,
-        rows: Some(Rows { has_opened, ..rows(&[]) }),
+        rows: Some(RecordedTips { has_opened, ..rows(&[]) }),
         peers: Vec::new(),
         ..cold()
     };

@@ -16,20 +16,20 @@ use std::{
 use harbormint_refs::vote::FinalizeVote;
 
 /// How long the reserve may take over a row. A new connection then gets as long again.
-pub const ROW_TIMEOUT: Duration = Duration::from_millis(500);
+pub const RECORD_TIMEOUT: Duration = Duration::from_millis(500);
 /// Between two tries while the reserve fails, and before a certificate follows the vote for its block.
-pub const ROW_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How often an unchanged row is sent again, in case the reserve has gone back to a backup. A
 /// guardian that waits reads the rows as often.
-pub const ROW_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+pub const RECORD_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// How many rows may be under way, and so how many one row may name.
 pub const ROWS_NAMED_MAX: usize = 48;
 
 /// Names a row, by a hash of its signature.
-pub type RowId = [u8; 16];
+pub type RecordId = [u8; 16];
 
 /// The reserve's rule: whether `row`, which names `replaces`, takes the place of the `stored` one.
-pub fn is_successor(stored: Option<RowId>, row: RowId, replaces: &[RowId]) -> bool {
+pub fn is_successor(stored: Option<RecordId>, row: RecordId, replaces: &[RecordId]) -> bool {
     stored.is_none_or(|stored| stored == row || replaces.contains(&stored))
 }
 
@@ -50,7 +50,7 @@ pub enum Put {
         /// What the row says. Its certificate is the one that was last sent, or else the newest.
         tip: Tip,
         /// The rows that it names.
-        replaces: Vec<RowId>,
+        replaces: Vec<RecordId>,
     },
     /// The last row once more.
     Again,
@@ -60,7 +60,7 @@ pub enum Put {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call {
     /// The row that it carries.
-    pub row: RowId,
+    pub row: RecordId,
     began: SystemTime,
     is_retry: bool,
 }
@@ -77,9 +77,9 @@ pub struct Recorder {
     /// The block that the guardian is to answer from.
     wanted: u64,
     /// The row that the reserve last had, and what it says if this run has made it.
-    stored: Option<(RowId, Option<Tip>)>,
+    stored: Option<(RecordId, Option<Tip>)>,
     /// The rows that have been sent since, oldest first.
-    unconfirmed: VecDeque<(RowId, Tip, SystemTime)>,
+    unconfirmed: VecDeque<(RecordId, Tip, SystemTime)>,
     covered: Option<u64>,
     /// Since when the reserve has owed an answer.
     owed_since: Option<SystemTime>,
@@ -143,7 +143,7 @@ impl Recorder {
 
     /// Whether answers may leave without a row, since a new connection has had its time too.
     pub fn is_late(&self, now: SystemTime) -> bool {
-        self.retrying_since.is_some_and(|since| now >= since + ROW_TIMEOUT)
+        self.retrying_since.is_some_and(|since| now >= since + RECORD_TIMEOUT)
     }
 
     /// How long the reserve took over the last row, or has owed the next, whichever is longer.
@@ -159,23 +159,23 @@ impl Recorder {
 
     /// What to send now, if anything. `is_asked` has the row repeated although that is not due.
     pub fn poll(&mut self, now: SystemTime, is_asked: bool) -> Option<Put> {
-        if self.owed_since.is_some_and(|since| now >= since + ROW_TIMEOUT) {
+        if self.owed_since.is_some_and(|since| now >= since + RECORD_TIMEOUT) {
             self.give_up_connection(now);
         }
         let (last, next) = (self.last_tip(), self.next_tip());
         let has_room = self.unconfirmed.len() + 1 < ROWS_NAMED_MAX;
         let is_news = last != Some(next) && has_room;
         let is_due = if self.retrying_since.is_some() {
-            !self.is_retry_under_way && now >= self.last_put + ROW_RETRY_INTERVAL
+            !self.is_retry_under_way && now >= self.last_put + RECORD_RETRY_INTERVAL
         } else if is_news {
             is_asked
                 || last.is_none_or(|last| {
                     next.vote.is_some_and(|vote| Some(vote) != last.vote)
                         || self.reach(last) < self.wanted
-                        || now >= self.last_put + ROW_RETRY_INTERVAL
+                        || now >= self.last_put + RECORD_RETRY_INTERVAL
                 })
         } else {
-            is_asked || self.unconfirmed.is_empty() && now >= self.last_put + ROW_REPEAT_INTERVAL
+            is_asked || self.unconfirmed.is_empty() && now >= self.last_put + RECORD_REPEAT_INTERVAL
         };
         let replaces = || {
             let sent = self.unconfirmed.iter().map(|(id, ..)| *id);
@@ -190,15 +190,15 @@ impl Recorder {
     /// When [`Self::poll`] or [`Self::is_late`] may say otherwise with no further event.
     pub fn deadline(&self, now: SystemTime) -> SystemTime {
         let timeouts =
-            self.owed_since.iter().chain(&self.retrying_since).map(|it| *it + ROW_TIMEOUT);
+            self.owed_since.iter().chain(&self.retrying_since).map(|it| *it + RECORD_TIMEOUT);
         let has_more = self.retrying_since.is_some() || self.last_tip() != Some(self.next_tip());
-        let gap = if has_more { ROW_RETRY_INTERVAL } else { ROW_REPEAT_INTERVAL };
+        let gap = if has_more { RECORD_RETRY_INTERVAL } else { RECORD_REPEAT_INTERVAL };
         let deadlines = timeouts.chain([self.last_put + gap]).filter(|it| *it > now);
         deadlines.min().unwrap_or(now + gap)
     }
 
     /// The guardian has signed `row`, as [`Put::New`] asked.
-    pub fn signed(&mut self, row: RowId, tip: Tip, now: SystemTime) {
+    pub fn signed(&mut self, row: RecordId, tip: Tip, now: SystemTime) {
         self.certified_height = tip.certified_height;
         self.unconfirmed.push_back((row, tip, now));
     }
@@ -219,7 +219,7 @@ impl Recorder {
         self.end(call);
         self.round_trip = now.duration_since(call.began).unwrap_or_default();
         self.confirm(call.row);
-        if self.round_trip <= ROW_TIMEOUT && self.retrying_since.take().is_some() {
+        if self.round_trip <= RECORD_TIMEOUT && self.retrying_since.take().is_some() {
             self.owed_since = self.owed_since.map(|_| now);
         }
     }
@@ -233,8 +233,8 @@ impl Recorder {
     }
 
     /// The reserve has rejected the row of `call`, and has `found` instead. Returns whether that is
-    /// none of this run's, so that the guardian must [adopt](Self::adopt) it or return to the gate.
-    pub fn rejected(&mut self, call: Call, found: Option<RowId>) -> bool {
+    /// none of this run's, so that the guardian must [adopt](Self::adopt) it or return to the freshness check.
+    pub fn rejected(&mut self, call: Call, found: Option<RecordId>) -> bool {
         self.end(call);
         self.is_unconfirmed(call.row) && !found.is_some_and(|row| self.confirm(row))
     }
@@ -245,7 +245,7 @@ impl Recorder {
     }
 
     /// The next row is to name `found`, which the folder holds.
-    pub fn adopt(&mut self, found: Option<RowId>) {
+    pub fn adopt(&mut self, found: Option<RecordId>) {
         (self.stored, self.covered) = (found.map(|row| (row, None)), None);
         self.unconfirmed.clear();
     }
@@ -254,12 +254,12 @@ impl Recorder {
         self.is_retry_under_way &= !call.is_retry;
     }
 
-    fn is_unconfirmed(&self, row: RowId) -> bool {
+    fn is_unconfirmed(&self, row: RecordId) -> bool {
         self.unconfirmed.iter().any(|(id, ..)| *id == row)
     }
 
     /// Returns whether `row` was under way.
-    fn confirm(&mut self, row: RowId) -> bool {
+    fn confirm(&mut self, row: RecordId) -> bool {
         let Some(at) = self.unconfirmed.iter().position(|(id, ..)| *id == row) else {
             return false;
         };

@@ -1,4 +1,4 @@
-use harbormint_refs::anchor::BlockRef;
+use harbormint_refs::block::BlockRef;
 
 use super::*;
 
@@ -20,7 +20,7 @@ fn send(recorder: &mut Recorder, ms: u64) -> Option<(Call, Put)> {
     Some((recorder.call(at(ms)), put))
 }
 
-fn names(put: &Put) -> &[RowId] {
+fn names(put: &Put) -> &[RecordId] {
     if let Put::New { replaces, .. } = put { replaces } else { &[] }
 }
 
@@ -43,7 +43,7 @@ fn a_stored_vote_covers_its_block_once_that_is_final_and_the_certificate_follows
     recorder.finalized(6, 6);
     recorder.want(6);
     assert_eq!((recorder.covered_height(), send(&mut recorder, 30)), (Some(6), None));
-    assert_eq!(recorder.deadline(at(30)), at(10) + ROW_RETRY_INTERVAL);
+    assert_eq!(recorder.deadline(at(30)), at(10) + RECORD_RETRY_INTERVAL);
     let (_, put) = send(&mut recorder, 210).unwrap();
     assert_eq!(
         put,

@@ -1,4 +1,4 @@
-//! Finds the answer to a question about a pin.
+//! Finds the answer to a question about a reserve cursor.
 
 use harbormint_protocol::{Account, Excerpt, FederationId, Finding, JournalHead, RequestId};
 use harbormint_reserve::{

@@ -11,7 +11,7 @@ use harbormint_protocol::{
     LedgerHead, Nonce, OpenBulletin, Payout, Position, Receipt, RequestId, hash,
 };
 use harbormint_reserve::{
-    Adjustment, Direction, HttpReserve, Keeper, Row, SignedTransfer, Terms, Transfer,
+    Adjustment, Direction, HttpReserve, Keeper, RecordedTip, SignedTransfer, Terms, Transfer,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
 };
 use harbormint_reserve_server::{save_identity, serve_on};
@@ -61,10 +61,10 @@ impl Cast {
         FinalBlock::sign(&self.dealt.federation, era, cut, quorum).expect("five are a quorum")
     }
 
-    pub fn row(&self, guardian: u8, height: u64, branch: u8) -> Row {
+    pub fn row(&self, guardian: u8, height: u64, branch: u8) -> RecordedTip {
         let identity = &self.dealt.guardians[usize::from(guardian)].identity;
         let block = self.block(Era::FIRST, height, branch);
-        Row::sign(identity, self.dealt.federation.id(), GuardianId(guardian), block)
+        RecordedTip::sign(identity, self.dealt.federation.id(), GuardianId(guardian), block)
     }
 
     /// One guardian's delivery of `facts`.

@@ -71,7 +71,7 @@ pub(crate) struct File<E: Runtime> {
 pub(crate) struct Lacking {
     pub number: usize,
     /// Whether a rotten copy lies in its place.
-    pub is_rotten: bool,
+    pub is_corrupt: bool,
     /// If none does, what is left of it in a file that was whole and is cut short. It is not
     /// written, and so not donated: its zeros would spoil the others' votes and splices.
     pub stump: Option<Bytes>,
@@ -377,13 +377,13 @@ impl<E: Runtime> Files<E> {
         for (number, hash) in chunk_hashes.iter().enumerate() {
             match Chunk::find(&sources, number, len, hash).await {
                 Some(Chunk::Sound(bytes)) => segment::write_chunk(&new, number, bytes).await?,
-                Some(Chunk::Rotten(bytes)) => {
+                Some(Chunk::Corrupt(bytes)) => {
                     segment::write_chunk(&new, number, bytes).await?;
-                    lacking.push(Lacking { number, is_rotten: true, stump: None });
+                    lacking.push(Lacking { number, is_corrupt: true, stump: None });
                 }
                 None => {
                     let stump = chunk::stump(once_whole, number, len).await;
-                    lacking.push(Lacking { number, is_rotten: false, stump });
+                    lacking.push(Lacking { number, is_corrupt: false, stump });
                 }
             }
         }

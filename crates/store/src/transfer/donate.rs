@@ -34,7 +34,7 @@ pub(super) async fn run<E: Runtime, S: Sender>(
             *paid_until = (clock.current() - DONOR_BURST).max(*paid_until);
             let (len, answer) = match read(files, part).await {
                 Some(Chunk::Sound(bytes)) => (bytes.len(), Message::Give(part, bytes.into())),
-                Some(Chunk::Rotten(bytes)) => (bytes.len(), Message::Rotten(part, bytes.into())),
+                Some(Chunk::Corrupt(bytes)) => (bytes.len(), Message::Corrupt(part, bytes.into())),
                 None => (0, Message::Lack(part)),
             };
             // Short answers take work too.

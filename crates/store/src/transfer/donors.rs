@@ -74,7 +74,7 @@ struct Wanted<'a, P> {
 }
 
 /// Our own copy of the chunk that is wanted.
-pub(super) struct RottenCopy {
+pub(super) struct CorruptCopy {
     pub bytes: Bytes,
     /// The donors' rotten copies, once half of them have had no sound one, which cheats alone are
     /// too few for. It may be empty, changes only when it grows, and each donor keeps its place.
@@ -115,7 +115,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
     pub async fn get(
         &self,
         part: Part,
-        own: Option<&RottenCopy>,
+        own: Option<&CorruptCopy>,
         is_right: impl Fn(&[u8]) -> bool + Sync,
     ) -> Bytes {
         let (mut lacking, mut places) = (BTreeSet::new(), BTreeMap::new());
@@ -174,7 +174,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 (donor, asked_at, answer) = next_or_never(&mut overdue) => {
                     let right = match answer {
                         Ok(Some(Chunk::Sound(bytes))) if is_right(&bytes) => Some(bytes),
-                        Ok(Some(Chunk::Rotten(copy))) => mend(donor, Some(copy)),
+                        Ok(Some(Chunk::Corrupt(copy))) => mend(donor, Some(copy)),
                         Ok(None) => mend(donor, None),
                         _ => None,
                     };
@@ -249,7 +249,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                 self.clock.sleep_until(asked_at + patience).await;
                 Answer::Nothing
             }
-            Ok(Some(Chunk::Rotten(copy))) => Answer::Lacking(Some(copy)),
+            Ok(Some(Chunk::Corrupt(copy))) => Answer::Lacking(Some(copy)),
             Ok(None) => {
                 slot.resize(0);
                 Answer::Lacking(None)

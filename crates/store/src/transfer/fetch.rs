@@ -13,8 +13,8 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, Semaphore, watch};
 
-use super::donors::{Donors, RottenCopy};
-use super::mend::mend;
+use super::donors::{CorruptCopy, Donors};
+use super::repair::mend;
 use super::wire::Part;
 use crate::files::{File, Lacking};
 use crate::limits::{ASK_AGAIN_AFTER, CHUNK_BYTES, FETCH_CHUNKS_MAX, FETCH_FILES_MAX};
@@ -150,10 +150,10 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         count(wanted.len - lacking.iter().map(chunk_len).sum::<u64>());
 
         let blob = &blob;
-        let fetch_chunk = |Lacking { number, is_rotten, stump }| async move {
+        let fetch_chunk = |Lacking { number, is_corrupt, stump }| async move {
             let offset = (number * CHUNK_BYTES) as u64;
             let own = segment::read(blob, offset, CHUNK_BYTES, wanted.len, ReadOptions::default());
-            let own = if is_rotten { own.await.ok() } else { stump };
+            let own = if is_corrupt { own.await.ok() } else { stump };
             let chunk = self.chunk(part(Some(number as u32)), hashes[number], own).await?;
             let len = chunk.len() as u64;
             segment::write_chunk(blob, number, chunk).await.map(|()| count(len))
@@ -165,7 +165,7 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
     async fn chunk(&self, part: Part, hash: Hash, own: Option<Bytes>) -> Result<Bytes, Error> {
         let is_right = |bytes: &[u8]| segment::chunk_hash(bytes) == hash;
         let Some(bytes) = own else { return Ok(self.donors.get(part, None, is_right).await) };
-        let own = RottenCopy { bytes, others: watch::Sender::default() };
+        let own = CorruptCopy { bytes, others: watch::Sender::default() };
         select! {
             given = self.donors.get(part, Some(&own), is_right) => Ok(given),
             found = mend(&self.files, &self.searches, &own, hash) => found,

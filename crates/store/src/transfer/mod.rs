@@ -7,7 +7,7 @@
 mod donate;
 mod donors;
 mod fetch;
-mod mend;
+mod repair;
 mod wire;
 
 use std::num::NonZeroU64;
@@ -61,8 +61,8 @@ pub fn start<E: Runtime, S: Sender>(
                 Ok(Message::Give(part, bytes)) => {
                     donors.deliver(number, part, Some(Chunk::Sound(bytes.into())))
                 }
-                Ok(Message::Rotten(part, bytes)) => {
-                    donors.deliver(number, part, Some(Chunk::Rotten(bytes.into())))
+                Ok(Message::Corrupt(part, bytes)) => {
+                    donors.deliver(number, part, Some(Chunk::Corrupt(bytes.into())))
                 }
                 Ok(Message::Lack(part)) => donors.deliver(number, part, None),
                 Err(error) => tracing::debug!(%peer, %error, "a peer sent a malformed message"),

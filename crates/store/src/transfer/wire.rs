@@ -27,7 +27,7 @@ pub enum Message {
     /// I have no copy.
     Lack(Part),
     /// I have only this, which does not match its hash.
-    Rotten(Part, Vec<u8>),
+    Corrupt(Part, Vec<u8>),
 }
 
 /// What can be asked for.

@@ -16,7 +16,7 @@ use crate::federation::{Conduct, Federation};
 type Damage = fn(&mut Vec<u8>);
 
 /// Whether a guardian gets a file from its own copy and its only donor's.
-fn is_mended(was_whole: bool, own: Damage, donated: Damage) -> bool {
+fn is_repaired(was_whole: bool, own: Damage, donated: Damage) -> bool {
     deterministic::Runner::default().start(|context| async move {
         let sound = Files::open_in(context.child("sound"), "sound").await.unwrap();
         let file = build(&sound, 0..40).await;
@@ -49,17 +49,17 @@ fn is_mended(was_whole: bool, own: Damage, donated: Damage) -> bool {
 
 #[test]
 fn a_flipped_bit_in_the_only_copy_is_undone() {
-    assert!(is_mended(true, |it| it[500] ^= 4, Vec::clear));
+    assert!(is_repaired(true, |it| it[500] ^= 4, Vec::clear));
 }
 
 #[test]
 fn a_copy_that_was_cut_short_is_spliced_with_a_rotten_one() {
-    assert!(is_mended(true, |it| it.truncate(it.len() * 3 / 4), |it| it[100] ^= 0xff));
+    assert!(is_repaired(true, |it| it.truncate(it.len() * 3 / 4), |it| it[100] ^= 0xff));
 }
 
 #[test]
 fn a_short_file_that_never_was_whole_is_not_spliced() {
-    assert!(!is_mended(false, |it| it.truncate(it.len() * 3 / 4), |it| it[100] ^= 0xff));
+    assert!(!is_repaired(false, |it| it.truncate(it.len() * 3 / 4), |it| it[100] ^= 0xff));
 }
 
 #[test]
@@ -68,10 +68,10 @@ fn a_flipped_bit_that_both_halves_of_a_splice_share_is_undone() {
         bytes[500] ^= 4;
         bytes[AT] ^= 0xff;
     }
-    assert!(is_mended(true, |it| it[100] ^= 0xff, |it| it[200] ^= 0xff));
+    assert!(is_repaired(true, |it| it[100] ^= 0xff, |it| it[200] ^= 0xff));
     harbormint_known_bug::fails(785, "not mended", || {
         let mended =
-            is_mended(true, |it| flip_and_spoil::<100>(it), |it| flip_and_spoil::<200>(it));
+            is_repaired(true, |it| flip_and_spoil::<100>(it), |it| flip_and_spoil::<200>(it));
         assert!(mended, "not mended");
     });
 }
@@ -82,8 +82,8 @@ fn copies_whose_lists_of_hashes_are_all_damaged_are_combined() {
         bytes[100 * AT] ^= 0xff;
         bytes[bytes.len() - AT] ^= 1;
     }
-    assert!(is_mended(true, |it| spoil::<1>(it), |it| it[200] ^= 0xff));
+    assert!(is_repaired(true, |it| spoil::<1>(it), |it| it[200] ^= 0xff));
     harbormint_known_bug::fails(874, "not mended", || {
-        assert!(is_mended(true, |it| spoil::<1>(it), |it| spoil::<2>(it)), "not mended");
+        assert!(is_repaired(true, |it| spoil::<1>(it), |it| spoil::<2>(it)), "not mended");
     });
 }

@@ -46,10 +46,10 @@ use super::{
 use crate::{
     Holder, Permit,
     admission::{fair::Allowance, price},
+    http::tls::Tls,
     limits::{
         HEAD_BYTES_MAX, PIECE_BYTES, STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
-    tls::Tls,
 };
 
 /// The first byte of a TLS connection, and of no HTTP call.

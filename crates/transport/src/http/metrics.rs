@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
-use crate::tls::Tls;
+use crate::http::tls::Tls;
 
 /// Gives a registry's metrics as OpenMetrics text, which is what our registries write.
 pub(super) type Encode = Arc<dyn Fn() -> String + Send + Sync>;

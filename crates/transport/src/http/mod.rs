@@ -1,5 +1,6 @@
 //! An HTTP/1.1 and HTTP/2 server that strangers cannot fill or hold up. It needs a Tokio runtime.
 
+pub(crate) mod body;
 mod calls;
 mod connection;
 mod memory;
@@ -8,6 +9,8 @@ mod metrics;
 mod options;
 mod pages;
 mod proxies;
+pub mod proxy;
+pub mod tls;
 mod toll;
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
@@ -23,8 +26,8 @@ use tracing::warn;
 use crate::{
     Holder, Quota,
     admission::fair::{Allowance, Budget, Size},
+    http::tls::Tls,
     limits::{ACCEPT_RETRY_DELAY, CLOSING_MAX, HTTP_RUNNING_PARTS, METRICS_CONNECTIONS_MAX},
-    tls::Tls,
 };
 pub use calls::{CallProgress, Site};
 use connection::{Connection, Server};

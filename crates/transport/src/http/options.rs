@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, path::PathBuf};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::proxies::{Network, Proxies};
-use crate::{limits::LISTEN_BACKLOG, tls::Tls};
+use crate::{http::tls::Tls, limits::LISTEN_BACKLOG};
 
 /// The options that all servers share.
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]

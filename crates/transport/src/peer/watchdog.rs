@@ -21,12 +21,12 @@ use tokio::sync::Notify;
 use super::knock::Knocks;
 use super::links::Links;
 use crate::Error;
-use crate::cipher::Aes256Gcm;
 use crate::handshake::{Handshake, before};
 use crate::keys::PeerKey;
 use crate::limits::{
     HANDSHAKE_TIMEOUT, PEER_READ_BURST, PEER_READ_BYTES_PER_S, SIGN_OF_LIFE_BYTES, SILENCE_TIMEOUT,
 };
+use crate::peer::cipher::Aes256Gcm;
 use crate::version::{self, Complaints, Greeted};
 
 /// Any message with data is longer.

@@ -17,7 +17,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
-use harbormint_anchor::Anchor;
+use harbormint_anchor::DirectoryId;
 use harbormint_protocol::{Chain, Digest, Federation, NoticeId, Payee, Salt, decode, encode};
 pub(crate) use notes::{Exposure, Secret, State};
 use parking_lot::ReentrantMutex;
@@ -248,7 +248,7 @@ impl Store {
         self.write("UPDATE wallet SET salt = ?", [salt.0])
     }
 
-    /// Whether the last operation began in these very files: see [`Anchor`].
+    /// Whether the last operation began in these very files: see [`DirectoryId`].
     pub fn is_anchored(&self) -> Result<bool, Error> {
         self.alone(|| Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?))
     }
@@ -258,7 +258,7 @@ impl Store {
         if self.has_new_anchor.swap(true, Relaxed) {
             return Ok(());
         }
-        let anchor = Anchor::create(&self.folder, LOCK)?;
+        let anchor = DirectoryId::create(&self.folder, LOCK)?;
         let home = fs::canonicalize(&self.folder)?.into_os_string().into_vec();
         self.write(
             "UPDATE wallet SET home = ? WHERE ownership != ?",
@@ -300,7 +300,7 @@ impl Store {
         self.connection.lock().pragma_query_value(None, "user_version", |row| row.get(0))
     }
 
-    fn anchor(&self) -> Result<Option<Anchor>> {
+    fn anchor(&self) -> Result<Option<DirectoryId>> {
         Ok(self.read("SELECT anchor FROM anchor", (), |row| decoded(row, 0))?.pop())
     }
 

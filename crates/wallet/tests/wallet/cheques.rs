@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, Router, routing::post};
 use harbormint_protocol::{Amount, Cheque, PaymentRequest, PaymentTerms, Salt};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{Delivery, Keys, ShopRefusal, Status};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;

@@ -527,7 +527,7 @@ impl Accounts for Route {
 impl Reserve for Route {
     async fn excerpt(
         &self,
-        _: harbormint_protocol::Pin,
+        _: harbormint_protocol::ReserveCursor,
         _: harbormint_reserve::Subject,
     ) -> Result<harbormint_protocol::Excerpt, harbormint_reserve::Error> {
         unreachable!("only guardians ask")

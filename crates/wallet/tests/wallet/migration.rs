@@ -3,7 +3,7 @@
 use std::fs;
 
 use harbormint_protocol::{Amount, encode};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{Cause, Kind, Order, Status};
 
 use crate::{

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use harbormint_protocol::{Amount, Inputs, PaymentRequest, Payout, Request, Tag, Terms, Token};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{AnyToken, Cause, Error, Failure, Order, Progress, Status};
 
 use crate::{

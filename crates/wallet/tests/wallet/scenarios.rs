@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, slice, sync::Arc};
 
 use harbormint_protocol::{Amount, PaymentRequest};
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{AnyToken, Error, Order, Progress, Status};
 use serde::Deserialize;
 use serde_json::{Value, json};

@@ -9,11 +9,14 @@ use harbormint_protocol::{
 };
 use harbormint_recovery::{
     folder::Folder,
-    freshness::{Fit, LooseVote, Observations, Peer, Row, Rows, RunFile, Sighting, Witness},
+    freshness::{
+        Fit, FreshnessSource, LooseVote, Observations, Peer, RecordedTip, RecordedTips, RunFile,
+        Sighting,
+    },
     recording::{Put, Recorder, Tip, is_successor},
     restart::{Choices, Survey},
 };
-use harbormint_refs::{anchor::BlockRef, vote::FinalizeVote};
+use harbormint_refs::{block::BlockRef, vote::FinalizeVote};
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
 
@@ -103,7 +106,7 @@ impl Rules {
         index: usize,
         (cheats_answer, cheats_vote): (bool, bool),
         hears_rows: bool,
-    ) -> Option<Witness> {
+    ) -> Option<FreshnessSource> {
         let (mut seen, folder) = (self.alone(state, index, hears_rows), state.all[index].folder);
         let honest = (0..self.honest()).filter(|it| *it != index).map(|it| state.all[it]);
         let honest =
@@ -187,16 +190,16 @@ impl Rules {
         }
     }
 
-    fn rows(&self, state: &State, index: usize) -> Rows {
+    fn rows(&self, state: &State, index: usize) -> RecordedTips {
         let folder = state.all[index].folder;
         let row = |(owner, it): (usize, &Guardian)| {
             let is_own = owner == index;
             let loose =
                 if is_own && it.row <= folder { LooseVote::Journaled } else { LooseVote::Unknown };
             let vote = tip(it.row).vote.filter(|_| folder < Applied).map(|_| loose);
-            Row { is_own, block: sight(it.row, folder), vote }
+            RecordedTip { is_own, block: sight(it.row, folder), vote }
         };
-        Rows {
+        RecordedTips {
             are_of_open_era: true,
             has_opened: true,
             is_copy: false,

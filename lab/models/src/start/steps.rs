@@ -1,6 +1,6 @@
 //! What can happen next.
 
-use harbormint_recovery::freshness::Witness;
+use harbormint_recovery::freshness::FreshnessSource;
 
 use super::{
     Out,
@@ -100,7 +100,7 @@ impl Rules {
             out("opens on its operator's true word", open);
         }
         match self.opener(state, index, (cheats_answer, cheats_vote), hears_rows) {
-            Some(Witness::RunFile) => out("opens on its run file", open),
+            Some(FreshnessSource::RunFile) => out("opens on its run file", open),
             Some(_) => out("opens on a roll call", open),
             None => {}
         }

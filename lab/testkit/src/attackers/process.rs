@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use harbormint_devnet::hold;
-use harbormint_guardian::Config;
+use harbormint_guardian_server::Config;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Attack, Deeds, Orders, Switches, flood_redemptions::SENT, run};

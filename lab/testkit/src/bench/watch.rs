@@ -69,7 +69,7 @@ impl Watch {
     pub fn start(federation: Arc<Federation>, outside_faults: bool) -> Result<Self> {
         let seen = Arc::new(Mutex::new(Seen::new(federation.n(), federation.f(), outside_faults)));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let http = harbormint_transport::tls::client_for([]).timeout(POLL_TIMEOUT).build()?;
+        let http = harbormint_transport::http::tls::client_for([]).timeout(POLL_TIMEOUT).build()?;
         let weak = Arc::downgrade(&seen);
         thread::Builder::new().name("watch".into()).spawn(move || {
             let polls = federation.guardian_ids().map(|id| poll(&weak, &http, &federation, id));

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_guardian::secrets::{identity_file, key_file};
+use harbormint_guardian_server::secrets::{identity_file, key_file};
 use harbormint_protocol::{Charter, Dealt, GuardianId};
 
 use super::{Layout, Local, Node, Ports};
@@ -39,7 +39,7 @@ pub fn seeded(
 pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Local> {
     write_keys(&layout, dealt)?;
     for node in dealt.federation.guardian_ids().map(Node::Guardian) {
-        harbormint_guardian::initialize(&layout.data(node), &dealt.federation)?;
+        harbormint_guardian_server::initialize(&layout.data(node), &dealt.federation)?;
     }
     Ok(Local::new(program, dealt.federation.clone(), layout, ports))
 }

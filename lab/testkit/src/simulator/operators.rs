@@ -8,7 +8,7 @@ use harbormint_guardian::{
     era::{Choices, Inventory, Provenance, Survey},
 };
 use harbormint_protocol::{Era, GuardianId};
-use harbormint_reserve::{Board, Error, RowKeeper, Rows};
+use harbormint_reserve::{Board, Error, RecordedTips, TipKeeper};
 use rand::{RngExt, seq::IteratorRandom};
 use tracing::info;
 
@@ -94,7 +94,7 @@ impl Cluster {
 }
 
 /// Whether at most `f` folders are originals, or more than `f` rows vote for a block above every ledger.
-fn is_risky(inventories: &BTreeMap<GuardianId, Inventory>, rows: &Rows, f: usize) -> bool {
+fn is_risky(inventories: &BTreeMap<GuardianId, Inventory>, rows: &RecordedTips, f: usize) -> bool {
     let height = inventories.values().map(|it| it.height).max();
     let votes = rows.rows.iter().filter_map(|row| row.vote);
     inventories.values().filter(|it| it.provenance == Provenance::Original).count() <= f

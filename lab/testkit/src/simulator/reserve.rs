@@ -10,9 +10,11 @@ use std::{
 
 use commonware_runtime::{Clock, deterministic};
 use harbormint_protocol::{
-    Approval, Bulletin, Deposit, Era, Eras, Excerpt, Link, Paid, Pin, Receipt, TransferId,
+    Approval, Bulletin, Deposit, Era, Eras, Excerpt, Link, Paid, Receipt, ReserveCursor, TransferId,
 };
-use harbormint_reserve::{Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject};
+use harbormint_reserve::{
+    Board, Error, Minutes, RecordedTip, RecordedTips, Reserve, Subject, TipKeeper,
+};
 use harbormint_reserve_server::LocalReserve;
 
 #[derive(Clone)]
@@ -48,7 +50,7 @@ impl RemoteReserve {
 }
 
 impl Reserve for RemoteReserve {
-    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+    async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         self.call(self.local.excerpt(pin, subject)).await
     }
 
@@ -69,12 +71,12 @@ impl Reserve for RemoteReserve {
     }
 }
 
-impl RowKeeper for RemoteReserve {
-    async fn put_row(&self, row: Row) -> Result<(), Error> {
-        self.call(self.local.put_row(row)).await
+impl TipKeeper for RemoteReserve {
+    async fn record_tip(&self, row: RecordedTip) -> Result<(), Error> {
+        self.call(self.local.record_tip(row)).await
     }
 
-    async fn rows(&self) -> Result<Rows, Error> {
+    async fn rows(&self) -> Result<RecordedTips, Error> {
         self.call(self.local.rows()).await
     }
 }

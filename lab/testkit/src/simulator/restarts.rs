@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use harbormint_protocol::{GuardianId, Position};
-use harbormint_reserve::RowKeeper;
+use harbormint_reserve::TipKeeper;
 use rand::{RngExt, seq::IteratorRandom};
 use tracing::info;
 

@@ -19,12 +19,12 @@ use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Era,
     Eras, Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
-    OwnedNote, Paid, Payout, Pin, Position, Receipt, Request, RequestId, Serial, Tag, Terms,
-    TransferId, encode,
+    OwnedNote, Paid, Payout, Position, Receipt, Request, RequestId, ReserveCursor, Serial, Tag,
+    Terms, TransferId, encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject, Transfer,
-    limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
+    Accounts, Board, Error, Minutes, RecordedTip, RecordedTips, Reserve, Subject, TipKeeper,
+    Transfer, limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
 };
 use harbormint_reserve_server::LocalReserve;
 use harbormint_testkit::simulator::runtime::Context;
@@ -286,7 +286,7 @@ impl SwitchedReserve {
 }
 
 impl Reserve for SwitchedReserve {
-    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+    async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         self.reach()?.excerpt(pin, subject).await
     }
 
@@ -314,15 +314,15 @@ impl Reserve for SwitchedReserve {
     }
 }
 
-impl RowKeeper for SwitchedReserve {
-    async fn put_row(&self, row: Row) -> Result<(), Error> {
+impl TipKeeper for SwitchedReserve {
+    async fn record_tip(&self, row: RecordedTip) -> Result<(), Error> {
         if let Some((clock, delay)) = self.slow_rows.get() {
             clock.sleep(*delay).await;
         }
-        self.reach()?.put_row(row).await
+        self.reach()?.record_tip(row).await
     }
 
-    async fn rows(&self) -> Result<Rows, Error> {
+    async fn rows(&self) -> Result<RecordedTips, Error> {
         let mut all = self.reach()?.rows().await?;
         all.rows.retain(|_| !self.hides_rows.load(Relaxed));
         Ok(all)

@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use commonware_macros::select;
 use harbormint_protocol::GuardianId;
-use harbormint_reserve::RowKeeper;
+use harbormint_reserve::TipKeeper;
 
 use crate::world::{World, simulate_one_epoch};
 

@@ -26,7 +26,7 @@ use harbormint_ordering::{
 };
 use harbormint_protocol::{
     Adoption, AdoptionStep, Amount, Carried, Entry, Excerpt, Finding, GuardianId, JournalHead,
-    Motion, Nonce, Paid, Pin, Position, decode,
+    Motion, Nonce, Paid, Position, ReserveCursor, decode,
 };
 use harbormint_store::{Manifest, SegmentRef, transfer};
 use harbormint_transport::keys::{self, PeerKey};
@@ -36,7 +36,7 @@ use crate::samples::*;
 #[test]
 fn batch_entries() {
     let paid = Entry::Paid(Paid::sign(&DEALT.reserve, federation().id(), vec![acceptance().id]));
-    let (asked, head) = ((Nonce([1; 32]), Pin::default()), JournalHead::EMPTY.then(&0));
+    let (asked, head) = ((Nonce([1; 32]), ReserveCursor::default()), JournalHead::EMPTY.then(&0));
     let excerpt = Excerpt::sign(
         &DEALT.reserve,
         federation().id(),

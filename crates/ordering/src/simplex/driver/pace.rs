@@ -12,7 +12,7 @@ use crate::{
     Digest, Role, Runtime, Validator,
     limits::{QUIET_REPORT_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY},
     simplex::{
-        pacemaker::complaints::{Complaints, Patience},
+        pacemaker::complaints::{ComplaintTimeout, Complaints},
         votes::term_of,
     },
 };
@@ -129,7 +129,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         }
     }
 
-    fn patience(&self) -> Patience {
+    fn patience(&self) -> ComplaintTimeout {
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
         // The leader keeps the quorum's pace. Cheats may have told it that they are slow, and us
         // that they are quick, so that it waits for any one slow disk. That is for half a timeout
@@ -137,7 +137,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let excused = peers.dearest_view(self.leader()).min(timeout / 4);
         // It also waits for its open proposals. They take three hops, of which we see the last two.
         let pace = peers.view_cost().max(self.queued() * 3 / 2).min(timeout / 2).max(excused);
-        Patience { timeout, slow_view: self.questions.lag.slow_view().max(pace) }
+        ComplaintTimeout { timeout, slow_view: self.questions.lag.slow_view().max(pace) }
     }
 
     /// The gap between proposals that those still open call for, as of the last tick.

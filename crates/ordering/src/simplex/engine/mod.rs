@@ -44,9 +44,9 @@ use crate::{
     Digest, Error, Runtime,
     limits::{ENGINE_BACKLOG_MESSAGES_MAX, OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
     simplex::{
+        equivocation::Inspected,
         vote_log::journal::{BUFFER_BYTES, page_cache},
         votes::{Finalization, Vote},
-        witness::Witnessed,
     },
 };
 
@@ -57,7 +57,7 @@ pub(super) struct Engine<S> {
     pub bridge: Bridge,
     pub absentees: Absentees,
     pub leader_timeout: Duration,
-    pub votes: (OwnVotes<S>, Witnessed<Inbox>),
+    pub votes: (OwnVotes<S>, Inspected<Inbox>),
     pub certificates: (S, Inbox),
     pub resolver: (S, Inbox),
 }

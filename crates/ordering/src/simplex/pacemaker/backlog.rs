@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Tip, anchor::Place};
+use crate::{Tip, block::Place};
 
 pub(crate) struct Backlog {
     /// We time one batch of a lane at a time.
@@ -55,7 +55,7 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::simplex::pacemaker::complaints::{Complaints, Patience};
+    use crate::simplex::pacemaker::complaints::{ComplaintTimeout, Complaints};
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn a_leader_answers_for_what_it_proposes_and_never_commits_but_only_in_its_own_term() {
         let (mut backlog, mut complaints) = (Backlog::new(4), Complaints::new(4));
-        let patience = Patience { timeout: SECOND, slow_view: Duration::ZERO };
+        let patience = ComplaintTimeout { timeout: SECOND, slow_view: Duration::ZERO };
         let (held, now) = ([tip(5).place(); 4], std::time::SystemTime::UNIX_EPOCH);
         (0..100).for_each(|_| backlog.update(SECOND, &held, &[tip(0); 4]));
         backlog.begin_term();

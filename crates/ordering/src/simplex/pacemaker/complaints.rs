@@ -19,7 +19,7 @@ use std::time::{Duration, SystemTime};
 
 use harbormint_crypto::Committee;
 
-use crate::{Tip, anchor::Place, elapsed};
+use crate::{Tip, block::Place, elapsed};
 
 /// How many leader timeouts of lateness a lane may build up.
 const LATENESS_TIMEOUTS_MAX: u32 = 2;
@@ -31,7 +31,7 @@ const OVERDUE_ONE_IN: u32 = 10;
 
 /// What a leader is measured against.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub(crate) struct ComplaintTimeout {
     /// The leader timeout now in force.
     pub timeout: Duration,
     /// What a view costs at our disk's speed, or a quorum's. We ask no more of the leader.
@@ -99,13 +99,13 @@ impl Complaints {
     }
 
     /// Notes that the leader's latest block orders up to `tips`. Earlier ones count no longer.
-    pub fn proposed(&mut self, tips: &[Tip], patience: Patience, now: SystemTime) {
+    pub fn proposed(&mut self, tips: &[Tip], patience: ComplaintTimeout, now: SystemTime) {
         self.lanes.iter_mut().for_each(|lane| lane.proposed = Place::default());
         self.ordered(tips, patience, now);
     }
 
     /// Notes that a block orders up to `tips`.
-    pub fn ordered(&mut self, tips: &[Tip], patience: Patience, now: SystemTime) {
+    pub fn ordered(&mut self, tips: &[Tip], patience: ComplaintTimeout, now: SystemTime) {
         for (lane, tip) in self.lanes.iter_mut().zip(tips) {
             lane.proposed = lane.proposed.max(tip.place());
             if let Some((_, since)) = lane.waiting.take_if(|(place, _)| *place <= tip.place()) {
@@ -115,7 +115,7 @@ impl Complaints {
     }
 
     /// Notes how far a quorum could order each lane.
-    pub fn held(&mut self, held: &[Place], patience: Patience, now: SystemTime) {
+    pub fn held(&mut self, held: &[Place], patience: ComplaintTimeout, now: SystemTime) {
         let (mut censored, mut late) = (false, 0);
         for (lane, &held) in self.lanes.iter_mut().zip(held) {
             // The batch was on a branch that has lost.
@@ -139,7 +139,11 @@ impl Complaints {
     }
 
     /// Notes, after [`Self::held`], the longest `wait` of such a batch for its commit in this term.
-    pub fn uncommitted(&mut self, wait: Duration, Patience { timeout, slow_view }: Patience) {
+    pub fn uncommitted(
+        &mut self,
+        wait: Duration,
+        ComplaintTimeout { timeout, slow_view }: ComplaintTimeout,
+    ) {
         self.aggrieved |= wait > timeout * COMMIT_TIMEOUTS_MAX + slow_view * 2;
     }
 
@@ -154,8 +158,8 @@ impl Complaints {
 
 impl Waits {
     /// `if_fetched` and `if_pushed`, with one more wait counted.
-    fn after(&self, wait: Duration, patience: Patience) -> (Lateness, Lateness) {
-        let Patience { timeout, slow_view } = patience;
+    fn after(&self, wait: Duration, patience: ComplaintTimeout) -> (Lateness, Lateness) {
+        let ComplaintTimeout { timeout, slow_view } = patience;
         let if_fetched = self.if_fetched.after(wait, timeout * 2 + slow_view, timeout);
         (if_fetched, self.if_pushed.after(wait, timeout / 4 + slow_view, timeout))
     }

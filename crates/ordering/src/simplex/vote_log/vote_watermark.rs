@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     Digest, Error,
-    anchor::hash,
+    block::hash,
     limits::{JOURNAL_PAGE_BYTES, JOURNAL_PAGE_FOOTER_BYTES},
     wire::encode,
 };

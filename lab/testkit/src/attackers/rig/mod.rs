@@ -21,7 +21,7 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_guardian::{Error, Runtime, Setup, connect, run_on};
 use harbormint_protocol::{Attested, Header, Query, Statement};
-use harbormint_reserve::{Board, Reserve, RowKeeper};
+use harbormint_reserve::{Board, Reserve, TipKeeper};
 
 pub(super) use self::{
     ballots::Rivals,
@@ -37,7 +37,7 @@ use super::{Attack, Switches};
 /// The honest guardian inside serves at `private`, which no client must know.
 pub async fn run<E: Runtime>(
     context: E,
-    mut setup: Setup<impl Reserve + RowKeeper + Board>,
+    mut setup: Setup<impl Reserve + TipKeeper + Board>,
     switches: Switches,
     private: SocketAddr,
 ) -> Result<Infallible, Error> {

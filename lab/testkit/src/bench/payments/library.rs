@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use harbormint_devnet::ShopApi;
 use harbormint_protocol::Amount;
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
     AnyToken, Destination, Label, Operation, Order, Payment, Progress, Recipient, Wallet, Written,
 };

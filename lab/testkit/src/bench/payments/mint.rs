@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Amount, Dealt, GuardianId, Invite, Token};
 use harbormint_reserve::HttpReserve;
-use harbormint_transport::proxy::Proxy;
+use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{GenuineToken, Network, Offer, Route, Wallet};
 use serde_json::Value;
 use tokio::{net::TcpListener, task::block_in_place};

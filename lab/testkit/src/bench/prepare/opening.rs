@@ -5,7 +5,8 @@ use std::fs;
 
 use anyhow::Result;
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
-use harbormint_guardian::{Checkpoint, Memory, initialize_from};
+use harbormint_guardian::{Checkpoint, Memory};
+use harbormint_guardian_server::initialize_from;
 use harbormint_ledger::Books;
 use harbormint_protocol::{Amount, Dealt, Federation, GuardianId, Nonce};
 use harbormint_reserve::{SignedTransfer, Transfer};

@@ -1,0 +1,183 @@
+//! A guardian as a process: files, real sockets, threads and the status pages.
+
+mod amendments;
+mod auditors;
+mod config;
+mod confirm;
+pub mod dashboard;
+mod disk_check;
+mod eras;
+#[cfg(test)]
+mod fixtures;
+mod http;
+mod limits;
+pub mod secrets;
+mod space;
+mod worker_list;
+
+use std::{
+    convert::Infallible,
+    fs::{self, File, TryLockError},
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    sync::mpsc,
+    thread,
+};
+
+use commonware_macros::select;
+use commonware_runtime::{Runner, Spawner, Supervisor};
+use harbormint_protocol::Federation;
+use harbormint_reserve::HttpReserve;
+use harbormint_runtime::{self as runtime, Context};
+use rustix::process::Signal;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
+
+pub use config::Config;
+pub use confirm::{Confirmation, confirm_copy};
+use dashboard::Headroom;
+use space::Space;
+
+use crate::limits::FOLDER_LOCK_TIMEOUT;
+use harbormint_guardian::{
+    Certified, Error, Monitor, Setup, connect, initialize_folder, limits::FOLLOW_INTERVAL,
+    readiness::watchdog, run_on,
+};
+
+/// The runtime's, in the data folder.
+const LOCK_FILE: &str = ".hold";
+
+/// Runs a guardian on this thread until something stops it.
+pub fn serve(config: Config) -> Result<Infallible, Error> {
+    config.serve_with(async |front, context, setup| {
+        let channels = connect(&context, &setup)?;
+        run_on(front, context, setup, channels).await
+    })
+}
+
+/// Makes the first data folder, as the ceremony's last step.
+pub fn initialize(data: &Path, federation: &Federation) -> Result<(), Error> {
+    runner(data, 1).start(|context| initialize_folder(context, federation, None))
+}
+
+/// Makes a first data folder with a past, for a conversion or a benchmark. The caller adds the segments.
+pub fn initialize_from(
+    data: &Path,
+    federation: &Federation,
+    opening: &Certified,
+) -> Result<(), Error> {
+    runner(data, 1).start(|context| initialize_folder(context, federation, Some(opening)))
+}
+
+impl Config {
+    /// Sets up the process as [`serve`] does, and leaves the guardian itself to `run`, which is
+    /// given the contexts that [`run_on`] takes. It is called again after each [`Error::Handover`]
+    /// and [`Error::NoSpace`].
+    pub fn serve_with(
+        self,
+        run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
+    ) -> Result<Infallible, Error> {
+        let (setup, listen_http) = self.load()?;
+        let settings = self.dashboard(listen_http.port())?;
+        let data = self.data.clone();
+        let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
+        let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
+        loop {
+            let setup = Setup { monitor: Monitor::new(&setup.federation), ..setup.clone() };
+            match self.serve_once(setup, (listen_http, &settings), space, &run) {
+                Err(Error::Handover | Error::NoSpace) => {}
+                failure => return failure,
+            }
+        }
+    }
+
+    /// When this returns, no task, socket or open file of the guardian is left.
+    fn serve_once(
+        &self,
+        setup: Setup<HttpReserve>,
+        (listen_http, settings): (SocketAddr, &dashboard::Settings),
+        space: impl Fn() -> Space,
+        run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
+    ) -> Result<Infallible, Error> {
+        wait_until_free(&self.data)?;
+        // The network would only panic.
+        TcpListener::bind(setup.listen_peers).map_err(|error| {
+            Error::Config(format!("cannot listen for guardians on {}: {error}", setup.listen_peers))
+        })?;
+        // With workers, all its cores may be needed for bytes and the ledger.
+        let threads = setup.cores.get().clamp(2, 8);
+        let (front, end_front) = start_front((setup.cores.get() / 4).clamp(2, 4))?;
+        let port = http::Port(listen_http, self.http.clone());
+        let failure = runner(&self.data, threads).start(|context| async move {
+            // While this is handled, a limit on file sizes fails a write instead of killing us.
+            let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
+            let dashboard = dashboard::start(context.child("harbormint"), &setup, settings);
+            let pages = http::serve(
+                context.child("harbormint"),
+                port,
+                settings.version,
+                setup.federation.clone(),
+                setup.monitor.clone(),
+                dashboard.merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.monitor)),
+            );
+            let monitor = setup.monitor.clone();
+            front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
+            let (lock, monitor) = (self.data.join(LOCK_FILE), setup.monitor.clone());
+            front.child("disk_check").spawn(|clock| disk_check::run(clock, lock, monitor));
+            amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
+            let (clock, monitor) = (front.child("space"), setup.monitor.clone());
+            let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
+            select! {
+                failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
+                failure = space::guard(clock, context.child("harbormint"), monitor, space, guardian) => failure,
+            }
+        });
+        end_front();
+        failure
+    }
+}
+
+/// The runtime locks the data folder, and would wait for that without end. If it may not write there, it panics.
+fn wait_until_free(data: &Path) -> Result<(), Error> {
+    let open = |()| File::options().create(true).append(true).open(data.join(LOCK_FILE));
+    let lock = fs::create_dir_all(data).and_then(open);
+    let lock = lock
+        .map_err(|error| Error::Config(format!("cannot write in {}: {error}", data.display())))?;
+    for _ in 0..FOLDER_LOCK_TIMEOUT.div_duration_f32(FOLLOW_INTERVAL) as u32 {
+        if !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+            return Ok(());
+        }
+        thread::sleep(FOLLOW_INTERVAL);
+    }
+    Err(Error::FolderInUse(data.to_owned()))
+}
+
+/// A runtime for strangers, and the call that ends it.
+fn start_front(threads: usize) -> Result<(Context, impl FnOnce()), Error> {
+    let ((started, context), (end, ended)) = (mpsc::channel(), oneshot::channel::<()>());
+    let host = thread::spawn(move || {
+        runtime::without_disk(threads, async |context| {
+            let _ = started.send(context);
+            let _ = ended.await;
+        })
+    });
+    match context.recv() {
+        Ok(context) => Ok((context, move || {
+            drop(end);
+            let _ = host.join();
+        })),
+        Err(_) => Err(match host.join() {
+            Ok(Err(error)) => {
+                Error::Config(format!("cannot start the threads for clients: {error}"))
+            }
+            _ => Error::Stopped,
+        }),
+    }
+}
+
+fn runner(data: &Path, threads: usize) -> runtime::Runner {
+    let config = runtime::Config::new().with_storage_directory(data).with_worker_threads(threads);
+    runtime::Runner::new(config)
+}

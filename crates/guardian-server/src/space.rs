@@ -1,0 +1,145 @@
+//! Keeps a guardian from filling its disk, which would end the process.
+//!
+//! Near a margin of free space it keeps nothing for peers that are behind, and below it turns new
+//! requests away. All ledgers grow alike, so among equal disks that ends the growth, and reads and
+//! collects go on. But a guardian must also store what its peers admit. If that takes most of the
+//! margin, it leaves the federation's work until there is room.
+
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed};
+
+use commonware_macros::select;
+use commonware_runtime::Clock;
+
+use super::dashboard::Headroom;
+use crate::limits::DISK_MARGIN_BYTES;
+use harbormint_guardian::{
+    Error, Monitor, Phase, limits::SAMPLE_INTERVAL, metrics::Metrics, readiness::Gauges,
+    recovery_io::lifecycle::Lifecycle,
+};
+
+/// How the free space stands to the margin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Space {
+    /// Under a quarter of it. The guardian writes no more.
+    Spent,
+    /// Under half of it. A guardian that has stopped writing does not begin again.
+    Scarce,
+    /// Under the margin.
+    Short,
+    /// Under twice the margin.
+    Tight,
+    Ample,
+}
+
+impl Space {
+    /// A disk whose free space is not known counts as ample.
+    pub fn of(headroom: Headroom, margin_mb: Option<u64>) -> Self {
+        let Some((free, all)) = headroom.disk_free_bytes.zip(headroom.disk_bytes) else {
+            return Self::Ample;
+        };
+        let margin =
+            margin_mb.map_or(DISK_MARGIN_BYTES.min(all / 10), |mb| mb.saturating_mul(1_000_000));
+        let levels = [
+            (margin / 4, Self::Spent),
+            (margin / 2, Self::Scarce),
+            (margin, Self::Short),
+            (margin.saturating_mul(2), Self::Tight),
+        ];
+        levels.into_iter().find(|(below, _)| free < *below).map_or(Self::Ample, |(_, level)| level)
+    }
+}
+
+/// Starts `guardian` once there is room, and ends it with [`Error::NoSpace`] when there is none.
+pub(super) async fn guard(
+    clock: impl Clock,
+    registry: impl commonware_runtime::Metrics,
+    monitor: Monitor,
+    space: impl Fn() -> Space,
+    guardian: impl Future<Output = Result<Infallible, Error>>,
+) -> Result<Infallible, Error> {
+    // One that was killed with any more would have run on, and only running deletes its leftovers.
+    if space() == Space::Spent {
+        // These stand in for the guardian's own, and are withdrawn before it makes those.
+        let (_metrics, gauges) = (Metrics::new(&registry), Gauges::new(&registry));
+        gauges.show(&monitor.status().readiness);
+        while space() <= Space::Scarce {
+            monitor.enter(Lifecycle { progress: Phase::DiskFull, ..Lifecycle::AT_START });
+            clock.sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+    monitor.enter(Lifecycle::AT_START);
+    let watch = async {
+        while space() > Space::Spent {
+            monitor.set_disk_tight(space() <= Space::Tight);
+            let is_short = space() <= Space::Short;
+            match (monitor.is_short_of_disk.swap(is_short, Relaxed), is_short) {
+                (false, true) => tracing::error!("the disk is nearly full: turning requests away"),
+                (true, false) => tracing::info!("the disk has room again"),
+                _ => {}
+            }
+            clock.sleep(SAMPLE_INTERVAL).await;
+        }
+    };
+    select! {
+        () = watch => Err(Error::NoSpace),
+        failure = guardian => failure,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending};
+
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+    use futures::join;
+
+    use super::*;
+    use crate::fixtures::DEALT;
+
+    #[test]
+    fn a_guardian_that_was_killed_starts_with_as_little_room_as_it_ran_with() {
+        deterministic::Runner::timed(10 * SAMPLE_INTERVAL).start(|context| async move {
+            let monitor = Monitor::new(&DEALT.federation);
+            let guarded =
+                guard(context.child("guard"), context, monitor, || Space::Scarce, async {
+                    Err(Error::Handover)
+                });
+            assert!(matches!(guarded.await, Err(Error::Handover)));
+        });
+    }
+
+    #[test]
+    fn a_guardian_waits_for_room_and_then_is_busy_before_it_stops_writing() {
+        deterministic::Runner::default().start(|context| async move {
+            let monitor = Monitor::new(&DEALT.federation);
+            let (free_mb, has_started) = (Cell::new(0), Cell::new(false));
+            let space = || {
+                let (disk_free_bytes, disk_bytes) =
+                    (Some(free_mb.get() * 1_000_000), Some(1 << 40));
+                Space::of(Headroom { disk_free_bytes, disk_bytes, ..Headroom::default() }, None)
+            };
+            let (clock, registry) = (context.child("guard"), context.child("harbormint"));
+            let guarded = guard(clock, registry, monitor.clone(), space, async {
+                has_started.set(true);
+                pending().await
+            });
+            let story = async {
+                for (mb, runs, is_busy) in [
+                    (499, false, false),
+                    (500, true, true),
+                    (1_000, true, false),
+                    (250, true, true),
+                ] {
+                    free_mb.set(mb);
+                    context.sleep(2 * SAMPLE_INTERVAL).await;
+                    assert_eq!(has_started.get(), runs);
+                    assert_eq!(monitor.status().phase == Phase::DiskFull, !runs);
+                    assert_eq!(monitor.is_short_of_disk.load(Relaxed), is_busy);
+                }
+                free_mb.set(249);
+            };
+            let ended = async { (guarded.await, free_mb.get()) };
+            assert!(matches!(join!(ended, story).0, (Err(Error::NoSpace), 249)));
+        });
+    }
+}

@@ -1,0 +1,226 @@
+//! Puts a finalized block through the ledger.
+//!
+//! Only deciding must go one request after another. So a block is cut into *stretches*, whose keys
+//! are looked up in the segments side by side, and another task [announces](crate::apply::announce) the decisions.
+//!
+//! `follow` takes the blocks from ordering, and `announce` tells those who wait what was decided.
+
+pub(crate) mod announce;
+pub(crate) mod follow;
+
+use std::{collections::VecDeque, sync::Arc, vec};
+
+use borsh::BorshDeserialize;
+use commonware_runtime::Handle;
+use harbormint_ledger::{Ordered, ReadSet, keys};
+use harbormint_ordering::{Batch, Block, Event, Evidence, Frontier};
+use harbormint_protocol::{Entry, Finding, GuardianId};
+use harbormint_store::SegmentCount;
+use tokio::sync::mpsc;
+
+use crate::{
+    Error, Runtime,
+    apply::announce::Decided,
+    guardian::Guardian,
+    lane::{checked::Checked, entries::vouched},
+    limits::{FOLLOW_INTERVAL, STRETCH_BYTES_TARGET, STRETCHES_AHEAD_MAX},
+    metrics::Stage,
+};
+
+/// Batches that are applied at one go.
+///
+/// Each go waits for the lock and perhaps the disk. On a busy machine that takes longer than the
+/// work on a small batch, so a block's batches go together.
+struct Stretch {
+    batches: Vec<Batch<Checked>>,
+    entries: Vec<Ordered>,
+    /// What so many segments hold under their keys. It lacks all that is newer.
+    sealed: (ReadSet, SegmentCount),
+}
+
+/// An [`Event`] on which work has begun.
+pub(crate) enum Step {
+    Block(BegunBlock),
+    Replayed,
+    Evidence(Evidence),
+}
+
+pub(crate) struct BegunBlock {
+    pub frontier: Frontier,
+    /// Of its batches, none of which is empty.
+    pub bytes: u64,
+    /// True of an empty block too.
+    pub only_moves_the_cursor: bool,
+    pub stretches: Stretches,
+}
+
+/// A block's batches on their way to the ledger.
+pub(crate) struct Stretches {
+    height: u64,
+    /// Those whose look-ups have begun, oldest first.
+    begun: VecDeque<Handle<Result<Stretch, Error>>>,
+    rest: vec::IntoIter<Batch<Checked>>,
+}
+
+impl Step {
+    pub fn begin<E: Runtime>(guardian: &Arc<Guardian<E>>, event: Event<Checked>) -> Self {
+        match event {
+            Event::Block(Block { frontier, batches }) => Self::Block(BegunBlock {
+                bytes: batches.iter().map(|batch| batch.payload.len() as u64).sum(),
+                only_moves_the_cursor: batches.iter().all(|it| only_moves_the_cursor(&it.payload)),
+                stretches: Stretches::begin(guardian, frontier.height(), batches),
+                frontier,
+            }),
+            Event::Replayed => Self::Replayed,
+            Event::Evidence(evidence) => Self::Evidence(evidence),
+        }
+    }
+}
+
+impl Stretches {
+    /// Begins the look-ups. Earlier blocks need not have been applied yet.
+    fn begin<E: Runtime>(
+        guardian: &Arc<Guardian<E>>,
+        height: u64,
+        batches: Vec<Batch<Checked>>,
+    ) -> Self {
+        // A batch that must still be decoded may need a keyset that an earlier block announces.
+        let are_decoded = batches.iter().all(|batch| batch.checked.is_some());
+        let mut stretches = Self { height, begun: VecDeque::new(), rest: batches.into_iter() };
+        if are_decoded {
+            stretches.begin_more(guardian);
+        }
+        stretches
+    }
+
+    pub async fn apply<E: Runtime>(
+        mut self,
+        guardian: &Arc<Guardian<E>>,
+        announcer: &mpsc::Sender<Decided>,
+    ) -> Result<(), Error> {
+        let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
+        let height = self.height;
+        let era = guardian.eras.number_at(height) as u32;
+        let era_start = guardian.eras.start_at(height);
+        if guardian.monitor.read(|status| status.mark.position) < era_start {
+            let mut state = guardian.state.write().await;
+            state.books.skip_to(era_start, era);
+            guardian.show_books(&state.books);
+        }
+        self.begin_more(guardian);
+        while let Some(stretch) = self.begun.pop_front() {
+            self.begin_more(guardian);
+            let decided =
+                stretch.await.or(Err(Error::Stopped))??.decide(guardian, height, era).await?;
+            announcer.send(decided).await.or(Err(Error::Stopped))?;
+        }
+        guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
+        Ok(())
+    }
+
+    fn begin_more<E: Runtime>(&mut self, guardian: &Arc<Guardian<E>>) {
+        while self.begun.len() < STRETCHES_AHEAD_MAX
+            && let Some(batches) = next_stretch(&mut self.rest)
+        {
+            let work = Stretch::prepare(guardian.clone(), self.height, batches);
+            self.begun.push_back(guardian.context.child("look_up").spawn(|_| work));
+        }
+    }
+}
+
+/// Guardians move the reserve cursor unasked. If the witnesses heard of that, backups that opened by mistake
+/// would shut the true folders out before any member had come.
+pub(crate) fn only_moves_the_cursor(mut payload: &[u8]) -> bool {
+    u32::deserialize(&mut payload).is_ok_and(|entries| {
+        (0..entries).all(|_| {
+            let entry = Entry::deserialize(&mut payload);
+            matches!(entry, Ok(Entry::Excerpt(it)) if matches!(it.finding, Finding::Extends(_)))
+        })
+    })
+}
+
+/// Takes the batches of the next stretch, if there are any.
+fn next_stretch(batches: &mut impl Iterator<Item = Batch<Checked>>) -> Option<Vec<Batch<Checked>>> {
+    let (mut stretch, mut bytes) = (Vec::new(), 0);
+    while bytes < STRETCH_BYTES_TARGET
+        && let Some(batch) = batches.next()
+    {
+        bytes += batch.payload.len();
+        stretch.push(batch);
+    }
+    (!stretch.is_empty()).then_some(stretch)
+}
+
+impl Stretch {
+    async fn prepare<E: Runtime>(
+        guardian: Arc<Guardian<E>>,
+        height: u64,
+        batches: Vec<Batch<Checked>>,
+    ) -> Result<Self, Error> {
+        let mut entries = Vec::new();
+        for batch in &batches {
+            let in_lane = |entry| (GuardianId(batch.author), entry);
+            let decode = || vouched(&guardian.federation, &batch.payload);
+            if let Some(checked) = &batch.checked {
+                guardian.metrics.observe(Stage::Order, checked.since, guardian.context.current());
+                entries.extend(checked.entries.iter().cloned().map(in_lane));
+            } else if let Some(decoded) = guardian.metrics.charge(Stage::Apply, decode) {
+                entries.extend(decoded.into_iter().map(in_lane));
+            } else {
+                // Every guardian leaves out all of it.
+                tracing::error!(height, "skipping a malformed batch: more than f guardians cheat");
+                guardian.metrics.void_batches.inc();
+            }
+        }
+        Ok(Self { sealed: look_up_sealed(&guardian, &entries).await?, entries, batches })
+    }
+
+    async fn decide<E: Runtime>(
+        self,
+        guardian: &Guardian<E>,
+        height: u64,
+        era: u32,
+    ) -> Result<Decided, Error> {
+        let Self { mut batches, entries, mut sealed } = self;
+        loop {
+            let (mut read_set, segments) = sealed;
+            let mut state = guardian.state.write().await;
+            if !state.store.lookup_unsealed(segments, read_set.absent()) {
+                drop(state);
+                sealed = look_up_sealed(guardian, &entries).await?;
+                continue;
+            }
+            return guardian.metrics.charge(Stage::Apply, || {
+                let applied = state.books.apply(&guardian.federation, era, read_set, &entries)?;
+                for (key, value) in &applied.inserts {
+                    state.store.insert(*key, value);
+                }
+                guardian.show_books(&state.books);
+                // The books count their redemptions now, so these must not.
+                batches
+                    .iter_mut()
+                    .flat_map(|it| &mut it.checked)
+                    .for_each(|it| it.unapplied = None);
+                Ok(Decided { height, decisions: applied.decisions, batches })
+            });
+        }
+    }
+}
+
+/// Waits for the repair of a damaged segment, since no block can be skipped.
+async fn look_up_sealed<E: Runtime>(
+    guardian: &Guardian<E>,
+    entries: &[Ordered],
+) -> Result<(ReadSet, SegmentCount), Error> {
+    let keys = keys(entries);
+    loop {
+        let lookup = guardian.state.read().await.store.lookup_sealed(&keys);
+        match lookup.await {
+            Ok((values, segments)) => return Ok((ReadSet::new(keys, values), segments)),
+            Err(harbormint_store::Error::Damaged(_)) => {
+                guardian.context.sleep(FOLLOW_INTERVAL).await
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Every kind of proof against a guardian. Its encoding is a proof file.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_ceremony::rotation::FalseDealing;
+use harbormint_ordering::{Evidence, Verdict, roster};
+use harbormint_protocol::{Federation, GuardianId, Proof};
+use rand_core::CryptoRng;
+
+use crate::{checkpoint::FalseCheckpoint, lane::entries::is_invalid};
+
+/// Signed bytes that no honest guardian would have signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Misconduct {
+    /// A lie to a client.
+    Statement(Box<Proof>),
+    /// A lie to the other guardians.
+    Ordering(Evidence),
+    /// A signature on a state that is not the ledger's.
+    Checkpoint(Box<FalseCheckpoint>),
+    /// False key shares, in a rotation.
+    Dealing(FalseDealing),
+}
+
+impl Misconduct {
+    /// The guardian that this convicts, if it holds. It needs nothing but the federation file,
+    /// and the amendments that announce the keysets in it.
+    pub fn culprit(&self, federation: &Federation, rng: &mut impl CryptoRng) -> Option<GuardianId> {
+        let evidence = match self {
+            Self::Statement(proof) => return proof.culprit(federation),
+            Self::Checkpoint(proof) => return proof.culprit(federation),
+            Self::Dealing(proof) => return proof.culprit(federation),
+            Self::Ordering(evidence) => evidence,
+        };
+        match evidence.verify(&federation.id().0, &roster(federation).ok()?)? {
+            Verdict::Guilty(guardian) => Some(GuardianId(guardian)),
+            Verdict::GuiltyIfInvalid { author, payload } => {
+                is_invalid(federation, &payload, rng).then_some(GuardianId(author))
+            }
+        }
+    }
+
+    /// A short name for the offence, for logs and metrics.
+    pub fn offence(&self) -> &'static str {
+        match self {
+            Self::Statement(proof) => proof.offence(),
+            Self::Ordering(Evidence::ForkedLane(_)) => "forked_lane",
+            Self::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..)) => {
+                "double_vote"
+            }
+            Self::Ordering(Evidence::InvalidBatch { .. }) => "invalid_batch",
+            Self::Checkpoint(_) => FalseCheckpoint::OFFENCE,
+            Self::Dealing(_) => "false_dealing",
+        }
+    }
+
+    /// What the culprit did, for people. It follows the culprit's name in a sentence.
+    pub fn deed(&self) -> &'static str {
+        match self {
+            Self::Statement(proof) => match **proof {
+                Proof::BadShare { .. } => "signed for a share that its key did not make",
+                Proof::FalseOutcome { .. } => "signed an outcome other than the certified one",
+                Proof::FalseAbsence { .. } => "signed a read that leaves out an accepted request",
+                Proof::Outvoted { .. } => "signed what more than f other guardians contradict",
+                Proof::FalseEra { .. } => "signed in the name of an era that had not begun",
+            },
+            Self::Ordering(Evidence::ForkedLane(_)) => "signed two batches for one place",
+            Self::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..)) => {
+                "voted twice in one view: it cheated, or its disk was rolled back"
+            }
+            Self::Ordering(Evidence::InvalidBatch { .. }) => "signed a batch that is not valid",
+            Self::Checkpoint(_) => "signed a checkpoint that more than f guardians contradict",
+            Self::Dealing(_) => "dealt false key shares",
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Packs admitted entries into batches for this guardian's lane.
+
+use std::{convert::Infallible, pin::pin, sync::Arc};
+
+use futures::StreamExt;
+use harbormint_ordering::{AppendError, Handle};
+use harbormint_protocol::{
+    AdoptionStep, AmendmentStep, Entry, Excerpt, Federation, VerifiedEntry, encode,
+};
+use harbormint_transport::{Source, batches::batches};
+use harbormint_worker::Sound;
+use tokio::sync::mpsc;
+
+use crate::{
+    Error, Runtime,
+    guardian::Guardian,
+    lane::checked::{Checked, Waiting},
+    limits::{HINTS_PAUSE, IDLE_TURNAROUND_MAX, LANE_BATCH_BYTES_TARGET, LANE_GAP},
+    payouts::PayoutRoom,
+};
+
+/// An entry that has been verified here. One bad entry in our lane would be proof against us.
+pub(crate) struct Admitted {
+    entry: Entry,
+    verified: Sound,
+    /// A redemption's place in the [`PayoutRoom`].
+    place: Option<Waiting>,
+}
+
+impl Admitted {
+    /// `None` for a redemption for which `client` finds no room.
+    pub fn request(verified: Sound, room: &PayoutRoom, client: Source) -> Option<Self> {
+        let request = verified.entry.request().expect("clients bring requests").request().clone();
+        let place = if request.terms.payout.is_some() { Some(room.take(client)?) } else { None };
+        let entry = match &verified.hints[..] {
+            [] => Entry::Request(request),
+            hints => Entry::Hinted(request, hints.into()),
+        };
+        Some(Self { entry, verified, place })
+    }
+
+    fn drop_hints(&mut self) {
+        if let Entry::Hinted(request, _) = &self.entry {
+            self.entry = Entry::Request(request.clone());
+        }
+    }
+
+    pub fn excerpt(excerpt: Excerpt, federation: &Federation) -> Option<Self> {
+        let excerpt = excerpt.verify(federation).then(|| Arc::new(excerpt))?;
+        let verified = VerifiedEntry::Excerpt(excerpt.clone()).into();
+        Some(Self { entry: Entry::Excerpt(excerpt), verified, place: None })
+    }
+
+    pub fn amendment(step: AmendmentStep, federation: &Federation) -> Option<Self> {
+        let step = step.verify(federation).then(|| Arc::new(step))?;
+        let verified = VerifiedEntry::Amendment(step.clone()).into();
+        Some(Self { entry: Entry::Amendment(step), verified, place: None })
+    }
+
+    pub fn block_keys() -> Self {
+        Self { entry: Entry::BlockKeys, verified: VerifiedEntry::BlockKeys.into(), place: None }
+    }
+
+    pub fn adoption(step: AdoptionStep, federation: &Federation) -> Option<Self> {
+        let step = step.verify(federation).then(|| Arc::new(step))?;
+        let verified = VerifiedEntry::Adoption(step.clone()).into();
+        Some(Self { entry: Entry::Adoption(step), verified, place: None })
+    }
+}
+
+pub(crate) async fn run<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    admitted: mpsc::Receiver<Admitted>,
+    ordering: Handle<Checked>,
+) -> Result<Infallible, Error> {
+    let weigh =
+        |Admitted { entry, .. }: &Admitted| borsh::object_length(entry).expect("it encodes");
+    let target = || LANE_BATCH_BYTES_TARGET;
+    let mut batches = pin!(batches(&guardian.context, admitted, || LANE_GAP, target, weigh));
+    let mut bare_until = None;
+    while let Some(mut batch) = batches.next().await {
+        // Hints trade an eighth more bytes for less work, which is a loss while the links are the limit.
+        // Guardians that are short of cores look congested too, and need them most.
+        let now = guardian.context.current();
+        if guardian.lag.is_congested() && guardian.workers.turnaround() < IDLE_TURNAROUND_MAX {
+            bare_until = Some(now + HINTS_PAUSE);
+        }
+        if bare_until > Some(now) {
+            batch.iter_mut().for_each(Admitted::drop_hints);
+        }
+        guardian.metrics.count("admitted", batch.len());
+        let (entries, verified, places): (Vec<_>, _, Vec<_>) =
+            batch.into_iter().map(|a| (a.entry, a.verified, a.place)).collect();
+        let payload = encode(&entries);
+        let drafted = guardian.signer.draft(guardian.me.0, verified);
+        let mut checked = Checked::new(drafted, guardian.context.current(), &guardian.metrics);
+        let counted = guardian.unapplied.add(payload.len(), now);
+        checked.unapplied = Some(Arc::new((counted, places.into_iter().flatten().collect())));
+        match ordering.append(payload.into(), checked).await {
+            Ok(()) => {}
+            Err(AppendError::Stopped) => break,
+            Err(AppendError::Size(len)) => unreachable!("no batch is as long as {len} bytes"),
+        }
+    }
+    Err(Error::Stopped)
+}

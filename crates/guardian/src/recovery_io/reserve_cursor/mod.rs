@@ -1,0 +1,234 @@
+//! Holds the reserve's journal against the ledger's reserve cursor, and moves the reserve cursor as the journal grows.
+//!
+//! The pause is each guardian's own finding, from the reserve's signed answer to a fresh question. No
+//! entry can cause it. The reserve cursor moves at once to cover what a verdict, a deposit or a payout waits
+//! for, and for all else with the next check. The ledger's side is `pinned.rs` in its crate.
+
+pub(crate) mod claims;
+pub(crate) mod repay;
+pub(crate) mod report;
+
+use std::{
+    convert::Infallible,
+    mem,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_macros::select;
+use commonware_utils::sync::Mutex;
+use harbormint_protocol::{AdoptionStep, Digest, Excerpt, Finding, Nonce, ReserveCursor};
+use harbormint_reserve::{Board, Reserve, Subject, limits::EXCERPT_HASHES_MAX};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::{
+    Error, Runtime,
+    guardian::Guardian,
+    lane::spread::Admitted,
+    limits::{CURSOR_CHECK_INTERVAL, CURSOR_MOVE_GAP, ENTRY_ORDERING_TIMEOUT},
+    metrics::show,
+};
+
+/// Why deposits and redemptions wait: the reserve's journal does not extend the reserve cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pause {
+    /// How many movements that journal has.
+    pub journal_length: u64,
+}
+
+/// What the tasks that wait for the reserve cursor share with the one that moves it.
+#[derive(Default)]
+pub(crate) struct Signals {
+    /// The longest pin that has been asked for since the mover last looked.
+    wanted: Mutex<u64>,
+    is_wanted: Notify,
+    /// For each change of the reserve cursor.
+    moved: Notify,
+    /// The reserve's run and its uptime in ms, as it last told them.
+    reserve_run: Mutex<Option<(Nonce, u64)>>,
+    is_report_due: Notify,
+    /// For the one task that shows the reserve the amendments, which it may have lost at its start.
+    pub has_new_run: Notify,
+}
+
+impl Signals {
+    pub fn note_move(&self) {
+        self.moved.notify_waiters();
+        self.is_report_due.notify_one();
+    }
+
+    /// Asks for a reserve cursor of at least `length`.
+    fn want(&self, length: u64) {
+        let mut wanted = self.wanted.lock();
+        *wanted = length.max(*wanted);
+        self.is_wanted.notify_one();
+    }
+}
+
+/// The last move or adoption that this guardian has put in its lane.
+struct UnderWay {
+    generation: Option<Digest>,
+    /// It has counted, or never will, once the reserve cursor is this long.
+    ends_at: u64,
+    /// How much of the journal it pins.
+    length: u64,
+    since: SystemTime,
+    /// How long the reserve cursor was then.
+    pinned: u64,
+    /// How long the next waits unless the reserve cursor moves. It doubles, or a guardian that is cut off would
+    /// fill its lane with ever longer moves.
+    gap: Duration,
+}
+
+/// Checks the journal at intervals, and orders moves and adoptions.
+///
+/// A move does not wait for the one before, or a deposit in a busy mint would wait for two rounds.
+pub(crate) async fn run<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    reserve: impl Reserve + Board,
+) -> Result<Infallible, Error> {
+    let (clock, signals) = (&guardian.context, &guardian.pin);
+    let (mut wanted, mut under_way, mut next_check) = (0, None::<UnderWay>, clock.current());
+    // How long the journal was at the last check.
+    let mut seen = 0;
+    loop {
+        let (moved, now) = (signals.moved.notified(), clock.current());
+        let pin = guardian.monitor.read(|status| status.pin);
+        let (generation, pinned) = (pin.generation, pin.head.length);
+        under_way.take_if(|it| it.generation != generation || it.ends_at <= pinned);
+        if under_way.take_if(|it| now >= it.since + ENTRY_ORDERING_TIMEOUT).is_some() {
+            // Whoever still waits will ask again.
+            wanted = 0;
+        }
+        wanted = mem::take(&mut *signals.wanted.lock()).max(wanted);
+
+        let stuck = under_way.as_ref().filter(|it| it.pinned == pinned);
+        let (next_move, gap) =
+            stuck.map_or((now, CURSOR_MOVE_GAP), |it| (it.since + it.gap, it.gap * 2));
+        let is_wanted = wanted > under_way.as_ref().map_or(0, |it| it.length).max(pinned);
+        let must_move = is_wanted && now >= next_move;
+        if must_move || now >= next_check {
+            next_check = now + CURSOR_CHECK_INTERVAL;
+            // Other moves may come first. Ours still counts if they end at one of these hashes.
+            let goal: u64 = if must_move { wanted } else { seen };
+            let hashes = goal.saturating_sub(pinned + 1).min(EXCERPT_HASHES_MAX.into());
+            let subject = Subject::Extension { hashes: hashes as u32 };
+            let excerpt =
+                guardian.excerpt(&reserve, subject).await.filter(|_| guardian.may_order());
+            seen = excerpt.as_ref().map_or(0, |it| it.head.length);
+            let (entry, ends_at, length) = match excerpt {
+                Some(it @ Excerpt { finding: Finding::Extends(_), head, .. })
+                    if (must_move || under_way.is_none()) && head.length > pinned =>
+                {
+                    let ends_at = head.length.min(pinned + hashes + 1);
+                    (Admitted::excerpt(it, &guardian.federation), ends_at, head.length)
+                }
+                Some(Excerpt { finding: Finding::Diverged, .. }) if under_way.is_none() => {
+                    (adoption(&guardian, &reserve, pin).await, u64::MAX, 0)
+                }
+                _ => (None, 0, under_way.as_ref().map_or(0, |it| it.length)),
+            };
+            if must_move {
+                wanted = wanted.min(length);
+            }
+            if let Some(entry) = entry {
+                guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+                under_way = Some(UnderWay { generation, ends_at, length, since: now, pinned, gap });
+                clock.sleep_until(now + CURSOR_MOVE_GAP).await;
+            }
+        }
+        let wake_at = if is_wanted && !must_move { next_move.min(next_check) } else { next_check };
+        select! {
+            () = signals.is_wanted.notified() => {},
+            () = moved => {},
+            () = clock.sleep_until(wake_at) => {},
+        }
+    }
+}
+
+/// The adoption that ends the generation of `pin`, if t operators have approved one.
+async fn adoption<E: Runtime>(
+    guardian: &Guardian<E>,
+    board: &impl Board,
+    pin: ReserveCursor,
+) -> Option<Admitted> {
+    let minutes = guardian.ask_reserve(board.minutes()).await.ok()?;
+    let step = AdoptionStep::Carried(minutes.carried(&guardian.federation)?);
+    step.adoption().filter(|(adoption, _)| adoption.generation == pin.generation)?;
+    Admitted::adoption(step, &guardian.federation)
+}
+
+impl<E: Runtime> Guardian<E> {
+    /// Whether deposits and redemptions wait.
+    pub fn is_paused(&self) -> bool {
+        self.monitor.read(|status| status.pause.is_some())
+    }
+
+    /// Asks the reserve about the present pin. An answer may begin or end the pause.
+    pub async fn excerpt(&self, reserve: &impl Reserve, subject: Subject) -> Option<Excerpt> {
+        let pin = self.monitor.read(|status| status.pin);
+        let excerpt = self.ask_reserve(reserve.excerpt(pin, subject)).await.ok()?;
+        if let Finding::Unpinned(length) = excerpt.finding {
+            self.pin.want(length);
+        }
+        self.note_pause(&excerpt);
+        Some(excerpt)
+    }
+
+    /// Like [`Self::excerpt`], but for a subject that is not pinned yet it waits and asks again.
+    pub async fn pinned_excerpt(
+        &self,
+        reserve: &impl Reserve,
+        subject: Subject,
+    ) -> Option<Excerpt> {
+        let excerpt = self.excerpt(reserve, subject.clone()).await?;
+        let Finding::Unpinned(length) = excerpt.finding else { return Some(excerpt) };
+        self.cursor_reaches(excerpt.pin, length).await.then_some(())?;
+        self.excerpt(reserve, subject).await
+    }
+
+    /// Waits until the reserve cursor has `length`, or the generation of `from` is over. Returns whether that was in time.
+    pub async fn cursor_reaches(&self, from: ReserveCursor, length: u64) -> bool {
+        let deadline = self.context.current() + ENTRY_ORDERING_TIMEOUT;
+        loop {
+            let moved = self.pin.moved.notified();
+            if self
+                .monitor
+                .read(|it| it.pin.generation != from.generation || it.pin.head.length >= length)
+            {
+                return true;
+            }
+            select! {
+                () = moved => {},
+                () = self.context.sleep_until(deadline) => return false,
+            }
+        }
+    }
+
+    /// Whether it may act on what the reserve says.
+    fn may_order(&self) -> bool {
+        self.monitor.lifecycle().may_pay()
+    }
+
+    fn note_pause(&self, excerpt: &Excerpt) {
+        let journal_length = excerpt.head.length;
+        let pause = (excerpt.finding == Finding::Diverged).then_some(Pause { journal_length });
+        self.monitor.update(|status| {
+            if status.pin != excerpt.pin {
+                return;
+            }
+            match (mem::replace(&mut status.pause, pause), pause) {
+                (None, Some(_)) => tracing::error!(
+                    pinned = status.pin.head.length,
+                    journal_length,
+                    "the reserve has gone back: deposits and redemptions wait. \
+                     See \"A reserve that went back\" in the guide for operators"
+                ),
+                (Some(_), None) => tracing::warn!("deposits and redemptions go on"),
+                _ => {}
+            }
+            show(&self.metrics.paused, usize::from(pause.is_some()));
+        });
+    }
+}

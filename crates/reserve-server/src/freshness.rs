@@ -1,0 +1,280 @@
+//! Holds answers back until guardians have confirmed the folder, and verdicts until they have pinned them.
+//!
+//! [`ReserveCursor`] decides. This file feeds it the reports that come with the rows, and has calls
+//! wait for it. The reserve calls nobody. Every mint pins the whole journal, so one is enough: the
+//! *witness*. The others' reports matter only for their own deposits and payouts.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{
+        Path, Query, State,
+        rejection::{JsonRejection, PathRejection, QueryRejection},
+    },
+    routing::{get, post},
+};
+use harbormint_protocol::{Account, Federation, FederationId, GuardianId, Nonce};
+use harbormint_recovery::reserve_cursor::{self, Comparison, EraOrder, ReserveCursor};
+use harbormint_reserve::{
+    Awaited, Cursor, CursorReport, KeepersWord, Rejection, Standing, Status,
+    limits::{ANSWER_HOLD, AWAITED_HOLD, DEPOSIT_LEASE},
+    wire::{Challenge, Signed},
+};
+use harbormint_transport::Source;
+use serde::Deserialize;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{
+    book::Book,
+    price,
+    server::{Caller, Desk, Reply, malformed},
+};
+
+pub(crate) fn routes() -> Router<Arc<Desk>> {
+    Router::new()
+        .route("/status", get(status))
+        .route("/alone", post(go_alone))
+        .route("/mints/{mint}/awaited", get(awaited))
+}
+
+/// What guardians have reported since the start.
+pub(crate) struct FreshnessSources {
+    /// A reserve without a mint has none, and answers alone.
+    witness: Option<FederationId>,
+    mints: BTreeMap<FederationId, watch::Sender<Reports>>,
+    /// See [`Awaited::uptime_ms`].
+    started: Instant,
+    /// See [`Awaited::length`].
+    awaited: watch::Sender<u64>,
+}
+
+struct Reports {
+    cursor: ReserveCursor,
+    quorum: usize,
+    /// When each guardian last showed that the reserve has all its amendments.
+    has_links_at: BTreeMap<GuardianId, Instant>,
+}
+
+/// One call's waits, which share a deadline. The call is then rejected, and its caller asks again.
+pub(crate) struct Hold<'a> {
+    witnesses: &'a FreshnessSources,
+    deadline: Instant,
+}
+
+impl FreshnessSources {
+    /// The `named` mint is the witness, or else the first of `mints`.
+    pub fn new(mints: &[Federation], named: Option<FederationId>) -> io::Result<Self> {
+        let reports = |mint: &Federation| {
+            let (cursor, quorum) = (ReserveCursor::new(mint.n(), mint.t()), mint.t());
+            (mint.id(), Reports { cursor, quorum, has_links_at: BTreeMap::new() })
+        };
+        let witness = named.or(mints.first().map(Federation::id));
+        let mints = BTreeMap::from_iter(
+            mints.iter().map(reports).map(|(id, it)| (id, watch::Sender::new(it))),
+        );
+        if witness.is_some_and(|it| !mints.contains_key(&it)) {
+            return Err(io::Error::other("the witness has no account here: give it as --mint too"));
+        }
+        if let Some(mint) = witness {
+            tracing::info!(%mint, "members wait until this mint's guardians have confirmed the journal");
+        }
+        Ok(Self { witness, mints, awaited: watch::Sender::new(0), started: Instant::now() })
+    }
+
+    pub fn hold(&self) -> Hold<'_> {
+        Hold { witnesses: self, deadline: Instant::now() + ANSWER_HOLD }
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.witness.map(|it| self.mints[&it].borrow().cursor.standing()) {
+            Some(reserve_cursor::Standing::Waiting) => Standing::Waiting,
+            Some(reserve_cursor::Standing::Outdated) => Standing::Outdated,
+            Some(reserve_cursor::Standing::Alone) | None => Standing::Alone,
+            Some(reserve_cursor::Standing::Confirmed) => Standing::Confirmed,
+        }
+    }
+
+    pub fn may_answer(&self) -> bool {
+        self.witness.is_none_or(|it| self.mints[&it].borrow().cursor.may_answer())
+    }
+
+    /// Whether the reserve would know if `payee` were a mint that has wound down.
+    pub fn has_links(&self, payee: Account) -> bool {
+        self.mints.get(&FederationId(payee.0)).is_none_or(|it| it.borrow().has_links())
+    }
+
+    /// Changes a mint's reports, and logs what that does to its standing.
+    fn change(&self, mint: FederationId, change: impl FnOnce(&mut Reports)) {
+        self.mints[&mint].send_modify(|reports| {
+            let before = reports.cursor.standing();
+            change(reports);
+            match reports.cursor.standing() {
+                now if now == before => {}
+                reserve_cursor::Standing::Outdated => tracing::error!(
+                    %mint,
+                    "guardians have a pin or an era that this folder lacks. Start the newest \
+                     folder, or see \"Restoring a backup\" in docs/reserve.md"
+                ),
+                standing => tracing::info!(%mint, ?standing, "the reserve's standing has changed"),
+            }
+        });
+    }
+}
+
+impl Reports {
+    /// `amend` waits as long as the lease, if it cannot tell the reserve of a wind-down.
+    fn has_links(&self) -> bool {
+        self.has_links_at.values().filter(|it| it.elapsed() < DEPOSIT_LEASE).count() >= self.quorum
+    }
+}
+
+impl Hold<'_> {
+    /// Returns once the reserve may answer members and its keeper.
+    pub async fn until_confirmed(&self) -> Result<(), Rejection> {
+        let Some(witness) = self.witnesses.witness else { return Ok(()) };
+        self.until_confirmed_by(witness).await
+    }
+
+    /// Returns once it may pay on a receipt of `mint`, whose own guardians know what it has written off.
+    pub async fn until_payable(&self, mint: FederationId) -> Result<(), Rejection> {
+        self.until_confirmed().await?;
+        self.until_confirmed_by(mint).await
+    }
+
+    /// Returns once the reserve would know of a wind-down of `mint`.
+    pub async fn until_has_links(&self, mint: FederationId) -> Result<(), Rejection> {
+        self.until(mint, Reports::has_links, Rejection::MintUnheard).await
+    }
+
+    /// Returns once it may tell a verdict that rests on the first `length` movements.
+    pub async fn until_pinned(&self, length: u64) -> Result<(), Rejection> {
+        let FreshnessSources { witness, awaited, .. } = self.witnesses;
+        let Some(witness) = *witness else { return Ok(()) };
+        awaited.send_if_modified(|it| std::mem::replace(it, length.max(*it)) < length);
+        self.until(witness, |it| it.cursor.may_tell(length), Rejection::Unpinned).await
+    }
+
+    async fn until_confirmed_by(&self, mint: FederationId) -> Result<(), Rejection> {
+        self.until(mint, |it| it.cursor.may_answer(), Rejection::MintUnheard).await
+    }
+
+    /// Fails with `late` unless `holds` comes true in time.
+    async fn until(
+        &self,
+        mint: FederationId,
+        holds: impl Fn(&Reports) -> bool,
+        late: Rejection,
+    ) -> Result<(), Rejection> {
+        let mut reports =
+            self.witnesses.mints.get(&mint).ok_or(Rejection::UnknownMint)?.subscribe();
+        // An outdated folder needs its keeper, so nobody waits for it.
+        let is_outdated = |it: &Reports| it.cursor.standing() == reserve_cursor::Standing::Outdated;
+        match timeout_at(self.deadline, reports.wait_for(|it| holds(it) || is_outdated(it))).await {
+            Ok(Ok(reports)) if holds(&reports) => Ok(()),
+            Ok(Ok(_)) if late == Rejection::MintUnheard => Err(Rejection::Copy),
+            _ => Err(late),
+        }
+    }
+}
+
+impl Desk {
+    /// Takes in the report that came with a row from `source`. The row's answer does not wait for that.
+    pub fn hear_cursor(self: &Arc<Self>, mint: FederationId, report: CursorReport, source: Source) {
+        let CursorReport { guardian, cursor, .. } = report;
+        if cursor.run != self.run || !self.federation(mint).is_ok_and(|it| report.verify(it)) {
+            return;
+        }
+        // Anybody can send a report again within a run, which must not renew the lease on deposits.
+        let is_own = self.known.is_at((mint, guardian), source);
+        // Nor must one that has waited in a socket, since a wind-down may have come meanwhile.
+        let (desk, started) = (self.clone(), self.witnesses.started);
+        let made = started + started.elapsed().min(Duration::from_millis(cursor.uptime_ms));
+        tokio::spawn(async move {
+            let compared = desk.work(move |book| book.compare(mint, &cursor), ()).await;
+            let Ok((comparison, has_links)) = compared else { return };
+            desk.witnesses.change(mint, |reports| {
+                reports.cursor.hear(guardian.index(), comparison);
+                if is_own && has_links && comparison.era == EraOrder::Same {
+                    let latest = reports.has_links_at.entry(guardian).or_insert(made);
+                    *latest = made.max(*latest);
+                }
+            });
+        });
+    }
+}
+
+impl Book {
+    /// How a guardian's cursor stands to this folder, and whether that has all its amendments.
+    fn compare(&self, mint: FederationId, cursor: &Cursor) -> rusqlite::Result<(Comparison, bool)> {
+        let (eras, head) = (self.eras(mint)?, cursor.pin.head);
+        let era = match cursor.era {
+            era if era == eras.current() => EraOrder::Same,
+            era if eras.has_ended(era) => EraOrder::Earlier,
+            _ => EraOrder::Unknown,
+        };
+        let pinned = self.tables.extends(head)?.then_some(head.length);
+        let has_links = self
+            .federations()
+            .any(|it| it.id() == mint && it.amendments().passes(mint, cursor.amendments));
+        Ok((Comparison { era, pinned }, has_links))
+    }
+}
+
+async fn status(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<Challenge>, QueryRejection>,
+) -> Reply<Signed<Status>> {
+    let Query(Challenge { nonce }) = query.map_err(malformed)?;
+    let payment = caller.book.pay(price::LOOK_UP).await;
+    let length = desk.call(payment, |book| Ok(book.tables.length())).await?;
+    let (standing, unit) = (desk.witnesses.standing(), crate::common_unit(&desk.mints));
+    Ok(Json(desk.sign(Status { nonce, run: desk.run, length, standing, unit })))
+}
+
+async fn go_alone(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Signed<KeepersWord>>, JsonRejection>,
+) -> Reply<()> {
+    let Json(word) = body.map_err(malformed)?;
+    let _payment = caller.book.pay(price::SIGNATURE).await;
+    let word = word.open(&desk.identity.public()).ok_or(Rejection::BadSignature)?;
+    if word.run != desk.run {
+        return Err(Rejection::OtherRun.into());
+    }
+    for mint in desk.witnesses.mints.keys() {
+        desk.witnesses.change(*mint, |it| it.cursor.go_alone(word.length));
+    }
+    Ok(Json(()))
+}
+
+/// The last [`Awaited`] that the caller has had.
+#[derive(Deserialize)]
+struct Known {
+    run: Option<Nonce>,
+    #[serde(default)]
+    length: u64,
+}
+
+/// A long poll, by which guardians learn at once of a new run, or of a verdict that waits for the reserve cursor.
+async fn awaited(
+    State(desk): State<Arc<Desk>>,
+    path: Result<Path<FederationId>, PathRejection>,
+    query: Result<Query<Known>, QueryRejection>,
+) -> Reply<Awaited> {
+    let (Path(mint), Query(known)) = (path.map_err(malformed)?, query.map_err(malformed)?);
+    desk.federation(mint)?;
+    let is_witness = desk.witnesses.witness == Some(mint);
+    let mut awaited = desk.witnesses.awaited.subscribe();
+    if known.run == Some(desk.run) {
+        _ = timeout(AWAITED_HOLD, awaited.wait_for(|it| is_witness && *it > known.length)).await;
+    }
+    let length = if is_witness { *awaited.borrow() } else { 0 };
+    let uptime_ms = desk.witnesses.started.elapsed().as_millis() as u64;
+    Ok(Json(Awaited { run: desk.run, uptime_ms, length }))
+}
