@@ -1,10 +1,11 @@
 //! Someone who waits for the event loop.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use commonware_runtime::telemetry::metrics::Counter;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::{Error, context::Context};
+use crate::{Error, session::Sessions};
 
 /// Where a call's result goes. It holds one of the slots that bound the number of calls.
 pub struct Caller<T> {
@@ -27,15 +28,32 @@ impl<T> Caller<T> {
         // The caller may have left.
         let _ = sender.send(result);
     }
+}
 
-    /// Why there is no use in waiting any longer, if there is none.
-    pub fn lost_hope(&mut self, context: &Context) -> Option<Error> {
-        context.metrics.callers_seen.inc();
-        let why = if self.result.is_closed() {
+/// How long answers are waited for.
+#[derive(Clone)]
+pub struct Timeouts {
+    /// How long a caller waits.
+    pub call: Duration,
+    /// How long after an answer the remaining guardians are waited for.
+    pub linger: Duration,
+    pub callers_seen: Counter,
+}
+
+impl Timeouts {
+    /// Why there is no use in `caller` waiting any longer, if there is none.
+    pub fn lost_hope<T>(
+        &self,
+        caller: &mut Caller<T>,
+        sessions: &Sessions,
+        now: SystemTime,
+    ) -> Option<Error> {
+        self.callers_seen.inc();
+        let why = if caller.result.is_closed() {
             "the caller has left"
-        } else if context.now >= *self.deadline.get_or_insert(context.now + context.timeout) {
+        } else if now >= *caller.deadline.get_or_insert(now + self.call) {
             "too few guardians answered in time"
-        } else if !context.has_quorum() {
+        } else if !sessions.has_quorum() {
             "too few guardians can be reached"
         } else {
             return None;

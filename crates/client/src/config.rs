@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
+use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Federation, GuardianId, ShownReceipt};
+use rand_core::CryptoRng;
 
 /// The settings of a client that talks to the guardians itself.
 #[derive(Clone)]
@@ -35,6 +37,11 @@ pub struct Config {
     /// What to show each guardian when a session starts, until the client has a receipt of its own.
     pub shown: Option<Box<ShownReceipt>>,
 }
+
+/// What a [`Quorum`](crate::Quorum) needs of a commonware runtime.
+pub trait Runtime: Spawner + Clock + Network + Resolver + Metrics + CryptoRng {}
+
+impl<E: Spawner + Clock + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
 
 /// Is given each frame as it is sent to or received from a guardian. It must not block.
 pub type Tap = Arc<dyn Fn(GuardianId, Direction, &[u8]) + Send + Sync>;

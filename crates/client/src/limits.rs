@@ -1,9 +1,14 @@
 //! Every timeout and bound of the client, but for those in [`Config`](crate::Config).
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use harbormint_protocol::limits::WATCH_LIFE_MS;
 use harbormint_transport::fair::Size;
+
+/// The time from `earlier` to `now`, or zero if `now` is the earlier.
+pub fn since(earlier: SystemTime, now: SystemTime) -> Duration {
+    now.duration_since(earlier).unwrap_or_default()
+}
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)

@@ -5,6 +5,7 @@ use commonware_runtime::{
     telemetry::metrics::{Counter, Gauge, MetricsExt},
 };
 
+#[derive(Clone)]
 pub struct Metrics {
     pub connected: Gauge,
     pub banned: Gauge,

@@ -13,7 +13,7 @@ use crate::{
         LATENCY_GUESS, PATIENCE_MAX, PATIENCE_MIN, PROBE_INTERVAL, PROBES_MAX, REST_MAX,
         TRIAL_INTERVAL, WARM_UP,
     },
-    sessions::Set,
+    set::Set,
 };
 
 pub struct Pace {
@@ -164,11 +164,6 @@ impl Pace {
         let middle = (latencies.len() - 1) / 2;
         self.patience = patience(*latencies.select_nth_unstable(middle).1);
     }
-}
-
-/// The time from `earlier` to `now`, or zero if `now` is the earlier.
-pub fn since(earlier: SystemTime, now: SystemTime) -> Duration {
-    now.duration_since(earlier).unwrap_or_default()
 }
 
 fn patience(latency: Duration) -> Duration {

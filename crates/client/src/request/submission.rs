@@ -14,13 +14,14 @@ use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
 use crate::{
     Answer, Error, Route,
     caller::Caller,
-    context::Context,
-    doubt::Doubt,
     limits::{
         HOLD_RELEASE_SPEED, PATIENCE_MAX, PAYOUTS_RETRY_AFTER, REST_MAX, RETRY_AFTER, SESSION_WAIT,
+        since,
     },
-    pace::since,
-    sessions::Set,
+    routing::Pace,
+    session::Sessions,
+    set::Set,
+    work::{Backlog, doubt::Doubt},
 };
 
 pub struct Submission {
@@ -62,15 +63,16 @@ impl Submission {
         request: Arc<Request>,
         route: Route,
         caller: Caller<Answer>,
-        context: &Context,
+        hold: Duration,
+        now: SystemTime,
     ) -> Self {
         Self {
             request,
             caller,
             route,
             holder: None,
-            handed_at: context.now,
-            held_until: context.now + context.hold,
+            handed_at: now,
+            held_until: now + hold,
             held_at: None,
             timed: None,
             tried: Set::default(),
@@ -84,15 +86,15 @@ impl Submission {
     }
 
     /// Why the caller gets no answer, if that is now clear.
-    pub fn failure(&mut self, context: &Context) -> Option<Error> {
+    pub fn failure(&mut self, pace: &Pace, sessions: &Sessions, now: SystemTime) -> Option<Error> {
         if let Soundness::Damaged(rejection) = self.soundness {
             return Some(rejection.into());
         }
-        if context.federation.committee().includes_honest(self.paused.len()) {
+        if sessions.committee().includes_honest(self.paused.len()) {
             return Some(Error::Paused);
         }
         // One lane may be full while the next is not, so all are tried. Only t need answer.
-        if self.is_at_last_lanes(context) && !self.may_yet_find_room(context) {
+        if self.is_at_last_lanes(sessions) && !self.may_yet_find_room(pace, sessions, now) {
             // A guardian looks at its room first, so one that is busy has some.
             return Some(if self.busy.without(self.full).is_empty() {
                 Error::PayoutsBacklogged
@@ -102,8 +104,8 @@ impl Submission {
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
         let is_put_off =
-            context.federation.committee().includes_honest(self.busy.len()) && self.timeouts == 0;
-        if context.now < self.held_until {
+            sessions.committee().includes_honest(self.busy.len()) && self.timeouts == 0;
+        if now < self.held_until {
             if is_put_off {
                 self.tried = self.tried.without(mem::take(&mut self.busy));
             }
@@ -112,7 +114,7 @@ impl Submission {
         } else if self.is_held() {
             return Some(Error::Busy { retry_after: RETRY_AFTER });
         }
-        self.caller.lost_hope(context)
+        None
     }
 
     /// Whether no guardian has the request, because all are busy.
@@ -125,8 +127,13 @@ impl Submission {
     }
 
     /// Whether it is too soon for the request to have been ordered.
-    pub fn is_fresh(&self, context: &Context) -> bool {
-        self.holder.is_none() || since(self.handed_at, context.now) < context.pace.patience() / 3
+    pub fn is_fresh(&self, pace: &Pace, now: SystemTime) -> bool {
+        self.holder.is_none() || since(self.handed_at, now) < pace.patience() / 3
+    }
+
+    /// Whether the next guardian to get it counts as its first.
+    pub fn is_new(&self) -> bool {
+        self.tried.is_empty() && self.timeouts == 0
     }
 
     pub fn has_timed_out(&self) -> bool {
@@ -134,37 +141,44 @@ impl Submission {
     }
 
     /// The request is not handed on before this, unless its holder drops it.
-    pub fn due(&self, context: &Context) -> SystemTime {
-        if self.holder.is_some() { self.handed_at + context.pace.patience() } else { context.now }
+    pub fn due(&self, pace: &Pace, now: SystemTime) -> SystemTime {
+        if self.holder.is_some() { self.handed_at + pace.patience() } else { now }
     }
 
     /// Hands the request to another guardian if it is time to, and says to which.
     ///
     /// One of its `signers` is preferred, since the guardian that takes a request signs it too.
-    pub fn hand_on(&mut self, signers: Option<Set>, context: &mut Context) -> Option<GuardianId> {
+    /// Those whose shares come `late` are avoided.
+    pub fn hand_on(
+        &mut self,
+        signers: Option<Set>,
+        late: Set,
+        pace: &mut Pace,
+        sessions: &mut Sessions,
+        now: SystemTime,
+    ) -> Option<GuardianId> {
         if matches!(self.soundness, Soundness::Doubted(_)) {
             return None;
         }
-        let is_dropped = self.holder.is_none()
-            && !context.federation.committee().includes_honest(self.busy.len());
-        if is_dropped && self.stays_held(context) {
+        let is_dropped =
+            self.holder.is_none() && !sessions.committee().includes_honest(self.busy.len());
+        if is_dropped && self.stays_held(pace, sessions, now) {
             return None;
         }
-        let mut next = if is_dropped { self.choose(signers, context) } else { None };
-        let may_time_out = !self.tried.is_empty() && !self.is_at_last_lanes(context);
-        if next.is_none() && may_time_out && self.time_out(context) {
-            next = self.choose(None, context);
+        let mut next =
+            if is_dropped { self.choose(signers, late, pace, sessions, now) } else { None };
+        let may_time_out = !self.tried.is_empty() && !self.is_at_last_lanes(sessions);
+        if next.is_none() && may_time_out && self.time_out(pace, sessions, now) {
+            next = self.choose(None, late, pace, sessions, now);
         }
 
         let guardian = next?;
-        if self.tried.is_empty() && self.timeouts == 0 {
-            self.timed = Some((guardian, context.now));
-        } else {
-            context.metrics.handed_on.inc();
+        if self.is_new() {
+            self.timed = Some((guardian, now));
         }
         self.tried.insert(guardian);
-        (self.holder, self.handed_at) = (Some(guardian), context.now);
-        context.sessions.send(guardian, Query::Submit(self.request.clone()));
+        (self.holder, self.handed_at) = (Some(guardian), now);
+        sessions.send(guardian, Query::Submit(self.request.clone()));
         Some(guardian)
     }
 
@@ -206,14 +220,15 @@ impl Submission {
         &mut self,
         guardian: GuardianId,
         id: RequestId,
-        context: &mut Context,
+        doubts: &mut Backlog<Doubt>,
+        now: SystemTime,
     ) -> bool {
         if self.soundness == Soundness::Presumed {
-            if context.doubts.is_full() {
+            if doubts.is_full() {
                 return self.put_off_by(guardian, RETRY_AFTER);
             }
             let notes = self.request.inputs.notes().len() + self.request.terms.outputs.len();
-            context.doubts.push(Doubt::Request(id, self.request.clone()), notes, context.now);
+            doubts.push(Doubt::Request(id, self.request.clone()), notes, now);
             self.soundness = Soundness::Doubted(guardian);
         }
         self.dropped_by(guardian)
@@ -229,100 +244,107 @@ impl Submission {
     }
 
     /// Learns from how long the request took to be accepted.
-    pub fn accepted(&self, context: &mut Context) {
+    pub fn accepted(&self, pace: &mut Pace, now: SystemTime) {
         if let Some((guardian, handed_at)) = self.timed {
-            context.pace.served(handed_at);
-            context.pace.timed(guardian, since(handed_at, context.now), context.now);
+            pace.served(handed_at);
+            pace.timed(guardian, since(handed_at, now), now);
         }
         // This soon after it was handed on, that is the likely cause.
-        if self.holder.is_some() && since(self.handed_at, context.now) <= context.pace.patience() {
-            context.pace.served(self.handed_at);
+        if self.holder.is_some() && since(self.handed_at, now) <= pace.patience() {
+            pace.served(self.handed_at);
         }
     }
 
-    fn is_at_last_lanes(&self, context: &Context) -> bool {
-        self.full.len() >= context.federation.t()
+    fn is_at_last_lanes(&self, sessions: &Sessions) -> bool {
+        self.full.len() >= sessions.committee().quorum()
     }
 
     /// A slow holder gets the time for which the caller would be sent away, too.
-    fn may_yet_find_room(&self, context: &Context) -> bool {
+    fn may_yet_find_room(&self, pace: &Pace, sessions: &Sessions, now: SystemTime) -> bool {
         match self.holder {
-            Some(_) => context.now < self.due(context) + PAYOUTS_RETRY_AFTER,
+            Some(_) => now < self.due(pace, now) + PAYOUTS_RETRY_AFTER,
             None => {
                 // One that has timed out may still have the request ordered.
-                let open = context.sessions.connected().without(self.full);
+                let open = sessions.connected().without(self.full);
                 !open.without(self.tried).is_empty()
                     || !open.without(self.busy).is_empty()
-                        && context.now < self.handed_at + PAYOUTS_RETRY_AFTER
+                        && now < self.handed_at + PAYOUTS_RETRY_AFTER
             }
         }
     }
 
-    fn choose(&self, signers: Option<Set>, context: &mut Context) -> Option<GuardianId> {
-        let untried = context.sessions.connected().without(self.tried);
+    fn choose(
+        &self,
+        signers: Option<Set>,
+        late: Set,
+        pace: &mut Pace,
+        sessions: &Sessions,
+        now: SystemTime,
+    ) -> Option<GuardianId> {
+        let untried = sessions.connected().without(self.tried);
         let preferred = match self.route {
             Route::Exactly(guardian) if untried.contains(guardian) => return Some(guardian),
-            Route::Exactly(guardian) if self.awaits_session(guardian, context) => return None,
+            Route::Exactly(guardian) if self.awaits_session(guardian, sessions, now) => {
+                return None;
+            }
             Route::Prefer(guardian) => Some(guardian),
             Route::Any | Route::Exactly(_) => None,
         };
-        let mut candidates = untried.narrowed(untried.without(context.pace.resting(context.now)));
+        let mut candidates = untried.narrowed(untried.without(pace.resting(now)));
         // One silent guardian has cost it time already, and there may be more that are not known yet.
         if self.timeouts > 0 {
-            candidates = candidates.narrowed(context.pace.prompt(context.now));
+            candidates = candidates.narrowed(pace.prompt(now));
         }
         // A new session has earned nothing, so its requests would wait for the guardian's free time.
-        let warm = context.sessions.connected().without(context.pace.warming_up(context.now));
-        if warm.len() >= context.federation.t() {
+        let warm = sessions.connected().without(pace.warming_up(now));
+        if warm.len() >= sessions.committee().quorum() {
             candidates = candidates.narrowed(warm);
         }
         // Whoever takes a request also verifies and signs it, and its whole lane waits for that.
-        candidates = candidates.narrowed(candidates.without(context.signers.late()));
+        candidates = candidates.narrowed(candidates.without(late));
         let candidates = signers.map_or(candidates, |signers| candidates.narrowed(signers));
-        context.pace.choose(candidates, preferred, context.now)
+        pace.choose(candidates, preferred, now)
     }
 
     /// Held requests leave oldest first, and not all at once.
-    fn stays_held(&mut self, context: &Context) -> bool {
-        if context.now < self.held_until {
-            let untried = context.sessions.connected().without(self.tried);
-            if !untried.is_empty() && untried.without(context.pace.resting(context.now)).is_empty()
-            {
-                self.held_at = Some(context.now);
+    fn stays_held(&mut self, pace: &Pace, sessions: &Sessions, now: SystemTime) -> bool {
+        if now < self.held_until {
+            let untried = sessions.connected().without(self.tried);
+            if !untried.is_empty() && untried.without(pace.resting(now)).is_empty() {
+                self.held_at = Some(now);
             }
         }
-        let pause = since(context.now, self.held_until) / HOLD_RELEASE_SPEED;
-        self.held_at.take_if(|at| since(*at, context.now) >= pause);
+        let pause = since(now, self.held_until) / HOLD_RELEASE_SPEED;
+        self.held_at.take_if(|at| since(*at, now) >= pause);
         self.is_held()
     }
 
-    fn awaits_session(&self, guardian: GuardianId, context: &Context) -> bool {
-        self.tried.is_empty()
-            && self.timeouts == 0
-            && context.sessions.reachable().contains(guardian)
-            && since(self.handed_at, context.now) < SESSION_WAIT
+    fn awaits_session(&self, guardian: GuardianId, sessions: &Sessions, now: SystemTime) -> bool {
+        self.is_new()
+            && sessions.reachable().contains(guardian)
+            && since(self.handed_at, now) < SESSION_WAIT
     }
 
     /// Gives up on the holder, if its time is over.
-    fn time_out(&mut self, context: &mut Context) -> bool {
+    fn time_out(&mut self, pace: &mut Pace, sessions: &Sessions, now: SystemTime) -> bool {
         // f guardians may sit on a request. If more seem to, the mint is slow.
-        let doublings = self.timeouts.saturating_sub(context.federation.f()).min(8);
-        let waited = since(self.handed_at, context.now);
-        if waited < PATIENCE_MAX.min(context.pace.patience() * (1 << doublings)) {
+        let doublings = self.timeouts.saturating_sub(sessions.committee().faults()).min(8);
+        let waited = since(self.handed_at, now);
+        if waited < PATIENCE_MAX.min(pace.patience() * (1 << doublings)) {
             return false;
         }
-        if context.pace.is_overtaken(self.handed_at) {
+        if pace.is_overtaken(self.handed_at) {
             if let Some(holder) = self.holder {
-                context.pace.failed(holder, waited, context.now);
+                pace.failed(holder, waited, now);
             }
-        } else if !context.pace.take_probe(context.now) {
+        } else if !pace.take_probe(now) {
             return false;
         }
-        if context.sessions.connected().without(self.tried).is_empty() {
+        if sessions.connected().without(self.tried).is_empty() {
             self.tried = Set::default();
         }
         self.timeouts += 1;
-        (self.holder, self.handed_at, self.busy) = (None, context.now, Set::default());
+        (self.holder, self.handed_at, self.busy) = (None, now, Set::default());
         true
     }
 }

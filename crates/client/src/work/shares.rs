@@ -16,7 +16,7 @@ use harbormint_crypto::bls::{
 use harbormint_protocol::{Federation, GuardianId, Keyset, Proof, RequestId, Statement, Summary};
 use rand_core::CryptoRng;
 
-use crate::{evidence::Said, sessions::Set};
+use crate::{evidence::Said, set::Set};
 
 /// The shares that have come for an accepted request.
 pub struct Gathered {

@@ -1,48 +1,43 @@
 //! The one task that owns the client's state. It routes events, and waits for nothing else.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use commonware_macros::select;
 use commonware_runtime::telemetry::metrics::GaugeExt;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId,
-    Statement, Topic,
+    Attested, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId, Statement, Topic,
 };
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
+use super::event::{Call, Event};
 use crate::{
     Config, Conviction, Error, Runtime,
-    backlog::Backlog,
-    caller::{Caller, tell_all},
-    context::Context,
-    doubt::{Doubt, resolve},
-    eras::Eras,
-    event::{Call, Event},
-    evidence::{Evidence, Said},
-    heads::Heads,
+    caller::{Caller, Timeouts, tell_all},
+    evidence::{Evidence, Said, eras::Eras, heads::Heads, receipts::Receipts},
     limits::{
-        BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
-        RETRY_AFTER, SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
+        BACKLOG_DELAY_TOLERATED, CROSS_CHECK_DELAY, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER,
+        SWEEP_ALL_MAX, SWEEP_INTERVAL, TURN_GAP, WRITE_QUERIES_MAX,
     },
-    link::{Link, News},
     metrics::Metrics,
-    owed::Owed,
-    pace::Pace,
-    pending_requests::PendingRequests,
-    poll::{self, Poll},
-    readiness::{Ready, Service},
-    receipts::Receipts,
-    sessions::{Sessions, State},
-    shares::{self, Combination, Lies},
-    signers::Signers,
-    submission::Submission,
+    poll::{self, Polls},
+    request::{PendingRequest, Requests, Shared, Submission},
+    routing::{Pace, Signers},
+    session::{
+        Sessions, State,
+        link::{Link, News},
+        readiness::{Ready, Service},
+    },
     throttle::Throttle,
+    work::{
+        Backlogs,
+        doubt::{Doubt, resolve},
+        shares::{self, Combination, Lies},
+    },
 };
 
 /// The ends of the event loop's channels that a [`Quorum`](crate::Quorum) holds.
@@ -57,18 +52,24 @@ pub struct Started {
 
 struct EventLoop<E> {
     runtime: E,
-    context: Context,
-    requests: PendingRequests,
-    polls: BTreeMap<Digest, Poll>,
+    federation: Arc<Federation>,
+    /// When this turn began.
+    now: SystemTime,
+    sessions: Sessions,
+    requests: Requests,
+    polls: Polls,
+    evidence: Evidence,
     heads: Heads,
     eras: Eras,
     throttle: Arc<Mutex<Throttle>>,
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
-    is_gateway: bool,
+    /// How long a request waits for busy guardians. Only at a gateway is it more than zero.
+    hold: Duration,
     sweep_at: SystemTime,
     events: mpsc::UnboundedSender<Event>,
     connected: watch::Sender<usize>,
+    metrics: Metrics,
 }
 
 pub fn start(runtime: impl Runtime, config: Config) -> Started {
@@ -97,6 +98,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             shown,
         } = config;
         for guardian in federation.guardian_ids() {
+            let events = events.clone();
             let link = Link {
                 federation: federation.clone(),
                 guardian,
@@ -105,45 +107,45 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
                 // A new session must take a question about every call, and every proof.
                 queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),
-                events: events.clone(),
+                // If the event loop has ended, the link is about to.
+                news: Box::new(move |news| _ = events.send(Event::Link(guardian, news))),
                 ready: asks_ready.then(|| ready.clone()),
             };
             runtime.child("link").spawn(|runtime| link.run(runtime));
         }
         let (n, t, workers, now) =
             (federation.n(), federation.t(), workers.get(), runtime.current());
-        let context = Context {
-            federation,
-            now,
-            timeout,
-            hold,
-            linger: LINGER,
-            sessions: Sessions::new(n),
-            owed: Owed::new(n),
+        let metrics = Metrics::new(&runtime);
+        let timeouts =
+            Timeouts { call: timeout, linger: LINGER, callers_seen: metrics.callers_seen.clone() };
+        let requests = Requests::new(Shared {
+            federation: federation.clone(),
+            timeouts: timeouts.clone(),
             pace: Pace::new(n, runtime.next_u32() as usize),
-            service: Service::new(ready),
             signers: Signers::new(n, t),
-            evidence: Evidence::new(n, convictions),
+            service: Service::new(ready),
             receipts: Receipts::new(shown.map(|shown| *shown)),
-            combinations: Backlog::new(calls_max, workers, BATCH_GAP),
-            cross_checks: Backlog::new(calls_max, workers.div_ceil(2), CROSS_CHECK_GAP),
-            doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4), BATCH_GAP),
-            metrics: Metrics::new(&runtime),
-        };
+            backlogs: Backlogs::new(calls_max, workers),
+            metrics: metrics.clone(),
+        });
         let event_loop = EventLoop {
             runtime,
-            context,
-            requests: PendingRequests::default(),
-            polls: BTreeMap::new(),
+            now,
+            sessions: Sessions::new(n),
+            requests,
+            polls: Polls::new(federation.clone(), timeouts),
+            evidence: Evidence::new(federation.clone(), convictions, metrics.convictions.clone()),
+            federation,
             heads: Heads::new(n),
             eras: Eras::new(n),
             throttle,
             finishers: Vec::new(),
             lingering_max: calls_max,
-            is_gateway: !hold.is_zero(),
+            hold,
             sweep_at: now,
             events,
             connected,
+            metrics,
         };
         event_loop.run(inbox)
     });
@@ -162,7 +164,7 @@ impl<E: Runtime> EventLoop<E> {
                 },
                 None => _ = receive.await,
             }
-            self.context.now = self.runtime.current();
+            self.now = self.runtime.current();
             let was_full = events.len() == EVENTS_PER_TURN_MAX;
             for event in events.drain(..) {
                 match event {
@@ -171,14 +173,16 @@ impl<E: Runtime> EventLoop<E> {
                     Event::Link(guardian, news) => self.news(guardian, news),
                     Event::Combined(combinations, lies) => self.combined(combinations, lies),
                     Event::CrossChecked(lies) => {
-                        self.context.cross_checks.done();
+                        self.requests.shared.backlogs.cross_checks.done();
                         self.convict(lies.proofs);
                     }
                     Event::Resolved(verdicts) => self.resolved(verdicts),
-                    Event::Furthest(asker) => _ = asker.send(self.context.receipts.furthest()),
+                    Event::Furthest(asker) => {
+                        _ = asker.send(self.requests.shared.receipts.furthest())
+                    }
                 }
             }
-            if self.context.now >= self.sweep_at {
+            if self.now >= self.sweep_at {
                 self.sweep();
             }
             self.dispatch();
@@ -195,84 +199,83 @@ impl<E: Runtime> EventLoop<E> {
     fn is_idle(&self) -> bool {
         self.requests.is_empty()
             && self.polls.is_empty()
-            && self.context.cross_checks.is_idle()
-            && !self.eras.is_waiting(&self.context)
+            && self.requests.shared.backlogs.cross_checks.is_idle()
+            && !self.eras.is_waiting(self.requests.shared.timeouts.linger, self.now)
     }
 
     fn wake_at(&self) -> Option<SystemTime> {
-        let Context { combinations, cross_checks, doubts, .. } = &self.context;
         let sweep = (!self.is_idle()).then_some(self.sweep_at);
-        [sweep, combinations.due(), cross_checks.due(), doubts.due()].into_iter().flatten().min()
+        sweep.into_iter().chain(self.requests.shared.backlogs.due()).min()
     }
 
     fn call(&mut self, call: Call) {
-        let context = &mut self.context;
         let busy = Error::Busy { retry_after: RETRY_AFTER };
         match call {
             Call::Submit { caller, .. } | Call::Collect { caller, .. }
-                if !context.has_quorum() || context.combinations.is_full() =>
+                if !self.sessions.has_quorum()
+                    || self.requests.shared.backlogs.combinations.is_full() =>
             {
                 caller.tell(Err(busy));
             }
-            Call::Poll { caller, .. } if !context.has_quorum() => caller.tell(Err(busy)),
-            Call::Accuse { caller, .. } if context.doubts.is_full() => caller.tell(Err(busy)),
+            Call::Poll { caller, .. } if !self.sessions.has_quorum() => caller.tell(Err(busy)),
+            Call::Accuse { caller, .. } if self.requests.shared.backlogs.doubts.is_full() => {
+                caller.tell(Err(busy))
+            }
 
             Call::Submit { id, summary, request, route, caller } => {
-                let submission = Submission::new(request, route, caller, context);
-                self.requests
-                    .open(id, summary, context, |pending| pending.add_submission(submission));
+                let submission = Submission::new(request, route, caller, self.hold, self.now);
+                self.requests.open(id, summary, self.evidence.banned(self.now), self.now);
+                self.update(id, |pending, _| pending.add_submission(submission));
             }
             Call::Collect { id, summary, caller } => {
-                self.requests.open(id, summary, context, |pending| pending.add_collector(caller));
+                self.requests.open(id, summary, self.evidence.banned(self.now), self.now);
+                self.update(id, |pending, _| pending.add_collector(caller));
             }
             Call::Poll { query, caller } => {
-                let key = poll::key(&query);
-                self.polls.entry(key).or_insert_with(|| Poll::new(query, context));
-                self.update_poll(key, |poll, context| poll.add_caller(caller, context));
+                self.polls.ask(query, caller, &mut self.sessions, self.now)
             }
             Call::Accuse { proof, caller } => {
-                context.doubts.push(Doubt::Proof(proof, caller), 1, context.now);
+                self.requests.shared.backlogs.doubts.push(Doubt::Proof(proof, caller), 1, self.now);
             }
             Call::Finish(caller) => self.finishers.push(caller),
         }
     }
 
     fn news(&mut self, guardian: GuardianId, news: News) {
-        let context = &mut self.context;
         match news {
             News::Connected(session) => {
-                context.sessions.set(guardian, State::Connected(session));
-                context.owed.begin_session(guardian);
-                context.pace.connected(guardian, context.now);
-                context.sessions.send(guardian, Query::ExplainPauses);
-                context.sessions.send(guardian, Query::DivideShares);
+                self.sessions.set(guardian, State::Connected(session));
+                self.polls.begin_session(guardian);
+                self.requests.shared.pace.connected(guardian, self.now);
+                self.sessions.send(guardian, Query::ExplainPauses);
+                self.sessions.send(guardian, Query::DivideShares);
                 // The guardian may have lost its disk since it was last told.
-                if let Some(receipt) = context.receipts.furthest() {
-                    context.sessions.send(guardian, Query::Show(Box::new(receipt)));
+                if let Some(receipt) = self.requests.shared.receipts.furthest() {
+                    self.sessions.send(guardian, Query::Show(Box::new(receipt)));
                 }
-                for proof in context.evidence.proofs() {
-                    context.sessions.send(guardian, Query::Accuse(Box::new(proof)));
+                for proof in self.evidence.proofs() {
+                    self.sessions.send(guardian, Query::Accuse(Box::new(proof)));
                 }
-                self.eras.ask(guardian, context);
+                self.eras.ask(guardian, &mut self.sessions);
                 self.requests.wake_all(|_| ());
-                self.sweep_at = context.now;
+                self.sweep_at = self.now;
             }
             News::Disconnected => {
-                context.sessions.set(guardian, State::Dialling);
-                context.service.lost_session(guardian, context.federation.f());
-                self.requests.wake_all(|e| e.lost_session(guardian, context.now));
-                self.polls.values_mut().for_each(|poll| poll.lost_session(guardian));
-                self.sweep_at = context.now;
+                self.sessions.set(guardian, State::Dialling);
+                self.requests.shared.service.lost_session(guardian, self.federation.f());
+                self.requests.wake_all(|e| e.lost_session(guardian, self.now));
+                self.polls.lost_session(guardian);
+                self.sweep_at = self.now;
             }
             News::Unreachable => {
-                context.sessions.set(guardian, State::Unreachable);
-                if !context.has_quorum() {
+                self.sessions.set(guardian, State::Unreachable);
+                if !self.sessions.has_quorum() {
                     self.requests.wake_all(|_| ());
                 }
             }
             News::Statements(statements, _permit) => {
-                self.eras.note(&statements[0], context);
-                let proofs = self.heads.note(&statements, context.now, context.federation.f());
+                self.eras.note(&statements[0], &mut self.sessions, self.now);
+                let proofs = self.heads.note(&statements, self.now, self.federation.f());
                 self.convict(proofs);
                 self.hear(statements);
             }
@@ -283,30 +286,41 @@ impl<E: Runtime> EventLoop<E> {
     }
 
     fn hear(&mut self, statements: Vec<Attested>) {
-        let at = self.context.now;
+        let at = self.now;
         let mut rest = statements.into_iter().map(|attested| Said { attested, at }).peekable();
         while let Some(said) = rest.next() {
             if let Some(id) = said.request() {
                 // An acceptance comes with its shares.
-                self.requests.update(id, &mut self.context, |pending, context| {
-                    pending.hear(said, context);
-                    if let Some(said) = rest.next_if(|next| next.request() == Some(id)) {
-                        pending.hear(said, context);
-                    }
-                });
+                let Self { requests, evidence, sessions, .. } = self;
+                requests.update(
+                    id,
+                    evidence,
+                    sessions,
+                    at,
+                    |pending, shared, evidence, sessions| {
+                        pending.hear(said, shared, evidence, sessions);
+                        if let Some(said) = rest.next_if(|next| next.request() == Some(id)) {
+                            pending.hear(said, shared, evidence, sessions);
+                        }
+                    },
+                );
             } else if let Statement::Open(open) = *said.statement() {
-                self.eras.hear(open, said.attested.attestation, &mut self.context);
+                let proof = self.eras.hear(open, said.attested.attestation, self.federation.t());
+                self.prove(proof);
             } else if let Some(key) = poll::key_of(said.statement()) {
-                if let Statement::Deposited(deposit) = said.statement() {
-                    self.context.owed.hear(said.guardian(), deposit.transfer);
+                self.sessions.measured(said.guardian(), said.statement(), at);
+                if self.polls.contains(&key) {
+                    let refuted = self.requests.shared.receipts.refute(&said.attested);
+                    self.prove(refuted.map(|proof| (proof, at)));
                 }
-                self.context.sessions.measured(said.guardian(), said.statement(), at);
-                self.update_poll(key, |poll, context| poll.hear(said, context));
+                let outvoted = self.polls.hear(key, said, &mut self.sessions);
+                self.prove(outvoted);
             }
         }
     }
 
     fn notice(&mut self, guardian: GuardianId, notice: Notice) {
+        let now = self.now;
         match notice {
             Notice::Rejected { id, .. }
             | Notice::Busy { id, .. }
@@ -314,58 +328,51 @@ impl<E: Runtime> EventLoop<E> {
             | Notice::AskAgain(Topic::Request(id))
             | Notice::Paused(Topic::Request(id))
             | Notice::NoPayoutRoom(id) => {
-                self.requests.update(id, &mut self.context, |pending, context| {
-                    pending.notice(guardian, notice, context)
-                });
+                self.update(id, |pending, shared| pending.notice(guardian, notice, shared, now));
             }
             Notice::Paused(Topic::Deposit(transfer)) => {
-                self.context.owed.hear(guardian, transfer);
-                let key = poll::key(&Query::AttestDeposit(transfer));
-                self.update_poll(key, |poll, context| poll.pause(guardian, context));
+                self.polls.pause(guardian, transfer, &mut self.sessions, now)
             }
             Notice::Paused(Topic::Read(_)) => {}
             Notice::NoSuchDeposit(transfer) => {
-                if self.context.owed.hear_denial(guardian, transfer) {
-                    let key = poll::key(&Query::AttestDeposit(transfer));
-                    self.update_poll(key, |poll, context| poll.deny(guardian, context));
-                }
+                self.polls.deny(guardian, transfer, &mut self.sessions, now)
             }
             Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
             // Polls are renewed in any case, and to hurry would add to the guardian's load.
             Notice::AskAgain(Topic::Read(_)) => {}
-            Notice::AskAgain(Topic::Deposit(transfer)) => {
-                self.context.owed.hear(guardian, transfer);
-            }
+            Notice::AskAgain(Topic::Deposit(transfer)) => self.polls.put_off(guardian, transfer),
             // The link has noted it.
             Notice::Ready(_) | Notice::OnlySigns => {}
         }
     }
 
     fn combined(&mut self, combinations: Vec<(RequestId, Combination)>, lies: Lies) {
-        self.context.combinations.done();
+        let now = self.now;
+        self.requests.shared.backlogs.combinations.done();
         self.throttle.lock().served(combinations.len());
-        self.context.metrics.spoiled_batches.inc_by(u64::from(!lies.proofs.is_empty()));
+        self.metrics.spoiled_batches.inc_by(u64::from(!lies.proofs.is_empty()));
         self.convict(lies.proofs);
         for (id, combination) in combinations {
-            self.requests.update(id, &mut self.context, |pending, context| {
-                pending.combined(combination, lies.liars, context)
+            self.update(id, |pending, shared| {
+                pending.combined(combination, lies.liars, &mut shared.service, now)
             });
         }
     }
 
     fn resolved(&mut self, verdicts: Vec<(Doubt, Result<(), Rejection>)>) {
-        self.context.doubts.done();
+        let now = self.now;
+        self.requests.shared.backlogs.doubts.done();
         for (doubt, verdict) in verdicts {
             match doubt {
                 Doubt::Request(id, request) => {
-                    self.requests.update(id, &mut self.context, |pending, context| {
-                        pending.verified(&request, verdict, context)
+                    self.update(id, |pending, shared| {
+                        pending.verified(&request, verdict, &mut shared.pace, now)
                     });
                 }
                 Doubt::Proof(proof, caller) => {
                     // No ban: the proof may be old, and anyone could show it again and again.
                     if verdict.is_ok() {
-                        self.context.publish(*proof, self.context.now);
+                        self.evidence.publish(*proof, now, &mut self.sessions, now);
                     }
                     caller.tell(verdict.map_err(Error::from));
                 }
@@ -374,81 +381,93 @@ impl<E: Runtime> EventLoop<E> {
     }
 
     fn convict(&mut self, proofs: Vec<(Proof, SystemTime)>) {
-        let banned = self.context.banned();
-        proofs.into_iter().for_each(|(proof, lied_at)| self.context.convict(proof, lied_at));
+        let banned = self.evidence.banned(self.now);
+        self.prove(proofs);
         // The requests that count on a liar need a spare.
-        if self.context.banned() != banned {
+        if self.evidence.banned(self.now) != banned {
             self.requests.wake_all(|_| ());
-            self.sweep_at = self.context.now;
+            self.sweep_at = self.now;
         }
     }
 
-    fn update_poll(&mut self, key: Digest, change: impl FnOnce(&mut Poll, &mut Context)) {
-        if let Entry::Occupied(mut entry) = self.polls.entry(key) {
-            change(entry.get_mut(), &mut self.context);
-            if !entry.get().is_crowded() && !entry.get_mut().advance(&mut self.context) {
-                entry.remove();
-            }
+    fn prove(&mut self, proofs: impl IntoIterator<Item = (Proof, SystemTime)>) {
+        for (proof, lied_at) in proofs {
+            self.evidence.convict(proof, lied_at, &mut self.sessions, self.now);
         }
+    }
+
+    fn update(&mut self, id: RequestId, change: impl FnOnce(&mut PendingRequest, &mut Shared)) {
+        let Self { requests, evidence, sessions, now, .. } = self;
+        requests
+            .update(id, evidence, sessions, *now, |pending, shared, _, _| change(pending, shared));
+    }
+
+    /// Whether more calls would only wait. f guardians cannot make it so.
+    fn is_strained(&self) -> bool {
+        let Shared { pace, backlogs, .. } = &self.requests.shared;
+        let (connected, t) = (self.sessions.connected(), self.federation.t());
+        // Every quorum then has a busy guardian in it.
+        let free = connected.without(pace.resting(self.now));
+        let free = free.without(self.sessions.congested(self.now));
+        (connected.len() >= t && free.len() < t)
+            || backlogs.delay(self.now) > BACKLOG_DELAY_TOLERATED
     }
 
     /// Lets everything that waits look at the clock and at the sessions.
     fn sweep(&mut self) {
-        let context = &mut self.context;
-        self.sweep_at = context.now + SWEEP_INTERVAL;
-        context.signers.review();
-        let mut lingering = self.requests.sweep(context);
-        self.polls.retain(|_, poll| {
-            let goes_on = poll.advance(context);
-            lingering += usize::from(goes_on && poll.is_answered());
-            goes_on
-        });
+        self.sweep_at = self.now + SWEEP_INTERVAL;
+        let banned = self.evidence.banned(self.now);
+        let lingering = self.requests.sweep(&mut self.sessions, banned, self.now)
+            + self.polls.sweep(&mut self.sessions, self.now);
         // A silent guardian must not make us keep everything that it owes.
-        context.linger = if lingering > self.lingering_max { CROSS_CHECK_DELAY } else { LINGER };
+        let linger = if lingering > self.lingering_max { CROSS_CHECK_DELAY } else { LINGER };
+        self.requests.shared.timeouts.linger = linger;
+        self.polls.set_linger(linger);
 
-        let connected = context.sessions.connected().len();
+        let connected = self.sessions.connected().len();
         self.connected.send_if_modified(|old| std::mem::replace(old, connected) != connected);
         let waiting = self.requests.len() + self.polls.len() - lingering;
-        if self.is_gateway && waiting > 0 {
-            context.sessions.measure(context.now);
+        if !self.hold.is_zero() && waiting > 0 {
+            self.sessions.measure(self.now);
         }
         let mut throttle = self.throttle.lock();
-        throttle.expect(context.pace.latency());
-        throttle.observe(context.now, context.is_strained(), waiting);
-        let metrics = &context.metrics;
+        throttle.expect(self.requests.shared.pace.latency());
+        throttle.observe(self.now, self.is_strained(), waiting);
+        let metrics = &self.metrics;
         let _ = metrics.limit.try_set(throttle.limit().unwrap_or(0));
         let _ = metrics.connected.try_set(connected);
-        let _ = metrics.banned.try_set(context.banned().len());
+        let _ = metrics.banned.try_set(banned.len());
         let _ = metrics.waiting.try_set(waiting);
-        let _ =
-            metrics.backlog_delay_ms.try_set(context.combinations.delay(context.now).as_millis());
+        let _ = metrics
+            .backlog_delay_ms
+            .try_set(self.requests.shared.backlogs.combinations.delay(self.now).as_millis());
     }
 
     /// Gives the batches that are due to workers.
     fn dispatch(&mut self) {
-        let (now, banned) = (self.context.now, self.context.banned());
-        while let Some(ids) = self.context.combinations.take(now) {
-            let gathered = |id| self.requests.gathered(id, &self.context);
+        let (now, banned) = (self.now, self.evidence.banned(self.now));
+        while let Some(ids) = self.requests.shared.backlogs.combinations.take(now) {
+            let gathered = |id| self.requests.gathered(id, &self.sessions, banned, now);
             let batch: Vec<_> = ids.iter().filter_map(gathered).collect();
-            self.context.metrics.batches.inc();
-            self.context.metrics.combined.inc_by(batch.len() as u64);
+            self.metrics.batches.inc();
+            self.metrics.combined.inc_by(batch.len() as u64);
             self.work(move |federation, rng| {
                 let (combinations, lies) = shares::combine(federation, &batch, banned, rng);
                 Event::Combined(combinations, lies)
             });
         }
-        while let Some(batch) = self.context.cross_checks.take(now) {
+        while let Some(batch) = self.requests.shared.backlogs.cross_checks.take(now) {
             self.work(move |federation, _| {
                 Event::CrossChecked(shares::cross_check(federation, &batch, banned))
             });
         }
-        while let Some(batch) = self.context.doubts.take(now) {
+        while let Some(batch) = self.requests.shared.backlogs.doubts.take(now) {
             self.work(move |federation, rng| Event::Resolved(resolve(federation, batch, rng)));
         }
     }
 
     fn work(&self, job: impl FnOnce(&Federation, &mut E) -> Event + Send + 'static) {
-        let (federation, events) = (self.context.federation.clone(), self.events.clone());
+        let (federation, events) = (self.federation.clone(), self.events.clone());
         self.runtime.child("worker").shared(true).spawn(move |mut runtime| async move {
             // The event loop may have stopped meanwhile.
             let _ = events.send(job(&federation, &mut runtime));

@@ -5,17 +5,19 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{Attested, Digest, GuardianId, Query, Rejection, Statement, hash};
+use harbormint_protocol::{
+    Attested, Committee, Digest, Federation, GuardianId, Proof, Query, Rejection, Statement, hash,
+};
 
+use super::owed::Owed;
 use crate::{
     Error,
-    caller::{Caller, dismiss, tell_all},
-    context::Context,
+    api::readings,
+    caller::{Caller, Timeouts, dismiss, tell_all},
     evidence::{Said, outvoted},
-    limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
-    pace::since,
-    readings,
-    sessions::Set,
+    limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN, since},
+    session::Sessions,
+    set::Set,
 };
 
 pub struct Poll {
@@ -68,16 +70,16 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
 }
 
 impl Poll {
-    pub fn new(query: Query, context: &Context) -> Self {
+    pub fn new(query: Query, n: usize, now: SystemTime) -> Self {
         Self {
             query,
             callers: Vec::new(),
             latecomers: Vec::new(),
-            answers: vec![None; context.federation.n()],
+            answers: vec![None; n],
             denied_by: Set::default(),
             paused_by: Set::default(),
             asked: Set::default(),
-            asked_at: context.now,
+            asked_at: now,
             reread_delay: REREAD_DELAY_MIN,
             answered_at: None,
         }
@@ -92,7 +94,7 @@ impl Poll {
         self.callers.len() + self.latecomers.len() > CROWD_CALLERS
     }
 
-    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>, context: &mut Context) {
+    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>, owed: &mut Owed, now: SystemTime) {
         if self.is_answered() {
             self.answers.fill(None);
             (self.paused_by, self.reread_delay) = (Set::default(), REREAD_DELAY_MIN);
@@ -100,51 +102,57 @@ impl Poll {
         }
         self.latecomers.push(caller);
         if self.callers.is_empty() {
-            self.ask_anew(context);
+            self.ask_anew(owed, now);
         }
     }
 
     /// The latecomers' turn.
-    fn ask_anew(&mut self, context: &mut Context) {
+    fn ask_anew(&mut self, owed: &mut Owed, now: SystemTime) {
         self.callers = mem::take(&mut self.latecomers);
         if let Query::AttestDeposit(transfer) = self.query {
-            context.owed.outdate(transfer);
+            owed.outdate(transfer);
         }
-        (self.denied_by, self.asked, self.asked_at) = (Set::default(), Set::default(), context.now);
+        (self.denied_by, self.asked, self.asked_at) = (Set::default(), Set::default(), now);
     }
 
     /// Does whatever is due. Returns whether the poll goes on.
-    pub fn advance(&mut self, context: &mut Context) -> bool {
-        let connected = context.sessions.connected();
+    pub fn advance(
+        &mut self,
+        owed: &mut Owed,
+        timeouts: &Timeouts,
+        sessions: &mut Sessions,
+        now: SystemTime,
+    ) -> bool {
+        let connected = sessions.connected();
         let heard: Set = self.said().map(Said::guardian).chain(self.denied_by.iter()).collect();
         if let Some(at) = self.answered_at {
             // The last to answer may be the liar.
-            return !connected.without(heard).is_empty() && since(at, context.now) < context.linger;
+            return !connected.without(heard).is_empty() && since(at, now) < timeouts.linger;
         }
         for callers in [&mut self.callers, &mut self.latecomers] {
-            dismiss(callers, |caller| caller.lost_hope(context), |caller| caller);
+            dismiss(callers, |caller| timeouts.lost_hope(caller, sessions, now), |caller| caller);
         }
         if self.callers.is_empty() && self.latecomers.is_empty() {
             return false;
         }
         if self.callers.is_empty() {
-            self.ask_anew(context);
+            self.ask_anew(owed, now);
         }
 
         // t answers that settle nothing caught the guardians on both sides of a block.
-        let is_mixed = heard.len() >= context.federation.t();
+        let is_mixed = heard.len() >= sessions.committee().quorum();
         let delay = if is_mixed { self.reread_delay } else { RENEWAL_INTERVAL };
-        if since(self.asked_at, context.now) >= delay {
-            (self.asked, self.asked_at) = (Set::default(), context.now);
+        if since(self.asked_at, now) >= delay {
+            (self.asked, self.asked_at) = (Set::default(), now);
             self.reread_delay = REREAD_DELAY_MAX.min(self.reread_delay * 2);
         }
         for guardian in connected.iter().filter(|guardian| self.asked.insert(*guardian)) {
             if let Query::AttestDeposit(transfer) = self.query
-                && !context.owed.ask(guardian, transfer)
+                && !owed.ask(guardian, transfer)
             {
                 continue;
             }
-            context.sessions.send(guardian, self.query.clone());
+            sessions.send(guardian, self.query.clone());
         }
         true
     }
@@ -153,46 +161,44 @@ impl Poll {
         self.asked.remove(guardian);
     }
 
-    pub fn hear(&mut self, said: Said, context: &mut Context) {
-        let guardian = said.guardian();
-        if let Some(proof) = context.receipts.refute(&said.attested) {
-            context.convict(proof, said.at);
-        }
+    /// Takes an answer. Returns the proofs against those who are now outvoted, each with the time of its lie.
+    pub fn hear(&mut self, said: Said, federation: &Federation) -> Vec<(Proof, SystemTime)> {
+        let (guardian, now) = (said.guardian(), said.at);
         self.denied_by.remove(guardian);
         self.answers[guardian.index()] = Some(said);
-        let all: Vec<_> = self.said().collect();
-        for (proof, lied_at) in outvoted(guardian, &all, context.federation.f()) {
-            context.convict(proof, lied_at);
-        }
+        let proofs = outvoted(guardian, &Vec::from_iter(self.said()), federation.f());
         if !self.is_answered()
-            && let Some(answers) = self.settled(guardian, context)
+            && let Some(answers) = self.settled(guardian, federation)
         {
-            self.answer(Ok(answers), context.now);
+            self.answer(Ok(answers), now);
         }
+        proofs
     }
 
     /// `guardian` knows no such deposit. It takes an honest one's word to pass that on.
-    pub fn deny(&mut self, guardian: GuardianId, context: &mut Context) {
+    pub fn deny(
+        &mut self,
+        guardian: GuardianId,
+        committee: Committee,
+        owed: &mut Owed,
+        now: SystemTime,
+    ) {
         self.denied_by.insert(guardian);
-        if !self.is_answered()
-            && context.federation.committee().includes_honest(self.denied_by.len())
-        {
+        if !self.is_answered() && committee.includes_honest(self.denied_by.len()) {
             tell_all(mem::take(&mut self.callers), Err(Rejection::NoSuchDeposit.into()));
             if self.latecomers.is_empty() {
-                self.answered_at = Some(context.now);
+                self.answered_at = Some(now);
             } else {
-                self.ask_anew(context);
+                self.ask_anew(owed, now);
             }
         }
     }
 
     /// Like [`Self::deny`], for a guardian that attests no deposit for now.
-    pub fn pause(&mut self, guardian: GuardianId, context: &Context) {
+    pub fn pause(&mut self, guardian: GuardianId, committee: Committee, now: SystemTime) {
         self.paused_by.insert(guardian);
-        if !self.is_answered()
-            && context.federation.committee().includes_honest(self.paused_by.len())
-        {
-            self.answer(Err(Error::Paused), context.now);
+        if !self.is_answered() && committee.includes_honest(self.paused_by.len()) {
+            self.answer(Err(Error::Paused), now);
         }
     }
 
@@ -201,8 +207,8 @@ impl Poll {
     }
 
     /// The answers that settle the question, if the one by `latest` has brought that about.
-    fn settled(&self, latest: GuardianId, context: &Context) -> Option<Vec<Attested>> {
-        let (federation, statements) = (&context.federation, self.said().map(Said::statement));
+    fn settled(&self, latest: GuardianId, federation: &Federation) -> Option<Vec<Attested>> {
+        let statements = self.said().map(Said::statement);
         let mut answers: Vec<_> = self.said().collect();
         match &self.query {
             Query::Check { nonce, serials } => {

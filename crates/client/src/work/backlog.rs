@@ -8,9 +8,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::{
-    limits::{BATCH_GAP_GROWTH_MAX, BATCH_GAP_PER_OUTPUT, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
-    pace::since,
+use crate::limits::{
+    BATCH_GAP_GROWTH_MAX, BATCH_GAP_PER_OUTPUT, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN, since,
 };
 
 pub struct Backlog<T> {

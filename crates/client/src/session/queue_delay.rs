@@ -10,10 +10,7 @@ use std::{
 
 use harbormint_protocol::{Nonce, Query, Statement};
 
-use crate::{
-    limits::{QUEUE_DELAY_TOLERATED, ROUND_TRIP_INTERVAL, ROUND_TRIPS_KEPT},
-    pace::since,
-};
+use crate::limits::{QUEUE_DELAY_TOLERATED, ROUND_TRIP_INTERVAL, ROUND_TRIPS_KEPT, since};
 
 const NONCE: Nonce = Nonce([1; 32]);
 

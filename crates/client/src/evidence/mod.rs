@@ -1,11 +1,17 @@
 //! The proofs that the client holds, and the bans that follow from them.
 
-use std::time::SystemTime;
+pub mod eras;
+pub mod heads;
+pub mod receipts;
 
-use harbormint_protocol::{Attested, GuardianId, Proof, RequestId, Statement};
+use std::{sync::Arc, time::SystemTime};
+
+use commonware_runtime::telemetry::metrics::Counter;
+use harbormint_protocol::{Attested, Federation, GuardianId, Proof, Query, RequestId, Statement};
 use tokio::sync::watch;
+use tracing::warn;
 
-use crate::{Conviction, limits::BAN_DURATION, sessions::Set};
+use crate::{Conviction, limits::BAN_DURATION, session::Sessions, set::Set};
 
 /// A statement whose signature is good, and when it arrived.
 #[derive(Clone)]
@@ -15,9 +21,11 @@ pub struct Said {
 }
 
 pub struct Evidence {
+    federation: Arc<Federation>,
     /// One for each guardian and offence at most, so that no liar can crowd out another.
     convictions: watch::Sender<Vec<Conviction>>,
     banned_until: Vec<SystemTime>,
+    published: Counter,
 }
 
 impl Said {
@@ -41,20 +49,59 @@ impl Said {
 }
 
 impl Evidence {
-    pub fn new(n: usize, convictions: watch::Sender<Vec<Conviction>>) -> Self {
-        Self { convictions, banned_until: vec![SystemTime::UNIX_EPOCH; n] }
+    pub fn new(
+        federation: Arc<Federation>,
+        convictions: watch::Sender<Vec<Conviction>>,
+        published: Counter,
+    ) -> Self {
+        let banned_until = vec![SystemTime::UNIX_EPOCH; federation.n()];
+        Self { federation, convictions, banned_until, published }
+    }
+
+    /// Acts on a lie that this client was told.
+    pub fn convict(
+        &mut self,
+        proof: Proof,
+        lied_at: SystemTime,
+        sessions: &mut Sessions,
+        now: SystemTime,
+    ) {
+        let suspect = proof.lie().attestation.guardian();
+        if self.banned(now).contains(suspect) && self.has_like(&proof) {
+            return;
+        }
+        // Promise 7: we hold our own proofs to the test that everyone else will.
+        if proof.culprit(&self.federation).is_some() {
+            self.ban(suspect, now);
+            self.publish(proof, lied_at, sessions, now);
+        }
+    }
+
+    /// Keeps a sound proof and sends it to the guardians, if it is the first of its kind.
+    pub fn publish(
+        &mut self,
+        proof: Proof,
+        lied_at: SystemTime,
+        sessions: &mut Sessions,
+        now: SystemTime,
+    ) {
+        if self.has_like(&proof) {
+            return;
+        }
+        let guardian = proof.lie().attestation.guardian();
+        warn!(%guardian, offence = proof.offence(), "a guardian has lied");
+        self.published.inc();
+        sessions.send_all(&Query::Accuse(Box::new(proof.clone())));
+        let conviction = Conviction { guardian, proof, lied_at, proved_at: now };
+        self.convictions.send_modify(|all| all.push(conviction));
     }
 
     /// Whether a proof like this one is held already.
-    pub fn has_like(&self, proof: &Proof) -> bool {
+    fn has_like(&self, proof: &Proof) -> bool {
         let guardian = proof.lie().attestation.guardian();
         let is_like =
             |c: &Conviction| c.guardian == guardian && c.proof.offence() == proof.offence();
         self.convictions.borrow().iter().any(is_like)
-    }
-
-    pub fn keep(&mut self, conviction: Conviction) {
-        self.convictions.send_modify(|all| all.push(conviction));
     }
 
     pub fn proofs(&self) -> Vec<Proof> {

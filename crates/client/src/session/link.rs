@@ -16,17 +16,15 @@ use harbormint_transport::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
+use super::{price, readiness::Ready};
 use crate::{
     Direction, Runtime, Tap,
-    event::Event,
     limits::{
         PING_INTERVAL, READY_INTERVAL, READY_SILENCE_MAX, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN,
         SILENCE_TIMEOUT, UNASKED_BUDGET, UNREAD_FRAMES_MAX, UNSENT_BYTES_MAX, WRITE_GAP,
         WRITE_QUERIES_MAX,
     },
-    price,
-    readiness::Ready,
-    sessions::Set,
+    set::Set,
 };
 
 pub struct Link {
@@ -37,7 +35,7 @@ pub struct Link {
     pub identity: Option<Arc<SigningKey>>,
     pub queries_max: usize,
     pub tap: Option<Tap>,
-    pub events: mpsc::UnboundedSender<Event>,
+    pub news: Box<dyn Fn(News) + Send + Sync>,
     /// The guardians that say that they are ready, if we ask. Each link keeps its own guardian's part.
     pub ready: Option<watch::Sender<Ready>>,
 }
@@ -294,8 +292,7 @@ impl Link {
     }
 
     fn report(&self, news: News) {
-        // If the event loop has ended, this task is about to.
-        let _ = self.events.send(Event::Link(self.guardian, news));
+        (self.news)(news);
     }
 }
 

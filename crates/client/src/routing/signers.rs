@@ -13,9 +13,8 @@ use harbormint_protocol::GuardianId;
 use harbormint_transport::{TokenBucket, fair::Size};
 
 use crate::{
-    limits::{ASK_ALL_BURST, ASK_ALL_INTERVAL, GRACE_MAX, GRACE_MIN},
-    pace::since,
-    sessions::Set,
+    limits::{ASK_ALL_BURST, ASK_ALL_INTERVAL, GRACE_MAX, GRACE_MIN, since},
+    set::Set,
 };
 
 pub struct Signers {

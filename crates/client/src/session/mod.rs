@@ -1,12 +1,19 @@
 //! The state of the session with each guardian.
 
+pub mod link;
+pub mod price;
+mod queue_delay;
+pub mod readiness;
+
 use std::time::{Duration, SystemTime};
 
-use harbormint_protocol::{GuardianId, Query, Statement};
+use harbormint_protocol::{Committee, GuardianId, Query, Statement};
 
-use crate::{link::Session, price, queue_delay::QueueDelay};
+use self::{link::Session, queue_delay::QueueDelay};
+use crate::set::Set;
 
 pub struct Sessions {
+    committee: Committee,
     states: Vec<State>,
     delays: Vec<QueueDelay>,
     connected: Set,
@@ -20,16 +27,13 @@ pub enum State {
     Unreachable,
 }
 
-/// Some of at most 32 guardians.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Set(u32);
-
 impl Sessions {
     pub fn new(n: usize) -> Self {
+        let committee = Committee::of(n);
         let states = (0..n).map(|_| State::Dialling).collect();
         let reachable = (0..).map(GuardianId).take(n).collect();
         let delays = (0..n).map(|_| QueueDelay::default()).collect();
-        Self { states, delays, connected: Set::default(), reachable }
+        Self { committee, states, delays, connected: Set::default(), reachable }
     }
 
     pub fn set(&mut self, guardian: GuardianId, state: State) {
@@ -71,6 +75,20 @@ impl Sessions {
         self.connected.iter().filter(|it| self.delays[it.index()].is_too_long(now)).collect()
     }
 
+    /// Queues `query` in every session.
+    pub fn send_all(&mut self, query: &Query) {
+        self.connected.iter().for_each(|guardian| self.send(guardian, query.clone()));
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    /// Whether t guardians are connected, or may soon be.
+    pub fn has_quorum(&self) -> bool {
+        self.reachable.len() >= self.committee.quorum()
+    }
+
     pub fn connected(&self) -> Set {
         self.connected
     }
@@ -83,55 +101,5 @@ impl Sessions {
     fn those(&self, holds: impl Fn(&State) -> bool) -> Set {
         let numbered = (0..).map(GuardianId).zip(&self.states);
         numbered.filter(|(_, state)| holds(state)).map(|(guardian, _)| guardian).collect()
-    }
-}
-
-impl Set {
-    /// Returns whether `guardian` is new.
-    pub fn insert(&mut self, guardian: GuardianId) -> bool {
-        let is_new = !self.contains(guardian);
-        self.0 |= 1 << guardian.0;
-        is_new
-    }
-
-    pub fn remove(&mut self, guardian: GuardianId) {
-        self.0 &= !(1 << guardian.0);
-    }
-
-    /// Takes any number, also one that no guardian has.
-    pub fn contains(self, guardian: GuardianId) -> bool {
-        self.0.checked_shr(guardian.0.into()).is_some_and(|bits| bits & 1 == 1)
-    }
-
-    pub fn without(self, others: Self) -> Self {
-        Self(self.0 & !others.0)
-    }
-
-    pub fn among(self, others: Self) -> Self {
-        Self(self.0 & others.0)
-    }
-
-    /// Those that are also among `better`, or all if none is.
-    pub fn narrowed(self, better: Self) -> Self {
-        Some(self.among(better)).filter(|both| !both.is_empty()).unwrap_or(self)
-    }
-
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = GuardianId> {
-        let end = (u32::BITS - self.0.leading_zeros()) as u8;
-        (0..end).map(GuardianId).filter(move |guardian| self.contains(*guardian))
-    }
-}
-
-impl FromIterator<GuardianId> for Set {
-    fn from_iter<I: IntoIterator<Item = GuardianId>>(guardians: I) -> Self {
-        Self(guardians.into_iter().fold(0, |bits, guardian| bits | 1 << guardian.0))
     }
 }

@@ -1,5 +1,9 @@
 //! What a member can ask of the mint.
 
+mod answer;
+mod error;
+pub mod readings;
+
 use std::{sync::Arc, time::SystemTime};
 
 use harbormint_protocol::{
@@ -7,7 +11,11 @@ use harbormint_protocol::{
     Summary, Tag, TransferId,
 };
 
-use crate::{Answer, Error, Issued, Readings};
+pub use self::{
+    answer::{Answer, Issued},
+    error::Error,
+    readings::{Notices, Readings},
+};
 
 /// The mint, reached directly or through a gateway. Every call is safe to repeat or to drop.
 ///

@@ -10,9 +10,11 @@ use tokio::sync::oneshot;
 use crate::{
     Answer, Route,
     caller::Caller,
-    doubt::Doubt,
-    link::News,
-    shares::{Combination, Lies},
+    session::link::News,
+    work::{
+        doubt::Doubt,
+        shares::{Combination, Lies},
+    },
 };
 
 pub enum Event {

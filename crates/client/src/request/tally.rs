@@ -1,10 +1,15 @@
 //! What the guardians have stated about one request, and the outcome that follows.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
-use harbormint_protocol::{Certificate, Fact, Outcome, Proof, Statement, Summary};
+use harbormint_protocol::{Certificate, Fact, Federation, Outcome, Proof, Statement, Summary};
 
-use crate::{context::Context, evidence::Said, sessions::Set, shares::Offer};
+use crate::{
+    evidence::{Evidence, Said},
+    session::Sessions,
+    set::Set,
+    work::shares::Offer,
+};
 
 #[derive(Default)]
 pub struct Tally {
@@ -20,23 +25,30 @@ pub struct Tally {
 
 impl Tally {
     /// Counts a statement about the request that `summary` sums up.
-    pub fn record(&mut self, said: Said, summary: &Summary, context: &mut Context) {
-        let guardian = said.guardian();
+    pub fn record(
+        &mut self,
+        said: Said,
+        summary: &Summary,
+        federation: &Federation,
+        evidence: &mut Evidence,
+        sessions: &mut Sessions,
+    ) {
+        let (guardian, now) = (said.guardian(), said.at);
         if let Some(outcome) = &self.outcome {
-            judge(&said, outcome, context);
+            judge(&said, outcome, evidence, sessions, now);
         }
         match said.attested.statement {
             Statement::Divided(ref shares)
                 if shares.shares.len() != summary.terms.outputs.len() =>
             {
                 let (lie, summary) = (said.attested, summary.clone());
-                context.convict(Proof::BadShare { lie, summary, output: 0 }, said.at);
+                evidence.convict(Proof::BadShare { lie, summary, output: 0 }, now, sessions, now);
             }
             Statement::Divided(_) if self.offered_by.insert(guardian) => {
                 self.offers.push(Arc::new(Offer::new(said)));
             }
             Statement::Accepted(acceptance) if self.accepted_by.insert(guardian) => {
-                self.claim(said, acceptance, Outcome::Accepted, context);
+                self.claim(said, acceptance, Outcome::Accepted, federation, evidence, sessions);
             }
             Statement::Refused(refusal) => {
                 // An honest guardian's reason can change, and only equal ones add up.
@@ -45,7 +57,7 @@ impl Tally {
                         |said: &Said| matches!(said.statement(), Statement::Refused(_));
                     self.claims.retain(|old| old.guardian() != guardian || !is_refusal(old));
                 }
-                self.claim(said, refusal, Outcome::Refused, context);
+                self.claim(said, refusal, Outcome::Refused, federation, evidence, sessions);
             }
             _ => {}
         }
@@ -68,16 +80,19 @@ impl Tally {
         said: Said,
         fact: F,
         outcome: fn(Certificate<F>) -> Outcome,
-        context: &mut Context,
+        federation: &Federation,
+        evidence: &mut Evidence,
+        sessions: &mut Sessions,
     ) {
         if self.outcome.is_some() {
             return;
         }
-        self.claims.reserve_exact(context.federation.t().saturating_sub(self.claims.len()));
+        let now = said.at;
+        self.claims.reserve_exact(federation.t().saturating_sub(self.claims.len()));
         self.claims.push(said);
         let statement = fact.statement();
         let agrees = |said: &Said| *said.statement() == statement;
-        if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(&context.federation) {
+        if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(federation) {
             return;
         }
         let mut others = std::mem::take(&mut self.claims);
@@ -85,13 +100,19 @@ impl Tally {
         let attestations = quorum.map(|said| said.attested.attestation).collect();
         let outcome = outcome(Certificate::new(fact, attestations));
         for said in others.iter().chain(self.offers.iter().map(|offer| &offer.said)) {
-            judge(said, &outcome, context);
+            judge(said, &outcome, evidence, sessions, now);
         }
         self.outcome = Some(outcome);
     }
 }
 
-fn judge(said: &Said, truth: &Outcome, context: &mut Context) {
+fn judge(
+    said: &Said,
+    truth: &Outcome,
+    evidence: &mut Evidence,
+    sessions: &mut Sessions,
+    now: SystemTime,
+) {
     let fits = match (said.statement(), truth) {
         (Statement::Accepted(acceptance), Outcome::Accepted(receipt)) => {
             *acceptance == receipt.fact
@@ -102,8 +123,8 @@ fn judge(said: &Said, truth: &Outcome, context: &mut Context) {
     };
     if !fits {
         let (lie, truth) = (said.attested.clone(), truth.clone());
-        context.convict(Proof::FalseOutcome { lie, truth }, said.at);
+        evidence.convict(Proof::FalseOutcome { lie, truth }, said.at, sessions, now);
         // No proof holds if it has named another era, but its word is no better for that.
-        context.evidence.ban(said.guardian(), context.now);
+        evidence.ban(said.guardian(), now);
     }
 }

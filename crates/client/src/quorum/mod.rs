@@ -1,25 +1,22 @@
 //! The mint, reached through a session with each guardian.
 
+mod event;
+mod event_loop;
+
 use std::sync::Arc;
 
-use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner};
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Attested, Certificate, Deposit, Federation, GuardianId, Nonce, NoticePage, Proof, Query,
-    Rejection, Request, Serial, ShownReceipt, Statement, Summary, Tag, TransferId,
+    Attested, Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Query, Rejection,
+    Request, Serial, ShownReceipt, Statement, Summary, Tag, TransferId,
     limits::{FRAME_BYTES_MAX, OUTPUTS_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
 };
-use rand_core::CryptoRng;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+use self::event::{Call, Event};
 use crate::{
-    Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings,
-    caller::Caller,
-    event::{Call, Event},
-    event_loop,
-    limits::RETRY_AFTER,
-    readiness::Ready,
-    throttle::Throttle,
+    Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings, Route, Runtime,
+    caller::Caller, limits::RETRY_AFTER, session::readiness::Ready, throttle::Throttle,
 };
 
 /// Asks the guardians, and returns only answers that it has verified.
@@ -27,23 +24,6 @@ use crate::{
 /// Clones share their sessions, which end when the last clone is dropped.
 #[derive(Clone)]
 pub struct Quorum(Arc<Handle>);
-
-/// Which guardian a request is handed to first. Others get it if that one fails.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Route {
-    /// Each in turn.
-    #[default]
-    Any,
-    /// This one, unless it has lately been slow or busy.
-    Prefer(GuardianId),
-    /// This one, if it can be reached at all.
-    Exactly(GuardianId),
-}
-
-/// What a [`Quorum`] needs of a commonware runtime.
-pub trait Runtime: Spawner + Clock + Network + Resolver + Metrics + CryptoRng {}
-
-impl<E: Spawner + Clock + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
 
 struct Handle {
     federation: Arc<Federation>,

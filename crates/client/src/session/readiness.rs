@@ -7,7 +7,10 @@ use std::time::SystemTime;
 use harbormint_protocol::{GuardianId, RequestId};
 use tokio::sync::watch;
 
-use crate::{limits::READY_SILENCE_MAX, pace::since, sessions::Set};
+use crate::{
+    limits::{READY_SILENCE_MAX, since},
+    set::Set,
+};
 
 /// Which guardians are ready.
 #[derive(Default)]

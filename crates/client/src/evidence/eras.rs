@@ -1,12 +1,13 @@
 //! Finds out whether the eras that guardians name have begun. No other proof spans two eras.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use harbormint_protocol::{
-    Attestation, Attested, Certificate, GuardianId, Nonce, OpenEra, Proof, Query,
+    Attestation, Attested, Certificate, Committee, GuardianId, Nonce, OpenEra, Proof, Query,
 };
 
-use crate::{context::Context, evidence::Said, pace::since, sessions::Set};
+use super::Said;
+use crate::{limits::since, session::Sessions, set::Set};
 
 pub struct Eras {
     guardians: Vec<Named>,
@@ -41,61 +42,62 @@ impl Eras {
     }
 
     /// Notes the era of a bulletin, and challenges whoever has been ahead of an honest guardian.
-    pub fn note(&mut self, attested: &Attested, context: &mut Context) {
+    pub fn note(&mut self, attested: &Attested, sessions: &mut Sessions, now: SystemTime) {
+        let (committee, n) = (sessions.committee(), self.guardians.len());
         let (named, number) =
             (&mut self.guardians[attested.attestation.guardian().index()], era(attested));
         named.latest = Some(number);
         if number > named.boldest.as_ref().map_or(self.begun, |said| era(&said.attested)) {
-            named.boldest = Some(Said { attested: attested.clone(), at: context.now });
+            named.boldest = Some(Said { attested: attested.clone(), at: now });
         }
         let alike = self.guardians.iter().filter(|it| it.latest >= Some(number));
-        if number > self.begun && context.federation.committee().includes_honest(alike.count()) {
+        if number > self.begun && committee.includes_honest(alike.count()) {
             self.begun = number;
         }
-        let suspects = context.federation.guardian_ids().filter(|it| self.is_suspect(*it, context));
+        let suspects = (0..).map(GuardianId).take(n).filter(|it| self.is_suspect(*it, committee));
         for suspect in Set::from_iter(suspects).without(self.convicted).iter() {
             let named = &mut self.guardians[suspect.index()];
-            named.challenge = named.boldest.take().map(|said| Challenge::start(said, context));
+            named.challenge =
+                named.boldest.take().map(|said| Challenge::start(said, n, sessions, now));
         }
     }
 
     /// Asks a guardian all that is undecided, in a new session.
-    pub fn ask(&self, guardian: GuardianId, context: &mut Context) {
-        self.challenges().for_each(|it| context.sessions.send(guardian, Query::Era(it.nonce)));
+    pub fn ask(&self, guardian: GuardianId, sessions: &mut Sessions) {
+        self.challenges().for_each(|it| sessions.send(guardian, Query::Era(it.nonce)));
     }
 
-    /// Counts an answer to a challenge.
-    pub fn hear(&mut self, open: OpenEra, attestation: Attestation, context: &mut Context) {
+    /// Counts an answer to a challenge, of which it takes `t`. A proof comes with the time of its lie.
+    pub fn hear(
+        &mut self,
+        open: OpenEra,
+        attestation: Attestation,
+        t: usize,
+    ) -> Option<(Proof, SystemTime)> {
         let mut slots = self.guardians.iter_mut().map(|named| &mut named.challenge);
-        let Some(slot) = slots.find(|it| it.as_ref().is_some_and(|it| it.nonce == open.nonce))
-        else {
-            return;
-        };
-        let truth =
-            slot.as_mut().and_then(|it| it.count(open, attestation, context.federation.t()));
-        let Some(truth) = truth else { return };
+        let slot = slots.find(|it| it.as_ref().is_some_and(|it| it.nonce == open.nonce))?;
+        let truth = slot.as_mut()?.count(open, attestation, t)?;
         let Said { attested: lie, at } = slot.take().expect("it has just counted").said;
         self.begun = self.begun.max(open.number);
-        if self.begun < era(&lie) {
+        (self.begun < era(&lie)).then(|| {
             self.convicted.insert(lie.attestation.guardian());
-            context.convict(Proof::FalseEra { lie, truth }, at);
-        }
+            (Proof::FalseEra { lie, truth }, at)
+        })
     }
 
     /// Whether a proof may be about to come.
-    pub fn is_waiting(&self, context: &Context) -> bool {
-        self.challenges().any(|it| since(it.asked_at, context.now) < context.linger)
+    pub fn is_waiting(&self, linger: Duration, now: SystemTime) -> bool {
+        self.challenges().any(|it| since(it.asked_at, now) < linger)
     }
 
-    fn is_suspect(&self, guardian: GuardianId, context: &Context) -> bool {
+    fn is_suspect(&self, guardian: GuardianId, committee: Committee) -> bool {
         let Named { boldest: Some(said), challenge: None, .. } = &self.guardians[guardian.index()]
         else {
             return false;
         };
         let behind =
             self.guardians.iter().filter_map(|it| it.latest).filter(|it| *it < era(&said.attested));
-        era(&said.attested) > self.begun
-            && context.federation.committee().includes_honest(behind.count())
+        era(&said.attested) > self.begun && committee.includes_honest(behind.count())
     }
 
     fn challenges(&self) -> impl Iterator<Item = &Challenge> {
@@ -104,12 +106,10 @@ impl Eras {
 }
 
 impl Challenge {
-    fn start(said: Said, context: &mut Context) -> Self {
+    fn start(said: Said, n: usize, sessions: &mut Sessions, now: SystemTime) -> Self {
         let nonce = said.attested.challenge();
-        for guardian in context.sessions.connected().iter() {
-            context.sessions.send(guardian, Query::Era(nonce));
-        }
-        Self { said, nonce, asked_at: context.now, answers: vec![None; context.federation.n()] }
+        sessions.send_all(&Query::Era(nonce));
+        Self { said, nonce, asked_at: now, answers: vec![None; n] }
     }
 
     /// The certificate, once `t` have given this answer.

@@ -4,10 +4,8 @@ use std::{collections::VecDeque, time::SystemTime};
 
 use harbormint_protocol::{Attested, LedgerHead, Proof};
 
-use crate::{
-    evidence::{Said, outvoted},
-    limits::{HEAD_BYTES_MAX, HEADS_MAX},
-};
+use super::{Said, outvoted};
+use crate::limits::{HEAD_BYTES_MAX, HEADS_MAX};
 
 /// Each guardian's latest heads, newest first, each with a statement that shows it was signed.
 pub struct Heads(Vec<VecDeque<Said>>);

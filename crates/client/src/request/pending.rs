@@ -7,22 +7,39 @@ use std::{
 };
 
 use harbormint_protocol::{
-    GuardianId, Notice, Outcome, Query, Rejection, Request, RequestId, Statement, Summary,
+    Federation, GuardianId, Notice, Outcome, Query, Rejection, Request, RequestId, Statement,
+    Summary,
 };
 
+use super::{submission::Submission, tally::Tally};
 use crate::{
     Answer, Error, Issued,
-    caller::{Caller, dismiss, tell_all},
-    context::Context,
-    evidence::Said,
-    limits::{CROSS_CHECK_DELAY, CROWD_CALLERS, READY_INTERVAL, RENEWAL_INTERVAL, REPEAT_INTERVAL},
-    pace::since,
-    price,
-    sessions::Set,
-    shares::{Combination, Gathered},
-    submission::Submission,
-    tally::Tally,
+    caller::{Caller, Timeouts, dismiss, tell_all},
+    evidence::{Evidence, Said, receipts::Receipts},
+    limits::{
+        CROSS_CHECK_DELAY, CROWD_CALLERS, READY_INTERVAL, RENEWAL_INTERVAL, REPEAT_INTERVAL, since,
+    },
+    metrics::Metrics,
+    routing::{Pace, Signers},
+    session::{Sessions, price, readiness::Service},
+    set::Set,
+    work::{
+        Backlogs,
+        shares::{Combination, Gathered},
+    },
 };
+
+/// What requests learn from each other, and where they queue. No read has any of it.
+pub struct Shared {
+    pub federation: Arc<Federation>,
+    pub timeouts: Timeouts,
+    pub pace: Pace,
+    pub signers: Signers,
+    pub service: Service,
+    pub receipts: Receipts,
+    pub backlogs: Backlogs,
+    pub metrics: Metrics,
+}
 
 pub struct PendingRequest {
     id: RequestId,
@@ -33,7 +50,7 @@ pub struct PendingRequest {
     unread: Vec<(GuardianId, Notice)>,
     tally: Tally,
     stage: Stage,
-    /// The guardians whose answers are wanted, or `None` for all. See [`signers`](crate::signers).
+    /// The guardians whose answers are wanted, or `None` for all. See [`signers`](crate::routing::Signers).
     signers: Option<Set>,
     /// When f+1 guardians had stated its acceptance.
     decided_at: Option<SystemTime>,
@@ -62,7 +79,13 @@ enum Stage {
 }
 
 impl PendingRequest {
-    pub fn new(id: RequestId, summary: Summary, context: &mut Context) -> Self {
+    pub fn new(
+        id: RequestId,
+        summary: Summary,
+        n: usize,
+        signers: &mut Signers,
+        now: SystemTime,
+    ) -> Self {
         Self {
             id,
             summary: Arc::new(summary),
@@ -71,9 +94,9 @@ impl PendingRequest {
             unread: Vec::new(),
             tally: Tally::default(),
             stage: Stage::Asking,
-            signers: (!context.signers.asks_all(context.now)).then(Set::default),
+            signers: (!signers.asks_all(now)).then(Set::default),
             decided_at: None,
-            ask_at: vec![context.now; context.federation.n()],
+            ask_at: vec![now; n],
             known_to: Set::default(),
             inquiring: false,
             had_twins: false,
@@ -101,22 +124,29 @@ impl PendingRequest {
     }
 
     /// Does whatever is due. Returns whether the request goes on.
-    pub fn advance(&mut self, context: &mut Context) -> bool {
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        sessions: &mut Sessions,
+        banned: Set,
+        now: SystemTime,
+    ) -> bool {
         if let Stage::Answered(at) = self.stage {
-            return self.linger(at, context);
+            return self.linger(at, shared, sessions.connected(), banned, now);
         }
         for (guardian, notice) in mem::take(&mut self.unread) {
-            self.heed(guardian, notice, context);
+            self.heed(guardian, notice, shared, now);
         }
+        let lost_hope = |caller: &mut _| shared.timeouts.lost_hope(caller, sessions, now);
         dismiss(
             &mut self.submissions,
-            |submission| submission.failure(context),
+            |it| it.failure(&shared.pace, sessions, now).or_else(|| lost_hope(&mut it.caller)),
             |submission| submission.caller,
         );
-        dismiss(&mut self.collectors, |caller| caller.lost_hope(context), |caller| caller);
+        dismiss(&mut self.collectors, lost_hope, |caller| caller);
         if self.submissions.is_empty()
             && self.collectors.is_empty()
-            && !context.service.is_stalled(self.id)
+            && !shared.service.is_stalled(self.id)
         {
             return false;
         }
@@ -124,10 +154,16 @@ impl PendingRequest {
         // Once an honest guardian has accepted, ordering it again would bring nothing.
         if self.decided_at.is_none() {
             for submission in &mut self.submissions {
-                if let Some(holder) = submission.hand_on(self.signers, context) {
+                let (is_new, late) = (submission.is_new(), shared.signers.late());
+                let holder =
+                    submission.hand_on(self.signers, late, &mut shared.pace, sessions, now);
+                if let Some(holder) = holder {
+                    if !is_new {
+                        shared.metrics.handed_on.inc();
+                    }
                     self.signers = self.signers.filter(|_| !submission.has_timed_out());
                     self.signers.iter_mut().for_each(|signers| _ = signers.insert(holder));
-                    self.ask_at[holder.index()] = context.now + RENEWAL_INTERVAL;
+                    self.ask_at[holder.index()] = now + RENEWAL_INTERVAL;
                 }
             }
             // There is nothing to watch for yet, and the guardians have enough to do.
@@ -136,34 +172,34 @@ impl PendingRequest {
             }
         }
         if let Stage::Gathering(since) = self.stage
-            && self.can_combine(since, context)
+            && self.can_combine(since, &shared.pace, sessions, banned, now)
         {
             self.stage = Stage::Combining(since);
-            context.combinations.push(self.id, self.summary.terms.outputs.len(), context.now);
+            shared.backlogs.combinations.push(self.id, self.summary.terms.outputs.len(), now);
         }
-        self.review_signers(context);
-        self.report_stall(context);
-        for guardian in self.awaited(context).iter() {
-            if context.now >= self.ask_at[guardian.index()] {
-                self.ask(guardian, context);
+        self.review_signers(shared, sessions.connected(), banned, now);
+        self.report_stall(&shared.federation, &mut shared.service, now);
+        for guardian in self.awaited(sessions.connected()).iter() {
+            if now >= self.ask_at[guardian.index()] {
+                self.ask(guardian, &shared.pace, sessions, now);
             }
         }
         true
     }
 
     /// When [`Self::advance`] next has something to do, if nothing is heard until then.
-    pub fn due(&self, context: &Context) -> Option<SystemTime> {
-        let asks = self.awaited(context).iter().map(|guardian| self.ask_at[guardian.index()]);
-        let asks = asks.chain(self.grace_ends(context));
+    pub fn due(&self, shared: &Shared, connected: Set, now: SystemTime) -> Option<SystemTime> {
+        let asks = self.awaited(connected).iter().map(|guardian| self.ask_at[guardian.index()]);
+        let asks = asks.chain(self.grace_ends(&shared.signers));
         match self.stage {
             Stage::Asking => {
-                asks.chain(self.submissions.iter().map(|submission| submission.due(context))).min()
+                asks.chain(self.submissions.iter().map(|it| it.due(&shared.pace, now))).min()
             }
-            Stage::Gathering(_) => Some(context.now),
+            Stage::Gathering(_) => Some(now),
             Stage::Combining(_) => asks.min(),
             Stage::Answered(at) => {
                 let cross_check = self.unchecked_since.map(|since| since + CROSS_CHECK_DELAY);
-                cross_check.into_iter().chain([at + context.linger]).min()
+                cross_check.into_iter().chain([at + shared.timeouts.linger]).min()
             }
         }
     }
@@ -177,39 +213,44 @@ impl PendingRequest {
         }
     }
 
-    pub fn hear(&mut self, said: Said, context: &mut Context) {
-        let guardian = said.guardian();
+    pub fn hear(
+        &mut self,
+        said: Said,
+        shared: &mut Shared,
+        evidence: &mut Evidence,
+        sessions: &mut Sessions,
+    ) {
+        let (guardian, now) = (said.guardian(), said.at);
         if matches!(said.statement(), Statement::Refused(_)) {
-            if !self.inquiring && !context.banned().contains(guardian) {
+            if !self.inquiring && !evidence.banned(now).contains(guardian) {
                 (self.inquiring, self.signers) = (true, None);
-                self.ask_at.fill(context.now);
+                self.ask_at.fill(now);
             }
-            self.ask_at[guardian.index()] = context.now + REPEAT_INTERVAL;
+            self.ask_at[guardian.index()] = now + REPEAT_INTERVAL;
         }
         let offers = self.tally.offers.len();
-        self.tally.record(said, &self.summary, context);
+        self.tally.record(said, &self.summary, &shared.federation, evidence, sessions);
         if self.tally.offers.len() > offers {
-            self.unchecked_since.get_or_insert(context.now);
-            context.signers.timed(
-                guardian,
-                self.decided_at.map_or(Duration::ZERO, |at| since(at, context.now)),
-            );
+            self.unchecked_since.get_or_insert(now);
+            shared
+                .signers
+                .timed(guardian, self.decided_at.map_or(Duration::ZERO, |at| since(at, now)));
         }
-        if context.federation.committee().includes_honest(self.tally.accepted_by.len()) {
-            self.decided_at.get_or_insert(context.now);
+        if shared.federation.committee().includes_honest(self.tally.accepted_by.len()) {
+            self.decided_at.get_or_insert(now);
         }
 
         match (&self.tally.outcome, self.stage) {
             (Some(Outcome::Refused(refusal)), Stage::Asking) => {
-                self.answer(Ok(Answer::Refused(refusal.clone())), context.now);
+                self.answer(Ok(Answer::Refused(refusal.clone())), now);
             }
             (Some(Outcome::Accepted(receipt)), Stage::Asking) => {
-                self.stage = Stage::Gathering(context.now);
+                self.stage = Stage::Gathering(now);
                 if let Some(submission) = self.submissions.first() {
-                    context.receipts.insert(&submission.request, receipt);
+                    shared.receipts.insert(&submission.request, receipt);
                     // An old request is answered without being ordered, which says nothing of pace.
-                    if !context.federation.committee().includes_honest(self.known_to.len()) {
-                        submission.accepted(context);
+                    if !shared.federation.committee().includes_honest(self.known_to.len()) {
+                        submission.accepted(&mut shared.pace, now);
                     }
                 }
             }
@@ -217,16 +258,22 @@ impl PendingRequest {
         }
     }
 
-    pub fn notice(&mut self, guardian: GuardianId, notice: Notice, context: &mut Context) {
+    pub fn notice(
+        &mut self,
+        guardian: GuardianId,
+        notice: Notice,
+        shared: &mut Shared,
+        now: SystemTime,
+    ) {
         if !self.is_crowded() {
-            return self.heed(guardian, notice, context);
+            return self.heed(guardian, notice, shared, now);
         }
         let kind = mem::discriminant(&notice);
         self.unread.retain(|(from, old)| *from != guardian || mem::discriminant(old) != kind);
         self.unread.push((guardian, notice));
     }
 
-    fn heed(&mut self, guardian: GuardianId, notice: Notice, context: &mut Context) {
+    fn heed(&mut self, guardian: GuardianId, notice: Notice, shared: &mut Shared, now: SystemTime) {
         let mut was_holder = false;
         let mut delay = REPEAT_INTERVAL;
         match notice {
@@ -237,7 +284,7 @@ impl PendingRequest {
                     was_holder |= submission.put_off_by(guardian, retry_after);
                 }
                 if was_holder {
-                    context.pace.busy(guardian, retry_after, context.now);
+                    shared.pace.busy(guardian, retry_after, now);
                 }
             }
             // The pace is not told: this says nothing of the guardian's fitness for other requests.
@@ -253,14 +300,15 @@ impl PendingRequest {
             }
             Notice::Rejected { .. } => {
                 for submission in &mut self.submissions {
-                    was_holder |= submission.rejected_by(guardian, self.id, context);
+                    was_holder |=
+                        submission.rejected_by(guardian, self.id, &mut shared.backlogs.doubts, now);
                 }
             }
             _ => {}
         }
         // A guardian that does not take up a request does not watch it either.
         let ask_at = &mut self.ask_at[guardian.index()];
-        *ask_at = (*ask_at).min(if was_holder { context.now } else { context.now + delay });
+        *ask_at = (*ask_at).min(if was_holder { now } else { now + delay });
     }
 
     /// Takes our own verdict on one copy.
@@ -268,27 +316,39 @@ impl PendingRequest {
         &mut self,
         request: &Arc<Request>,
         verdict: Result<(), Rejection>,
-        context: &mut Context,
+        pace: &mut Pace,
+        now: SystemTime,
     ) {
         for submission in self.submissions.iter_mut().filter(|e| Arc::ptr_eq(&e.request, request)) {
             if let Some(guardian) = submission.verified(verdict).filter(|_| !self.had_twins) {
-                context.pace.failed(guardian, Duration::ZERO, context.now);
+                pace.failed(guardian, Duration::ZERO, now);
             }
         }
     }
 
     /// The shares to combine, now that a worker is free. A ban may have come in between.
-    pub fn gathered(&mut self, context: &Context) -> Option<Gathered> {
+    pub fn gathered(
+        &mut self,
+        pace: &Pace,
+        sessions: &Sessions,
+        banned: Set,
+        now: SystemTime,
+    ) -> Option<Gathered> {
         let Stage::Combining(since) = self.stage else { return None };
-        if !self.can_combine(since, context) {
+        if !self.can_combine(since, pace, sessions, banned, now) {
             self.stage = Stage::Gathering(since);
             return None;
         }
         Some(self.snapshot())
     }
 
-    pub fn combined(&mut self, combination: Combination, liars: Set, context: &mut Context) {
-        let now = context.now;
+    pub fn combined(
+        &mut self,
+        combination: Combination,
+        liars: Set,
+        service: &mut Service,
+        now: SystemTime,
+    ) {
         let (Stage::Combining(since), Some(Outcome::Accepted(receipt))) =
             (self.stage, &self.tally.outcome)
         else {
@@ -298,7 +358,7 @@ impl PendingRequest {
             Combination::Signed(signatures) => {
                 let issued = Issued { receipt: receipt.clone(), signatures };
                 self.answer(Ok(Answer::Issued(issued)), now);
-                context.service.issued(now);
+                service.issued(now);
             }
             Combination::Lacking => {
                 self.tally.discard(liars);
@@ -313,93 +373,100 @@ impl PendingRequest {
     }
 
     /// Has the shares checked against each other, if any are new.
-    pub fn cross_check(&mut self, context: &mut Context) {
-        let spare = self.tally.offered_by.without(context.banned()).len() > context.federation.t();
+    pub fn cross_check(&mut self, shared: &mut Shared, banned: Set, now: SystemTime) {
+        let spare = self.tally.offered_by.without(banned).len() > shared.federation.t();
         let is_accepted = matches!(self.tally.outcome, Some(Outcome::Accepted(_)));
         if self.unchecked_since.take().is_some()
             && spare
             && is_accepted
-            && !context.cross_checks.is_full()
+            && !shared.backlogs.cross_checks.is_full()
         {
-            context.cross_checks.push(
+            shared.backlogs.cross_checks.push(
                 self.snapshot(),
                 self.summary.terms.outputs.len(),
-                context.now,
+                now,
             );
         }
     }
 
     /// The guardians that are asked, and have not answered in full.
-    fn awaited(&self, context: &Context) -> Set {
-        let connected = context.sessions.connected();
+    fn awaited(&self, connected: Set) -> Set {
         self.tally.awaited(self.signers.map_or(connected, |signers| signers.among(connected)))
     }
 
     /// When the spares are to be asked, unless all have been or enough shares have come.
-    fn grace_ends(&self, context: &Context) -> Option<SystemTime> {
+    fn grace_ends(&self, signers: &Signers) -> Option<SystemTime> {
         let is_short = matches!(self.stage, Stage::Asking | Stage::Gathering(_));
-        self.signers
-            .and(self.decided_at)
-            .filter(|_| is_short)
-            .map(|at| at + context.signers.grace())
+        self.signers.and(self.decided_at).filter(|_| is_short).map(|at| at + signers.grace())
     }
 
     /// Replaces the signers that cannot be counted on, and asks all once an answer is overdue.
-    fn review_signers(&mut self, context: &mut Context) {
+    fn review_signers(
+        &mut self,
+        shared: &mut Shared,
+        connected: Set,
+        banned: Set,
+        now: SystemTime,
+    ) {
         let Some(signers) = self.signers else { return };
-        if self.grace_ends(context).is_some_and(|end| context.now >= end) {
-            self.awaited(context).iter().for_each(|late| context.signers.missed(late));
-            context.metrics.spares_asked.inc();
+        if self.grace_ends(&shared.signers).is_some_and(|end| now >= end) {
+            self.awaited(connected).iter().for_each(|late| shared.signers.missed(late));
+            shared.metrics.spares_asked.inc();
             self.signers = None;
         } else if !matches!(self.stage, Stage::Combining(_)) {
             let first =
                 self.submissions.iter().find_map(Submission::holder).unwrap_or(GuardianId(0));
-            let (connected, banned) = (context.sessions.connected(), context.banned());
-            self.signers = context.signers.top_up(signers, first, connected, banned);
+            self.signers = shared.signers.top_up(signers, first, connected, banned);
         }
     }
 
     /// Tells readiness if too few have answered an accepted request, and keeps asking them if it heeds that.
-    fn report_stall(&mut self, context: &mut Context) {
+    fn report_stall(&mut self, federation: &Federation, service: &mut Service, now: SystemTime) {
         let Some(decided_at) = self.decided_at.filter(|_| self.signers.is_none()) else { return };
-        let awaited = self.tally.awaited(context.federation.guardian_ids().collect());
-        if context.federation.committee().includes_honest(awaited.len()) {
-            context.service.lacks_shares(self.id, awaited, decided_at, context.now);
+        let awaited = self.tally.awaited(federation.guardian_ids().collect());
+        if federation.committee().includes_honest(awaited.len()) {
+            service.lacks_shares(self.id, awaited, decided_at, now);
         }
-        if context.service.is_stalled(self.id) {
-            self.ask_at.iter_mut().for_each(|at| *at = (*at).min(context.now + READY_INTERVAL));
+        if service.is_stalled(self.id) {
+            self.ask_at.iter_mut().for_each(|at| *at = (*at).min(now + READY_INTERVAL));
         }
     }
 
-    fn ask(&mut self, guardian: GuardianId, context: &mut Context) {
-        self.ask_at[guardian.index()] = context.now + RENEWAL_INTERVAL;
+    fn ask(&mut self, guardian: GuardianId, pace: &Pace, sessions: &mut Sessions, now: SystemTime) {
+        self.ask_at[guardian.index()] = now + RENEWAL_INTERVAL;
         // A watch that comes after the acceptance costs a second round trip.
-        let is_fresh = self.submissions.iter().any(|it| it.is_fresh(context));
+        let is_fresh = self.submissions.iter().any(|it| it.is_fresh(pace, now));
         if self.decided_at.is_some()
             || self.known_to.contains(guardian)
             || !(is_fresh || self.inquiring && !self.submissions.is_empty())
         {
-            context.sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
+            sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
         } else if self.inquiring {
             // Any one copy may be damaged.
             for submission in &self.submissions {
-                context.sessions.send(guardian, Query::Inquire(submission.request.clone()));
+                sessions.send(guardian, Query::Inquire(submission.request.clone()));
             }
         } else {
             let terms = &self.summary.terms;
             let watch = Query::Watch { id: self.id, tag: terms.tag };
-            context.sessions.send_expecting(guardian, price::outcome(terms), watch);
+            sessions.send_expecting(guardian, price::outcome(terms), watch);
         }
     }
 
     /// A convicted guardian's shares are used only when others cannot come, or have not in time.
-    fn can_combine(&self, receipt_at: SystemTime, context: &Context) -> bool {
-        let (t, offered_by, banned) =
-            (context.federation.t(), self.tally.offered_by, context.banned());
+    fn can_combine(
+        &self,
+        receipt_at: SystemTime,
+        pace: &Pace,
+        sessions: &Sessions,
+        banned: Set,
+        now: SystemTime,
+    ) -> bool {
+        let (t, offered_by) = (sessions.committee().quorum(), self.tally.offered_by);
         offered_by.len() >= t
             && (offered_by.without(banned).len() >= t
-                || context.sessions.connected().without(banned).len() < t
-                || since(receipt_at, context.now) >= context.pace.patience())
+                || sessions.connected().without(banned).len() < t
+                || since(receipt_at, now) >= pace.patience())
     }
 
     fn snapshot(&self) -> Gathered {
@@ -414,13 +481,18 @@ impl PendingRequest {
     }
 
     /// A liar need not be among the first t to speak, so the rest are waited for and checked too.
-    fn linger(&mut self, answered_at: SystemTime, context: &mut Context) -> bool {
-        let awaited = self.awaited(context).without(self.tally.refused_by);
-        let goes_on = !awaited.is_empty() && since(answered_at, context.now) < context.linger;
-        if !goes_on
-            || self.unchecked_since.is_some_and(|at| since(at, context.now) >= CROSS_CHECK_DELAY)
-        {
-            self.cross_check(context);
+    fn linger(
+        &mut self,
+        answered_at: SystemTime,
+        shared: &mut Shared,
+        connected: Set,
+        banned: Set,
+        now: SystemTime,
+    ) -> bool {
+        let awaited = self.awaited(connected).without(self.tally.refused_by);
+        let goes_on = !awaited.is_empty() && since(answered_at, now) < shared.timeouts.linger;
+        if !goes_on || self.unchecked_since.is_some_and(|at| since(at, now) >= CROSS_CHECK_DELAY) {
+            self.cross_check(shared, banned, now);
         }
         goes_on
     }
