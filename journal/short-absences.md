@@ -25,7 +25,7 @@ load, and catching up took as long as the absence had. A killed guardian has new
 - **No shares unasked for a block that is 32 below what is final.** Watchers are told `Known`, and collect the shares
   if they still lack them. A guardian that far behind drafts nothing, and verifies a wave later. By our arithmetic, 5 s at
   peak are 7 core-seconds of signing, all in line before the first share that anyone needs. See
-  [`lag.rs`](../crates/guardian/src/lane/lag.rs).
+  [`lag.rs`](../crates/guardian/src/lag.rs).
 - **A checkpoint is fetched when it is 200,000 changes ahead,** not 50,000. Guardian 1 closed its sessions for 3.2 s to
   jump 50,600, while blocks went at 100,000 a second or more in the same run.
 

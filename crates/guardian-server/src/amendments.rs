@@ -15,31 +15,32 @@ use harbormint_client::amendments::{CARRIED_HEADER, follow_mint};
 use harbormint_protocol::{Ballot, Federation, decode, encode, limits::AMENDMENT_BYTES_MAX, price};
 use harbormint_transport::fair::Allowance;
 
-use harbormint_guardian::{Monitor, Setup};
+use harbormint_guardian::{Controls, Monitor, Setup};
 
 /// Between the questions of a guardian that has not caught up.
 const ASKING_GAP: Duration = Duration::from_secs(2);
 /// How long it waits for each answer.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
-    let eras = super::eras::page(federation.clone(), monitor.ballots.eras.clone());
+pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router {
+    let monitor = controls.monitor();
+    let eras = super::eras::page(federation.clone(), controls.eras.clone());
     let shown = monitor.clone();
     let link = async move |Path(number): Path<u64>| {
         let missing = caught_up(&shown).err().unwrap_or(StatusCode::NOT_FOUND);
-        shown.ballots.ledger.get().chain.link(number).map(encode).ok_or(missing)
+        shown.amendments().chain.link(number).map(encode).ok_or(missing)
     };
-    let shown = monitor.clone();
+    let (shown, ballots) = (monitor.clone(), controls.clone());
     let list = async move || {
         caught_up(&shown).map(|()| {
-            let ledger = shown.ballots.ledger.get();
-            let handed_in = shown.ballots.handed_in.borrow();
+            let ledger = shown.amendments();
+            let handed_in = ballots.handed_in();
             let carried = ledger.carried.as_ref().map(|it| it.amendment.id().to_string());
             let ballots = [&ledger.ballots, &handed_in].map(|all| Vec::from_iter(all.values()));
             (carried.map(|id| [(CARRIED_HEADER, id)]), encode(&ballots))
         })
     };
-    let ballots = monitor.ballots.clone();
+    let ballots = controls.clone();
     let cast = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                            body: Bytes| {
         let _payment = allowance.pay(price::PAGE).await;
@@ -54,7 +55,7 @@ pub(super) fn pages(federation: Arc<Federation>, monitor: &Monitor) -> Router {
 
 /// A ledger that is empty or behind cannot say what there is not.
 fn caught_up(monitor: &Monitor) -> Result<(), StatusCode> {
-    monitor.lifecycle().may_testify().then_some(()).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    monitor.permissions().may_testify().then_some(()).ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 /// Takes the addresses from whoever shows amendments until the ledger has caught up, and then from that.
@@ -63,18 +64,18 @@ pub(super) fn keep_up<R>(
     setup: &Setup<R>,
     reserve_url: Option<String>,
 ) {
-    let (federation, monitor) = (setup.federation.clone(), setup.monitor.clone());
+    let (federation, controls) = (setup.federation.clone(), setup.controls.clone());
     context.spawn(async move |clock| {
         loop {
             clock.sleep(ASKING_GAP).await;
-            let ledger = &monitor.ballots.ledger;
-            if caught_up(&monitor).is_err() {
+            let monitor = controls.monitor();
+            if caught_up(monitor).is_err() {
                 follow_mint(&federation, reserve_url.as_deref(), PATIENCE).await;
-            } else if !federation.rely_on(&ledger.get().chain) {
+            } else if !federation.rely_on(&monitor.amendments().chain) {
                 continue;
             }
             // Whoever dials waits for the ledger's amendments.
-            ledger.wake();
+            controls.redial();
         }
     });
 }

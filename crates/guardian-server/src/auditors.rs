@@ -16,39 +16,38 @@ use harbormint_ledger::Credited;
 use harbormint_protocol::{CursorReport, HeadReport, Nonce, RequestId, decode, encode, price};
 use harbormint_transport::fair::Allowance;
 
-use harbormint_guardian::{
-    Credits, Monitor, Report, Setup, Totals, recovery_io::era::SignedInventory,
-};
+use harbormint_guardian::{Credits, Monitor, Report, Setup, Totals, era::SignedInventory};
 
 pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
-    let monitor = setup.monitor.clone();
+    let monitor = setup.controls.monitor().clone();
     let report = async move |Path(nonce): Path<Nonce>| {
-        let (is_halted, may_report) = (monitor.lifecycle().halt.is_some(), may_report(&monitor));
+        let (is_halted, may_report) = (monitor.permissions().halt.is_some(), may_report(&monitor));
         let (totals, epoch) = monitor.read(|status| (Totals::from(status), status.certified_epoch));
         let sign = || Report::sign(&keys.identity, &federation, nonce, totals, epoch, is_halted);
         may_report.then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
-    let monitor = setup.monitor.clone();
-    let checkpoint = async move || monitor.certified.lock().clone().ok_or(StatusCode::NOT_FOUND);
+    let monitor = setup.controls.monitor().clone();
+    let checkpoint = async move || monitor.certified().ok_or(StatusCode::NOT_FOUND);
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
-    let monitor = setup.monitor.clone();
+    let monitor = setup.controls.monitor().clone();
     let inventory = async move |Path(nonce): Path<Nonce>| {
         let sign = |it| encode(&SignedInventory::new(&keys.identity, &federation, nonce, it));
         monitor.inventory().map(sign).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
-    let (mint, keys, monitor) = (setup.federation.id(), setup.keys.clone(), setup.monitor.clone());
+    let (mint, keys, monitor) =
+        (setup.federation.id(), setup.keys.clone(), setup.controls.monitor().clone());
     let pin = async move |Path(nonce): Path<Nonce>| {
         let sign = || CursorReport::sign(&keys.identity, mint, nonce, monitor.read(|it| it.pin));
-        let may_testify = monitor.lifecycle().may_testify();
+        let may_testify = monitor.permissions().may_testify();
         may_testify.then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
-    let monitor = setup.monitor.clone();
+    let monitor = setup.controls.monitor().clone();
     let head = async move |Path(nonce): Path<Nonce>| {
         let me = federation.charter().find(&keys.identity.public());
-        let me = me.filter(|_| monitor.lifecycle().may_answer());
-        let head = monitor.ballots.ledger.get().chain.head(mint);
+        let me = me.filter(|_| monitor.permissions().may_answer());
+        let head = monitor.amendments().chain.head(mint);
         let sign = |me| encode(&HeadReport::sign(&keys.identity, (mint, me), nonce, head));
         me.map(sign).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
@@ -63,12 +62,12 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
 }
 
 fn may_report(monitor: &Monitor) -> bool {
-    monitor.lifecycle().may_report(monitor.inventory().is_some())
+    monitor.permissions().may_report(monitor.inventory().is_some())
 }
 
 fn credits<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
-    let monitor = setup.monitor.clone();
+    let monitor = setup.controls.monitor().clone();
     let page =
         async move |Path((start, end)): Path<(u64, u64)>,
                     Extension((_, allowance)): Extension<(SocketAddr, Allowance)>| {
@@ -77,7 +76,7 @@ fn credits<R>(setup: &Setup<R>) -> Router {
             }
             let _payment =
                 allowance.pay(price::PAGE * Credited::keys(start..end).len() as u32).await;
-            let list = monitor.instruments().and_then(|it| it.ledger.upgrade());
+            let list = monitor.ledger();
             let credits = list.ok_or(StatusCode::SERVICE_UNAVAILABLE)?.credits(start..end).await;
             let credits = credits.ok_or(StatusCode::NOT_FOUND)?;
             Ok(encode(&Credits::sign(&keys.identity, &federation, start, credits)))
@@ -87,14 +86,14 @@ fn credits<R>(setup: &Setup<R>) -> Router {
 
 fn redemptions<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
-    let monitor = setup.monitor.clone();
+    let monitor = setup.controls.monitor().clone();
     let page = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                            body: Bytes| {
         let query: RedemptionsQuery = decode(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
         let _payment = allowance.pay(price::PAGE * query.ids.len() as u32).await;
         // One that waits at its gate may hold a history that the mint has given up.
-        let ledger = monitor.instruments().filter(|_| may_report(&monitor));
-        let ledger = ledger.and_then(|it| it.ledger.upgrade());
+        let ledger = monitor.ledger().filter(|_| may_report(&monitor));
+
         let ledger = ledger.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
         let positions = ledger.redemptions(query.end, &query.ids).await;
         let sign = |it| encode(&Redemptions::sign(&keys.identity, &federation, &query, it));

@@ -25,7 +25,7 @@ use super::{
 use crate::limits::{
     DESCRIPTORS_MIN, FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSION_UNCOUNTED_BYTES, SESSIONS_MAX,
 };
-use harbormint_guardian::{Error, Folder, Memory, Monitor, RunFile, Setup};
+use harbormint_guardian::{Controls, Error, Folder, Memory, RunFile, Setup};
 
 /// Run one guardian.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -179,7 +179,7 @@ impl Config {
                 .clamp(16, sessions_max.min(SESSIONS_MAX)),
             timing: Timing::default(),
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
-            monitor: Monitor::new(&federation),
+            controls: Controls::new(&federation),
             keys: Arc::new(keys),
             federation: federation.clone(),
         };

@@ -9,7 +9,7 @@ use harbormint_protocol::{Eras, Federation, decode, encode, price};
 use harbormint_transport::fair::Allowance;
 use tokio::sync::watch;
 
-use harbormint_guardian::recovery_io::lost_history::peers::TARIFF;
+use harbormint_guardian::era::MESSAGE_BYTES_MAX;
 
 /// A body has at most one signature for so many bytes.
 const SIGNATURE_BYTES: usize = 64;
@@ -36,5 +36,5 @@ pub(super) fn page(federation: Arc<Federation>, handed_in: watch::Sender<Eras>) 
     };
     // The last part is all that a guardian lacks, if it can still give receipts.
     Router::new()
-        .route("/eras", get(show).post(take).layer(DefaultBodyLimit::max(TARIFF.message_bytes_max)))
+        .route("/eras", get(show).post(take).layer(DefaultBodyLimit::max(MESSAGE_BYTES_MAX)))
 }

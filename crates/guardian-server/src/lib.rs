@@ -42,8 +42,7 @@ use space::Space;
 
 use crate::limits::FOLDER_LOCK_TIMEOUT;
 use harbormint_guardian::{
-    Certified, Error, Monitor, Setup, connect, initialize_folder, limits::FOLLOW_INTERVAL,
-    readiness::watchdog, run_on,
+    Certified, Controls, Error, Setup, connect, initialize_folder, limits::FOLLOW_INTERVAL, run_on,
 };
 
 /// The runtime's, in the data folder.
@@ -85,7 +84,7 @@ impl Config {
         let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
         let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
         loop {
-            let setup = Setup { monitor: Monitor::new(&setup.federation), ..setup.clone() };
+            let setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
             match self.serve_once(setup, (listen_http, &settings), space, &run) {
                 Err(Error::Handover | Error::NoSpace) => {}
                 failure => return failure,
@@ -119,19 +118,19 @@ impl Config {
                 port,
                 settings.version,
                 setup.federation.clone(),
-                setup.monitor.clone(),
-                dashboard.merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.monitor)),
+                setup.controls.monitor().clone(),
+                dashboard.merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
             );
-            let monitor = setup.monitor.clone();
-            front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
-            let (lock, monitor) = (self.data.join(LOCK_FILE), setup.monitor.clone());
-            front.child("disk_check").spawn(|clock| disk_check::run(clock, lock, monitor));
+            let controls = setup.controls.clone();
+            front.child("watchdog").spawn(|clock| controls.watchdog(clock));
+            let (lock, disk) = (self.data.join(LOCK_FILE), setup.controls.disk.clone());
+            front.child("disk_check").spawn(|clock| disk_check::run(clock, lock, disk));
             amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
-            let (clock, monitor) = (front.child("space"), setup.monitor.clone());
+            let (clock, controls) = (front.child("space"), setup.controls.clone());
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
-                failure = space::guard(clock, context.child("harbormint"), monitor, space, guardian) => failure,
+                failure = space::guard(clock, context.child("harbormint"), controls, space, guardian) => failure,
             }
         });
         end_front();

@@ -5,17 +5,14 @@
 //! collects go on. But a guardian must also store what its peers admit. If that takes most of the
 //! margin, it leaves the federation's work until there is room.
 
-use std::{convert::Infallible, sync::atomic::Ordering::Relaxed};
+use std::convert::Infallible;
 
 use commonware_macros::select;
 use commonware_runtime::Clock;
 
 use super::dashboard::Headroom;
 use crate::limits::DISK_MARGIN_BYTES;
-use harbormint_guardian::{
-    Error, Monitor, Phase, limits::SAMPLE_INTERVAL, metrics::Metrics, readiness::Gauges,
-    recovery_io::lifecycle::Lifecycle,
-};
+use harbormint_guardian::{Controls, Error, limits::SAMPLE_INTERVAL};
 
 /// How the free space stands to the margin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,26 +50,24 @@ impl Space {
 pub(super) async fn guard(
     clock: impl Clock,
     registry: impl commonware_runtime::Metrics,
-    monitor: Monitor,
+    controls: Controls,
     space: impl Fn() -> Space,
     guardian: impl Future<Output = Result<Infallible, Error>>,
 ) -> Result<Infallible, Error> {
     // One that was killed with any more would have run on, and only running deletes its leftovers.
     if space() == Space::Spent {
-        // These stand in for the guardian's own, and are withdrawn before it makes those.
-        let (_metrics, gauges) = (Metrics::new(&registry), Gauges::new(&registry));
-        gauges.show(&monitor.status().readiness);
-        while space() <= Space::Scarce {
-            monitor.enter(Lifecycle { progress: Phase::DiskFull, ..Lifecycle::AT_START });
-            clock.sleep(SAMPLE_INTERVAL).await;
-        }
+        let room = async {
+            while space() <= Space::Scarce {
+                clock.sleep(SAMPLE_INTERVAL).await;
+            }
+        };
+        controls.show_disk_full(&registry, room).await;
     }
-    monitor.enter(Lifecycle::AT_START);
     let watch = async {
         while space() > Space::Spent {
-            monitor.set_disk_tight(space() <= Space::Tight);
+            controls.disk.set_tight(space() <= Space::Tight);
             let is_short = space() <= Space::Short;
-            match (monitor.is_short_of_disk.swap(is_short, Relaxed), is_short) {
+            match (controls.disk.set_short(is_short), is_short) {
                 (false, true) => tracing::error!("the disk is nearly full: turning requests away"),
                 (true, false) => tracing::info!("the disk has room again"),
                 _ => {}
@@ -92,6 +87,7 @@ mod tests {
 
     use commonware_runtime::{Runner, Supervisor, deterministic};
     use futures::join;
+    use harbormint_guardian::Phase;
 
     use super::*;
     use crate::fixtures::DEALT;
@@ -99,9 +95,9 @@ mod tests {
     #[test]
     fn a_guardian_that_was_killed_starts_with_as_little_room_as_it_ran_with() {
         deterministic::Runner::timed(10 * SAMPLE_INTERVAL).start(|context| async move {
-            let monitor = Monitor::new(&DEALT.federation);
+            let controls = Controls::new(&DEALT.federation);
             let guarded =
-                guard(context.child("guard"), context, monitor, || Space::Scarce, async {
+                guard(context.child("guard"), context, controls, || Space::Scarce, async {
                     Err(Error::Handover)
                 });
             assert!(matches!(guarded.await, Err(Error::Handover)));
@@ -111,7 +107,7 @@ mod tests {
     #[test]
     fn a_guardian_waits_for_room_and_then_is_busy_before_it_stops_writing() {
         deterministic::Runner::default().start(|context| async move {
-            let monitor = Monitor::new(&DEALT.federation);
+            let controls = Controls::new(&DEALT.federation);
             let (free_mb, has_started) = (Cell::new(0), Cell::new(false));
             let space = || {
                 let (disk_free_bytes, disk_bytes) =
@@ -119,7 +115,7 @@ mod tests {
                 Space::of(Headroom { disk_free_bytes, disk_bytes, ..Headroom::default() }, None)
             };
             let (clock, registry) = (context.child("guard"), context.child("harbormint"));
-            let guarded = guard(clock, registry, monitor.clone(), space, async {
+            let guarded = guard(clock, registry, controls.clone(), space, async {
                 has_started.set(true);
                 pending().await
             });
@@ -133,8 +129,8 @@ mod tests {
                     free_mb.set(mb);
                     context.sleep(2 * SAMPLE_INTERVAL).await;
                     assert_eq!(has_started.get(), runs);
-                    assert_eq!(monitor.status().phase == Phase::DiskFull, !runs);
-                    assert_eq!(monitor.is_short_of_disk.load(Relaxed), is_busy);
+                    assert_eq!(controls.monitor().status().phase == Phase::DiskFull, !runs);
+                    assert_eq!(controls.disk.is_short(), is_busy);
                 }
                 free_mb.set(249);
             };

@@ -7,8 +7,7 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_ordering::{self as ordering, Timing, wire::Control};
-use harbormint_protocol::encode;
-use harbormint_protocol::{Federation, Guardian};
+use harbormint_protocol::{Federation, Guardian, encode};
 use harbormint_store::transfer;
 use harbormint_transport::{
     keys::{self, PeerKey},
@@ -18,8 +17,7 @@ use harbormint_transport::{
 use tracing::info;
 
 use crate::{
-    Error, Memory, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX,
-    recovery_io::lost_history,
+    Error, Memory, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, recovery_io,
 };
 
 /// A peer that is silent for this many heartbeats no longer counts as upgraded.
@@ -73,7 +71,8 @@ pub fn addresses(
 /// Dials each guardian that an amendment moves at its new address too.
 fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>) {
     let (federation, is_overridden) = (setup.federation.clone(), setup.peers.is_some());
-    let (ledger, links) = (setup.monitor.ballots.ledger.clone(), setup.monitor.links.clone());
+    let (ledger, links) =
+        (setup.controls.monitor().shown_amendments().clone(), setup.controls.links.clone());
     context.child("moves").spawn(move |_| async move {
         loop {
             let changed = ledger.changed();
@@ -101,7 +100,7 @@ pub fn connect<E: Runtime, R>(
         roster: addresses(&setup.federation, setup.peers.as_deref()),
         message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
     };
-    let networks = peers::networks(context.child("peers"), config, &setup.monitor.links)?;
+    let networks = peers::networks(context.child("peers"), config, &setup.controls.links)?;
     let mut networks: [_; 2] = networks.map(|(network, _)| network);
     follow_moves(context, setup);
     let me = keys::to_peer(&setup.keys.identity.public())?;
@@ -122,7 +121,7 @@ pub fn connect<E: Runtime, R>(
         }),
         checkpoints: register(wire::TARIFF, Class::Bulk),
         transfer: register(TRANSFER_TARIFF, Class::Bulk),
-        receipts: register(lost_history::peers::TARIFF, Class::Votes),
+        receipts: register(recovery_io::peers::TARIFF, Class::Votes),
     };
     networks.into_iter().for_each(|network| drop(network.start()));
     Ok(channels)
@@ -145,7 +144,7 @@ impl<S, R: Receiver<PublicKey = PeerKey>> Channels<S, R> {
             ordering: self.ordering.map(|it| guard(it, tariffs.next().expect("one for each"))),
             checkpoints: guard(self.checkpoints, wire::TARIFF),
             transfer: guard(self.transfer, TRANSFER_TARIFF),
-            receipts: guard(self.receipts, lost_history::peers::TARIFF),
+            receipts: guard(self.receipts, recovery_io::peers::TARIFF),
         }
     }
 }

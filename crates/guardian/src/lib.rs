@@ -6,15 +6,16 @@
 //! |---|---|
 //! | `serve/session.rs` | A client's frames arrive. |
 //! | `serve/intake.rs` | Requests that the ledger has already decided are answered. |
-//! | `serve/admit.rs` | The rest are verified. Garbage stops here. |
+//! | `serve/admit.rs` | The rest are verified. Garbage stops here, and load is shed when `lane/backpressure.rs` says so. |
 //! | `lane/spread.rs` | They go into this guardian's lane. |
 //! | `lane/validate.rs` | Other guardians verify them, and nobody votes for them before that. |
 //! | `apply/` | Finalized blocks go through the ledger. |
 //! | `sign/` | Accepted requests get their shares, which [workers](harbormint_worker) make. |
-//! | `serve/reply.rs` | Statements go out, many under one signature. |
+//! | `clients/reply.rs` | Statements go out, many under one signature. |
 //!
-//! A session pays for each of the first three steps, as `serve/resources.rs` says.
-//! `run.rs` starts these steps and joins their queues, and `guardian.rs` holds what they share.
+//! A session pays for each of the first three steps, as `clients/resources.rs` says.
+//! Each stage is a struct of the queues and handles that it needs, and `run.rs` joins them. Only
+//! `apply` can change the ledger. The process reads a [`Monitor`], and writes through [`Controls`].
 //! [`checkpoint`] lets a guardian catch up, and `payouts` delivers redemptions to the reserve.
 //! `recovery_io` notices a restored disk, and says when the guardian may vote, answer and pay.
 //! The double-spend check is not here but in the ledger:
@@ -26,48 +27,48 @@
 
 mod amend;
 mod apply;
-#[doc(hidden)]
-pub mod channels;
+mod channels;
 pub mod checkpoint;
+mod clients;
 mod cpu_pool;
+mod disk_health;
 mod error;
 mod evidence;
 #[cfg(test)]
 mod fixtures;
-mod guardian;
+mod lag;
 mod lane;
 pub mod limits;
 mod lock;
-#[doc(hidden)]
 pub mod memory;
-#[doc(hidden)]
-pub mod metrics;
+mod metrics;
+mod misconduct;
 mod payouts;
-#[doc(hidden)]
-pub mod readiness;
-#[doc(hidden)]
-pub mod recovery_io;
+mod readiness;
+mod recovery_io;
+mod reserve;
 mod run;
+mod runtime;
+mod seat;
 mod serve;
+mod setup;
 mod sign;
 mod state;
-#[allow(missing_docs)]
 mod status;
 
-pub use channels::{Channels, connect};
+pub use channels::{Channels, Class, addresses, connect};
 pub use checkpoint::{Certified, Checkpoint};
+pub use disk_health::DiskHealth;
 pub use error::Error;
-pub use evidence::misconduct::Misconduct;
-pub use evidence::pool::Conviction;
 pub use harbormint_checkpoint::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 pub use harbormint_disk::Folder;
 pub use harbormint_recovery::freshness::{FreshnessSource, Wait};
 pub use memory::Memory;
-pub use readiness::{Census, Obstacle, Outage, Readiness};
-pub use recovery_io::era;
-pub use recovery_io::folder::initialize_folder;
-pub use recovery_io::freshness::run_file::RunFile;
-pub use recovery_io::reserve_cursor::Pause;
-pub use run::{Runtime, Setup, run, run_on};
+pub use metrics::{Traffic, Waits, show};
+pub use misconduct::{Conviction, Misconduct};
+pub use recovery_io::{era, folder::initialize_folder, freshness::run_file::RunFile};
+pub use run::{run, run_on};
+pub use runtime::Runtime;
 pub use serve::workers::WorkerList;
-pub use status::{Monitor, Phase, Status};
+pub use setup::{Controls, Setup};
+pub use status::{Auditable, Census, Monitor, Obstacle, Outage, Pause, Phase, Readiness, Status};

@@ -1,24 +1,19 @@
 //! How much memory a guardian may use, and how it is shared out.
 
 use std::{
-    convert::Infallible,
     fs,
     num::NonZeroUsize,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use harbormint_ordering::limits::{BLOCK_LANE_BYTES_MAX, LANE_WINDOW_BYTES_MAX};
-use harbormint_store::Files;
 
 use crate::{
-    Error, Runtime,
-    guardian::Guardian,
+    Error,
     limits::{
         LANE_WINDOWS_MEMORY_PARTS, MEMORY_DEFAULT_PERCENT, MEMORY_FIXED_BYTES, MEMORY_MB_MIN,
-        MEMORY_PER_CORE_BYTES, MEMORY_REST_BYTES, SAMPLE_INTERVAL,
+        MEMORY_PER_CORE_BYTES, MEMORY_REST_BYTES,
     },
-    metrics::show,
 };
 
 /// A guardian's memory. With less it is slower, and never wrong.
@@ -63,19 +58,6 @@ impl Memory {
     pub fn lane_window_bytes(&self, lanes: usize) -> usize {
         let parts = LANE_WINDOWS_MEMORY_PARTS * lanes as u64;
         self.part(parts, LANE_WINDOW_BYTES_MAX).max(BLOCK_LANE_BYTES_MAX)
-    }
-}
-
-/// Shows what the index holds, and what it costs in reads that it holds no more.
-pub(crate) async fn show_index<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
-    files: Files<E>,
-) -> Result<Infallible, Error> {
-    loop {
-        let page_reads = &guardian.metrics.page_reads;
-        page_reads.inc_by(files.page_reads() - page_reads.get());
-        show(&guardian.metrics.index_bytes, guardian.state.read().await.store.index_bytes());
-        guardian.context.sleep(SAMPLE_INTERVAL).await;
     }
 }
 

@@ -5,17 +5,18 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use commonware_runtime::Clock;
-use commonware_runtime::telemetry::metrics::{Counter, Gauge, GaugeExt};
-use commonware_runtime::telemetry::metrics::{
-    CounterFamily, GaugeFamily, MetricsExt, Registered, raw,
+use commonware_runtime::{
+    Clock,
+    telemetry::metrics::{
+        Counter, CounterFamily, Gauge, GaugeExt, GaugeFamily, MetricsExt, Registered, raw,
+    },
 };
 use commonware_utils::sync::Mutex;
 use harbormint_worker::{Class, Cost, thread_time};
 
 /// A step on a request's way, or a kind of work beside it.
 #[derive(Clone, Copy, Debug)]
-pub enum Stage {
+pub(crate) enum Stage {
     Intake,
     Admit,
     Validate,
@@ -31,7 +32,7 @@ pub enum Stage {
 type Label = [(&'static str, &'static str); 1];
 type Histograms = raw::Family<Label, raw::Histogram, fn() -> raw::Histogram>;
 
-pub struct Metrics {
+pub(crate) struct Metrics {
     seconds: Registered<Histograms>,
     cpu_seconds: Registered<raw::Family<Label, raw::Counter<f64, AtomicU64>>>,
     depth: GaugeFamily<Label>,
@@ -56,19 +57,33 @@ pub struct Metrics {
     pub paused: Gauge,
     pub void_batches: Counter,
     /// The waits of [`Stage::Order`] since the dashboard last took them.
-    pub order_waits: Mutex<Waits>,
+    order_waits: Mutex<Waits>,
+}
+
+/// What has become of the requests at a guardian.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    /// Accepted or refused, since the start.
+    pub decided: u64,
+    /// Turned away for lack of room, since the start.
+    pub turned_away: u64,
+    /// How long batches have waited for their blocks, since this was last read.
+    pub order_waits: Waits,
 }
 
 /// Some lengths of time, in sum.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waits {
+    /// How many they are.
     pub count: u64,
+    /// Their sum.
     pub total: Duration,
+    /// The longest of them.
     pub longest: Duration,
 }
 
 /// Counts towards a stage's queue depth until it is dropped.
-pub struct Queued(raw::Gauge);
+pub(crate) struct Queued(raw::Gauge);
 
 impl Metrics {
     pub fn new(context: &impl commonware_runtime::Metrics) -> Self {
@@ -166,7 +181,15 @@ impl Metrics {
         self.shortages.get_or_create(&[("cause", cause)]).inc();
     }
 
-    pub fn counted(&self, fate: &'static str) -> u64 {
+    pub fn traffic(&self) -> Traffic {
+        Traffic {
+            decided: self.counted("accepted") + self.counted("refused"),
+            turned_away: self.counted("turned_away"),
+            order_waits: std::mem::take(&mut *self.order_waits.lock()),
+        }
+    }
+
+    fn counted(&self, fate: &'static str) -> u64 {
         self.requests.get_or_create(&[("fate", fate)]).get()
     }
 

@@ -1,22 +1,14 @@
 //! Puts a guardian together and runs it.
 
-use std::{
-    convert::Infallible,
-    net::SocketAddr,
-    num::{NonZeroU64, NonZeroUsize},
-    sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc};
 
 use commonware_p2p::{Receiver, Sender};
-use commonware_runtime::{Clock, Handle, Network, Resolver, Spawner, Storage};
+use commonware_runtime::{Handle, Spawner};
 use commonware_utils::{NZU64, sync::Mutex};
 use futures::future::select_all;
-use harbormint_crypto::ed25519::PublicKey;
-use harbormint_disk::Folder;
 use harbormint_ledger::Books;
-use harbormint_ordering::{self as ordering, Timing, roster};
-use harbormint_protocol::{Chain, Federation, GuardianKeys, Nonce};
+use harbormint_ordering::{self as ordering, roster};
+use harbormint_protocol::{Chain, Federation, Nonce};
 use harbormint_reserve::{Board, Reserve, TipKeeper};
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{
@@ -24,26 +16,31 @@ use harbormint_transport::{
     keys::{self, PeerKey},
 };
 use harbormint_worker::{Keys, Pool};
-use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Memory, Monitor, RunFile, WorkerList, amend,
-    apply::{announce, follow},
-    checkpoint::{
-        self,
+    Channels, Checkpoint, Controls, Error, Monitor, Runtime, Setup,
+    amend::{self, Amender, Keyring},
+    apply::{
+        announce::{self, Announcer},
+        applier::Applier,
         catch_up::{self, CatchUp},
-        certifier,
+        follow::{self, Stages},
+    },
+    checkpoint::{
+        self, certifier,
         offers::Offers,
         store::{self, CheckpointStore},
     },
+    clients::resources::Commons,
     connect,
     cpu_pool::CpuPool,
-    evidence::pool,
-    guardian::Guardian,
+    evidence::{self, EvidencePool},
+    lag::Lag,
     lane::{
-        lag::Lag,
-        spread,
+        backpressure::Backpressure,
+        payout_room::PayoutRoom,
+        spread::{self, Spreader},
         unapplied::Unapplied,
         validate::{LaneQuota, Validation, Validator},
     },
@@ -51,75 +48,43 @@ use crate::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRY_BYTES, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
         STRETCHES_AHEAD_MAX, UNSIGNED_BYTES_MAX, WATCHES_BYTES_MAX,
     },
-    lock::WriterFirst,
-    memory,
     metrics::Metrics,
-    payouts::{self, PayoutRoom},
-    readiness,
+    payouts::{self, Payer},
+    readiness::{self, Observer},
     recovery_io::{
         era::{gossip::Gossip, handover::EraFile},
         folder,
         freshness::{
-            check::FreshnessSources, history::History, recorded_tips::TipTask,
-            recording::BlockRecorder, roll_call::RollCall,
+            check::{FreshnessCheck, FreshnessSources},
+            history::History,
+            recorded_tips::TipTask,
+            recording::BlockRecorder,
+            roll_call::RollCall,
         },
         lost_history::{self, LostHistory},
-        quarantine, reserve_cursor,
+        peers::{self, Inquirer},
+        quarantine,
+        reserve_cursor::{self, CursorWatch, claims, report},
     },
-    serve::{resources::Commons, session, workers::WorkerDoor},
+    seat::Seat,
+    serve::{
+        admit::Admission,
+        intake::Intake,
+        session::{self, Server},
+        workers::WorkerDoor,
+    },
     sign::{Signer, watches::Watches},
-    state::State,
+    state::{self, Ledger, LedgerWriter, State},
     status::Instruments,
 };
 
-/// What a guardian needs from a commonware runtime.
-pub trait Runtime:
-    Spawner + Clock + Storage + Network + Resolver + commonware_runtime::Metrics + CryptoRng
-{
-}
-
-impl<E> Runtime for E where
-    E: Spawner + Clock + Storage + Network + Resolver + commonware_runtime::Metrics + CryptoRng
-{
-}
-
-/// All that a guardian is given.
-#[derive(Clone)]
-pub struct Setup<R> {
-    /// The federation file.
-    pub federation: Arc<Federation>,
-    /// This guardian's secrets. The caller has checked them with [`GuardianKeys::owner`].
-    pub keys: Arc<GuardianKeys>,
-    /// Where the runtime's storage lies.
-    pub folder: Folder,
-    /// What outlasts the process, but neither a reboot nor a backup.
-    pub run_file: RunFile,
-    /// Where the backing is kept.
-    pub reserve: R,
-    /// Where to listen for the other guardians.
-    pub listen_peers: SocketAddr,
-    /// Where to listen for gateways and wallets.
-    pub listen_clients: SocketAddr,
-    /// Where to dial each guardian, in roster order, if not at the address that it has now.
-    pub peers: Option<Vec<String>>,
-    /// How many cores may do curve arithmetic at once.
-    pub cores: NonZeroUsize,
-    /// The machines that may do it too.
-    pub workers: watch::Receiver<WorkerList>,
-    /// How much memory it may use.
-    pub memory: Memory,
-    /// How many clients may be connected at once.
-    pub sessions_max: usize,
-    /// The time that they may take each second, beyond what accepted requests have earned them.
-    pub free_time_per_second: Duration,
-    /// The gateways that need not earn their time first.
-    pub gateways: Vec<PublicKey>,
-    /// Ordering's timeouts.
-    pub timing: Timing,
-    /// The most that it sends to guardians that are catching up.
-    pub donate_bytes_per_s: NonZeroU64,
-    /// Where it shows how it is doing.
-    pub monitor: Monitor,
+/// A stage's struct, in which each field that is only named gets a clone of that variable.
+macro_rules! stage {
+    (@field $field:ident) => { $field.clone() };
+    (@field $field:ident $value:expr) => { $value };
+    ($stage:ident { $($field:ident $(: $value:expr)?),* $(,)? }) => {
+        $stage { $($field: stage!(@field $field $($value)?)),* }
+    };
 }
 
 type Task = Handle<Result<Infallible, Error>>;
@@ -143,7 +108,9 @@ pub async fn run_on<E: Runtime>(
     setup: Setup<impl Reserve + TipKeeper + Board>,
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
-    let Setup { federation: shared, keys, reserve, monitor, .. } = setup;
+    let Setup { federation: shared, keys, reserve, controls, run_file, .. } = setup;
+    let Controls { disk, links, ballots, pulse, publisher, .. } = controls;
+    let monitor = Monitor::clone(&publisher);
     // The process takes amendments from anyone, to find guardians that have moved. A signed restart may
     // have lost those, and which batches are valid depends on the keysets. So this copy follows only the ledger.
     let federation = Arc::new(Federation::clone(&shared));
@@ -160,26 +127,40 @@ pub async fn run_on<E: Runtime>(
     let listener =
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 
-    let era_file = EraFile::open(&context, &quarantine, &federation, &setup.run_file).await?;
+    let era_file = EraFile::open(&context, &quarantine, &federation, &run_file).await?;
     [&shared, &federation].iter().for_each(|it| it.follow_successors(era_file.eras.successors()));
 
-    // The state starts out empty. `follow` fills it from the newest checkpoint.
+    let (eras, answered_height) = (era_file.eras.clone(), era_file.answered_height);
+    let seat = Arc::new(stage!(Seat { federation, keys, me, eras }));
+
+    // The ledger. It starts out empty, and `follow` fills it from the newest checkpoint.
     let files = Files::open_with(context.child("store"), quarantine.clone()).await?;
     let (empty, index_bytes) = (Manifest::default(), setup.memory.index_bytes);
     let store = Store::open(context.child("salt"), files.clone(), &empty, index_bytes).await?;
+    let state = LedgerWriter::new(State { books: Books::new(federation.id()), store });
+    let ledger = state.reader().clone();
     let metrics = Arc::new(Metrics::new(&context));
     let gauges = Arc::new(readiness::Gauges::new(&context));
+
+    // The queues between the stages.
     let lane_window_bytes = setup.memory.lane_window_bytes(federation.n());
     let (lane, admitted) = mpsc::channel(lane_window_bytes / LANE_QUEUE_ENTRY_BYTES);
     let (claims, claimed) = mpsc::channel(CLAIMS_QUEUED_MAX);
-    let (evidence_pool, convictions) = mpsc::unbounded_channel();
+    let (unsaved, convictions) = mpsc::unbounded_channel();
+    let (decisions, decided) = mpsc::channel(STRETCHES_AHEAD_MAX);
+    let (show_eras, shown_eras) = mpsc::channel(1);
+    let (go_live, live) = watch::channel(false);
+    let (hear_tips, tips) = watch::channel(None);
+
+    // Verifying and signing.
     let watches = Watches::new(context.current(), setup.memory.part(16, WATCHES_BYTES_MAX));
     let (watches, lag) = (Arc::new(Mutex::new(watches)), Lag::default());
+    let keyring = Arc::new(Keyring::new(federation.clone(), me, keys.clone()));
     let shares = Keys::new(federation.clone(), keys.shares.clone());
     let meter = metrics.clone();
     let charge = move |class, cost| meter.charge_worker(class, cost);
     let workers = Pool::start(context.child("workers"), shares, setup.cores, charge);
-    let signer = Signer::new(
+    let signer = Arc::new(Signer::new(
         context.child("signer"),
         federation.clone(),
         workers.clone(),
@@ -187,46 +168,25 @@ pub async fn run_on<E: Runtime>(
         lag.clone(),
         metrics.clone(),
         setup.memory.part(16, UNSIGNED_BYTES_MAX),
-    );
-    let guardian = Arc::new(Guardian {
-        context: context.child("pipeline"),
-        federation: federation.clone(),
-        keyring: Arc::new(amend::Keyring::new(federation.clone(), me, keys.clone())),
-        keys,
-        me,
-        eras: era_file.eras.clone(),
-        state: WriterFirst::new(State { books: Books::new(federation.id()), store }),
-        watches,
-        rewarded: Rewarded::default(),
-        lag,
-        lost_history: LostHistory::default(),
-        pool: Arc::new(CpuPool::new(context.child("pool"), metrics.clone(), setup.cores)),
-        worker_door: WorkerDoor {
-            context: context.child("door"),
-            list: setup.workers,
-            workers: workers.clone(),
-        },
-        workers,
-        signer: Arc::new(signer),
-        reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
-        own_cores: setup.cores.get(),
-        lane,
-        unapplied: Unapplied::default(),
-        payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
-        pin: reserve_cursor::Signals::default(),
-        claims,
-        evidence_pool,
-        monitor,
+    ));
+    let pool = Arc::new(CpuPool::new(context.child("pool"), metrics.clone(), setup.cores));
+    let evidence = Arc::new(stage!(EvidencePool {
+        context: context.child("evidence"),
+        federation,
+        pool,
+        monitor: publisher.clone(),
         metrics,
-    });
+        unsaved
+    }));
 
+    // Ordering.
     let kept = store::load(&context, &quarantine, &federation).await?;
     kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));
     let newest = kept.back().map(|newest| newest.checkpoint.frontier.clone());
     let config = ordering::Config {
         namespace: federation.id().0,
-        restart: guardian.eras.restarts().last().copied(),
-        signer: keys::signer(&guardian.keys.identity),
+        restart: eras.restarts().last().copied(),
+        signer: keys::signer(&keys.identity),
         roster: roster.clone(),
         frontier: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).frontier),
         replay_from: store::fallback(&kept, &files).await?,
@@ -236,151 +196,320 @@ pub async fn run_on<E: Runtime>(
         undelivered_bytes_max: setup.memory.part(16, ordering::limits::UNDELIVERED_BYTES_MAX),
         lane_window_bytes,
     };
-    let validator = Validator(Arc::new(Validation {
+    let validator = Validator(Arc::new(stage!(Validation {
         context: context.child("validate"),
-        federation: federation.clone(),
-        amendments: guardian.monitor.ballots.ledger.clone(),
-        workers: guardian.workers.clone(),
-        signer: guardian.signer.clone(),
-        pool: guardian.pool.clone(),
-        lag: guardian.lag.clone(),
-        metrics: guardian.metrics.clone(),
+        federation,
+        amendments: monitor.shown_amendments().clone(),
+        workers,
+        signer,
+        pool,
+        lag,
+        metrics,
         lanes: (0..federation.n()).map(|_| LaneQuota::new()).collect(),
-    }));
+    })));
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
-    guardian.lag.attach(&ordering);
-    let metrics = Arc::downgrade(&guardian.metrics);
-    let ledger = Arc::<Guardian<E>>::downgrade(&guardian);
-    let muted_until = channels.checkpoints.1.muter().policer().muted_until();
-    guardian.monitor.attach(Instruments {
-        metrics,
-        ledger,
-        workers: guardian.workers.clone(),
+    lag.attach(&ordering);
+    publisher.attach(Instruments {
+        metrics: Arc::downgrade(&metrics),
+        ledger: Arc::<Ledger<E>>::downgrade(&ledger),
+        workers: workers.clone(),
         heard: ordering.heard(),
-        muted_until,
+        muted_until: channels.checkpoints.1.muter().policer().muted_until(),
     });
 
+    // Checkpoints.
     let peers = roster.iter().filter(|peer| **peer != roster[me.index()]).cloned().collect();
     let config = transfer::Config { peers, donate_bytes_per_s: setup.donate_bytes_per_s };
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
-    let checkpoints = CheckpointStore {
-        kept,
-        files: files.clone(),
-        ordering: ordering.clone(),
+    let checkpoints = Arc::new(AsyncMutex::new(stage!(CheckpointStore {
+        context: context.child("checkpoints"),
+        kept: kept,
+        files,
+        ordering,
         offers,
-        quarantine: quarantine.clone(),
-    };
-    let checkpoints = Arc::new(AsyncMutex::new(checkpoints));
-    guardian.resume_halt(&quarantine).await?;
-    let mut rng = context.child("nonces");
+        quarantine,
+        is_sealed: eras.is_sealed(),
+        is_disk_tight: disk.is_tight(),
+        monitor: publisher.clone(),
+        metrics
+    })));
+    let (desk, certifier) = certifier::open(
+        context.child("certifier"),
+        seat.clone(),
+        evidence.clone(),
+        lag.clone(),
+        roster.clone(),
+        checkpoints.clone(),
+        channels.checkpoints,
+    )
+    .await;
+
+    // Noticing disks that have gone back, here or at the reserve.
+    let lost_history = Arc::new(LostHistory::new(
+        context.child("lost_history"),
+        seat.clone(),
+        ledger.clone(),
+        pool.clone(),
+        monitor.clone(),
+        metrics.clone(),
+    ));
+    lost_history.resume_halt(&quarantine).await?;
+    let cursor = Arc::new(stage!(CursorWatch {
+        context: context.child("cursor"),
+        seat,
+        monitor: publisher.clone(),
+        metrics,
+        calls: Semaphore::new(RESERVE_CALLS_MAX),
+        signals: Default::default()
+    }));
     let mut nonce = Nonce([0; 32]);
-    rng.fill_bytes(&mut nonce.0);
-    let roll_call = Arc::new(RollCall::new(guardian.clone(), ordering.clone(), nonce));
-    let (show_eras, shown_eras) = mpsc::channel(1);
-    let answered_height = era_file.answered_height;
-    let eras = era_file.follow(guardian.clone(), reserve.clone(), ordering.status(), shown_eras);
-    let gossip = Gossip {
-        guardian: guardian.clone(),
-        ordering: ordering.clone(),
+    context.child("nonces").fill_bytes(&mut nonce.0);
+    let roll_call = Arc::new(RollCall::new(
+        seat.clone(),
+        monitor.clone(),
+        pool.clone(),
+        ordering.clone(),
+        nonce,
+    ));
+    let follow_eras = era_file.follow(
+        context.child("eras"),
+        seat.clone(),
+        controls.eras,
+        reserve.clone(),
+        ordering.status(),
+        shown_eras,
+    );
+    let gossip = stage!(Gossip {
+        context: context.child("gossip"),
+        seat,
+        pool,
+        ordering,
         later: show_eras,
-        gathered: guardian.eras.clone(),
-        told: 0,
-    };
-    let inquiries =
-        lost_history::peers::run(rng, gossip, roll_call.clone(), roster.clone(), channels.receipts);
-    let (desk, certifier) =
-        certifier::open(guardian.clone(), roster, checkpoints.clone(), channels.checkpoints).await;
-    let catch_up =
-        CatchUp { guardian: guardian.clone(), desk, checkpoints, fetcher: fetcher.clone() };
+        gathered: eras.clone(),
+        told: 0
+    });
+    let (sender, inquiries) = channels.receipts;
+    let inquirer = stage!(Inquirer {
+        seat,
+        monitor,
+        lost_history,
+        gossip: gossip,
+        roll_call,
+        position_call: controls.roll_call,
+        roster,
+        sender: sender,
+        inquiry: None
+    });
     let commons = Commons::start(
         front.child("commons"),
         setup.free_time_per_second,
         &setup.gateways,
         setup.memory,
     );
-    let (announcer, decided) = mpsc::channel(STRETCHES_AHEAD_MAX);
-    let (go_live, live) = watch::channel(false);
-    let (hear_tips, rows) = watch::channel(None);
-    let era = guardian.eras.current();
     let recorder = BlockRecorder::open(
         context.child("securing"),
         &setup.folder,
-        (era, answered_height),
+        (eras.current(), answered_height),
         &ordering,
-        guardian.metrics.clone(),
+        metrics.clone(),
     );
     let recorder = Arc::new(recorder.await?);
-    let (history, run_file) =
-        (Arc::new(History::new(guardian.clone(), ordering.clone())), setup.run_file);
-    let tip_task = TipTask {
-        guardian: guardian.clone(),
-        reserve: reserve.clone(),
-        ordering: ordering.clone(),
-        history: history.clone(),
-        recorder: recorder.clone(),
-        run_file: run_file.clone(),
-    };
-    let sources = FreshnessSources {
+    let history = Arc::new(History::new(seat.clone(), ledger.clone(), ordering.clone()));
+    let unapplied = Unapplied::default();
+    let tip_task = stage!(TipTask {
+        context: context.child("tips"),
+        seat,
+        monitor,
+        pool,
+        cursor,
+        unapplied,
+        lag,
+        reserve,
+        ordering,
         history,
+        recorder,
+        run_file
+    });
+    let sources = stage!(FreshnessSources {
+        history,
+        lost_history,
         roll_call,
-        recorder: recorder.clone(),
+        recorder,
         run_file,
         answered_height,
-        rows,
-    };
+        rows: tips
+    });
+    let freshness = FreshnessCheck::new(
+        context.child("freshness"),
+        seat.clone(),
+        monitor.clone(),
+        ordering.clone(),
+        sources,
+    );
+
+    // A request's way in.
+    let payout_room = Arc::new(PayoutRoom::new(federation.unpaid_per_lane_max()));
+    let rewarded = Arc::new(Rewarded::default());
+    let backpressure = Arc::new(stage!(Backpressure {
+        workers,
+        unapplied,
+        lane,
+        lag,
+        disk,
+        are_peers_short_of_disk: false.into()
+    }));
+    let admission = stage!(Admission {
+        context: context.child("admit"),
+        backpressure,
+        payout_room,
+        cursor,
+        watches,
+        signer,
+        workers,
+        own_cores: setup.cores.get(),
+        lane,
+        claims,
+        metrics
+    });
+    let intake = stage!(Intake {
+        context: context.child("intake"),
+        federation,
+        ledger,
+        watches,
+        rewarded,
+        admission: admission,
+        metrics
+    });
+    let worker_door =
+        stage!(WorkerDoor { context: context.child("door"), list: setup.workers, workers });
+    let server = Arc::new(stage!(Server {
+        context: context.child("pipeline"),
+        seat,
+        monitor,
+        links,
+        intake: intake,
+        signer,
+        cursor,
+        lost_history,
+        evidence,
+        worker_door: worker_door,
+        metrics
+    }));
+    let sessions = session::listen(
+        front.child("clients"),
+        server,
+        reserve.clone(),
+        listener,
+        commons,
+        setup.sessions_max,
+        live,
+    );
+    let spreader = stage!(Spreader {
+        context: context.child("spread"),
+        me,
+        signer,
+        workers,
+        unapplied,
+        lag,
+        metrics
+    });
+
+    // Its way out, once it is ordered.
+    let applier = Arc::new(stage!(Applier {
+        context: context.child("apply"),
+        seat,
+        state: state,
+        keyring,
+        workers,
+        cursor,
+        payout_room,
+        monitor: publisher.clone(),
+        metrics
+    }));
+    let catch_up = CatchUp { applier, desk, checkpoints, fetcher: fetcher.clone() };
+    let stages = stage!(Stages {
+        catch_up: catch_up,
+        freshness: freshness,
+        history,
+        lost_history,
+        evidence,
+        lag,
+        lane,
+        announcer: decisions
+    });
+    let follow = follow::run(stages, events, ordering.clone(), go_live);
+    let announcer = stage!(Announcer { me, watches, rewarded, signer, metrics });
+    let payer = Arc::new(stage!(Payer {
+        context: context.child("payouts"),
+        seat,
+        ledger,
+        cursor,
+        lane,
+        lag,
+        monitor
+    }));
+
+    // Operators.
+    let amender = Arc::new(stage!(Amender {
+        context: context.child("amend"),
+        seat,
+        keyring,
+        ballots,
+        lane,
+        pool,
+        evidence,
+        cursor,
+        monitor
+    }));
+    let observer = stage!(Observer {
+        context: context.child("readiness"),
+        federation,
+        backpressure,
+        disk,
+        lag,
+        pulse,
+        monitor: publisher
+    });
+    let sweep = quarantine::run(
+        context.child("quarantine"),
+        monitor,
+        metrics.clone(),
+        quarantine.clone(),
+        files.clone(),
+    );
+    let show_index = state::show_index(context.child("index"), ledger, metrics, files.clone());
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
-    let follow = follow::run(catch_up, events, ordering.clone(), announcer, sources, go_live);
     first_failure([
         // It sets the ledger's pace, so it waits for no other task, and keeps its caches.
         context.child("follow").dedicated().spawn(|_| own_failure(follow)),
-        spawn(&context, "announce", announce::run(guardian.clone(), decided)),
+        spawn(&context, "announce", announce::run(announcer, decided)),
         spawn(&context, "rows", tip_task.run(hear_tips)),
         spawn(&context, "anchor", recorder.keep_anchoring()),
-        spawn(&context, "eras", eras),
+        spawn(&context, "eras", follow_eras),
         spawn(&context, "certifier", certifier),
-        spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
+        spawn(&context, "readiness", readiness::run(observer, ordering.clone(), gauges)),
         spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),
-        spawn(
-            &context,
-            "quarantine",
-            quarantine::run(guardian.clone(), quarantine.clone(), files.clone()),
-        ),
-        spawn(&context, "index", memory::show_index(guardian.clone(), files.clone())),
+        spawn(&context, "quarantine", sweep),
+        spawn(&context, "index", show_index),
         spawn(&context, "reads", async move { Err(files.failure().await.into()) }),
-        spawn(
-            &front,
-            "sessions",
-            session::listen(
-                front.child("clients"),
-                guardian.clone(),
-                reserve.clone(),
-                listener,
-                commons,
-                setup.sessions_max,
-                live,
-            ),
-        ),
-        spawn(&context, "pin", reserve_cursor::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "report", reserve_cursor::report::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "amend", amend::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "remind", amend::remind_reserve(guardian.clone(), reserve.clone())),
-        spawn(
-            &context,
-            "claims",
-            reserve_cursor::claims::run(guardian.clone(), reserve.clone(), claimed),
-        ),
-        spawn(&context, "repay", reserve_cursor::repay::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
-        spawn(&context, "inquiries", inquiries),
-        spawn(&context, "search", lost_history::search::run(guardian.clone())),
-        spawn(&context, "compare", lost_history::reserve::run(guardian.clone(), reserve.clone())),
-        spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),
-        spawn(&context, "evidence_pool", pool::run(guardian, quarantine, convictions)),
+        spawn(&front, "sessions", sessions),
+        spawn(&context, "pin", reserve_cursor::run(cursor.clone(), lane.clone(), reserve.clone())),
+        spawn(&context, "report", report::run(cursor.clone(), reserve.clone())),
+        spawn(&context, "amend", amend::run(amender.clone(), reserve.clone())),
+        spawn(&context, "remind", amend::remind_reserve(amender, reserve.clone())),
+        spawn(&context, "claims", claims::run(cursor, watches, lane, reserve.clone(), claimed)),
+        spawn(&context, "repay", payouts::repay::run(payer.clone(), reserve.clone())),
+        spawn(&context, "spread", spread::run(spreader, admitted, ordering)),
+        spawn(&context, "inquiries", peers::run(inquirer, context.child("peers"), inquiries)),
+        spawn(&context, "search", lost_history::search::run(lost_history.clone())),
+        spawn(&context, "compare", lost_history::reserve::run(lost_history, reserve.clone())),
+        spawn(&context, "payouts", payouts::run(payer, reserve)),
+        spawn(&context, "evidence_pool", evidence::run(evidence, quarantine, convictions)),
     ])
     .await
 }

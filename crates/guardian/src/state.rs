@@ -1,18 +1,31 @@
 //! The ledger's two halves, which always stand at the same position.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc};
 
 use futures::future::BoxFuture;
-use harbormint_ledger::{Amendments, Books, Credit, Credited, ReadSet};
+use harbormint_ledger::{Books, Credit, Credited, ReadSet};
 use harbormint_protocol::{LedgerKey, Position, RequestId};
-use harbormint_store::{Error, Store};
+use harbormint_store::{Error, Files, Store};
+use tokio::sync::RwLockReadGuard;
 
-use crate::{Runtime, guardian::Guardian, metrics::show};
+use crate::{
+    Runtime,
+    limits::SAMPLE_INTERVAL,
+    lock::{WriteGuard, WriterFirst},
+    metrics::{Metrics, show},
+    status::Auditable,
+};
 
 pub(crate) struct State<E: Runtime> {
     pub books: Books,
     pub store: Store<E>,
 }
+
+/// The state, for the stages that read it.
+pub(crate) struct Ledger<E: Runtime>(WriterFirst<State<E>>);
+
+/// The one handle that can change the state. `apply` owns it.
+pub(crate) struct LedgerWriter<E: Runtime>(Arc<Ledger<E>>);
 
 /// What memory alone says about some keys.
 pub(crate) struct Glance<T> {
@@ -31,11 +44,29 @@ impl<T> Glance<T> {
     }
 }
 
-impl<E: Runtime> Guardian<E> {
+impl<E: Runtime> LedgerWriter<E> {
+    pub fn new(state: State<E>) -> Self {
+        Self(Arc::new(Ledger(WriterFirst::new(state))))
+    }
+
+    pub fn reader(&self) -> &Arc<Ledger<E>> {
+        &self.0
+    }
+
+    pub async fn write(&self) -> WriteGuard<'_, State<E>> {
+        self.0.0.write().await
+    }
+}
+
+impl<E: Runtime> Ledger<E> {
+    pub async fn read(&self) -> RwLockReadGuard<'_, State<E>> {
+        self.0.read().await
+    }
+
     /// Looks up those of `keys` that need no disk, and reads the books at the same position.
     pub async fn glance<T>(&self, keys: &[LedgerKey], read: impl FnOnce(&Books) -> T) -> Glance<T> {
         let ((values, pages), books) = {
-            let state = self.state.read().await;
+            let state = self.read().await;
             (state.store.glance(keys), read(&state.books))
         };
         let mut cold = BTreeMap::new();
@@ -59,59 +90,14 @@ impl<E: Runtime> Guardian<E> {
         read: impl FnOnce(&Books) -> T,
     ) -> Result<(ReadSet, T), Error> {
         let (values, read) = {
-            let state = self.state.read().await;
+            let state = self.read().await;
             (state.store.lookup(&keys), read(&state.books))
         };
         Ok((ReadSet::new(keys, values.await?), read))
     }
-
-    /// Tells the other tasks of the ledger's amendments, once their keysets can be used.
-    pub fn show_amendments(&self, amendments: &Arc<Amendments>) {
-        let shown = &self.monitor.ballots.ledger;
-        if !shown.are(amendments) {
-            if let Some(keys) = self.keyring.follow(amendments) {
-                self.workers.set_keys(keys);
-            }
-            shown.set(amendments);
-        }
-    }
-
-    /// Tells the other tasks and operators what the books now say. A closed keyset is logged once in each run.
-    pub fn show_books(&self, books: &Books) {
-        self.show_amendments(books.amendments());
-        let closed = books.supply().closed();
-        for keyset in closed {
-            if self.monitor.read(|status| !status.closed.contains(keyset)) {
-                tracing::error!(%keyset, "a keyset is closed: more was spent of it than was issued");
-            }
-        }
-        let pin = self.monitor.read(|status| status.pin);
-        self.monitor.show_books(books);
-        if books.pinned().pin() != pin {
-            self.pin.note_move();
-        }
-        let unpaid = books.unpaid().count_in(self.me);
-        self.payout_room.set_unpaid(unpaid);
-        show(&self.metrics.own_unpaid, unpaid);
-        show(&self.metrics.closed_keysets, closed.len());
-        show(&self.metrics.position, books.mark().position.0);
-    }
 }
 
-/// The deposits and redemptions in the ledger, for those who do not know the guardian's runtime.
-pub trait Auditable: Send + Sync {
-    /// `None` if it is not yet so long, or a segment is damaged.
-    fn credits(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>>;
-
-    /// Where each of `ids` was accepted, up to `end`. `None` if the ledger is shorter, or damaged.
-    fn redemptions<'a>(
-        &'a self,
-        end: Position,
-        ids: &'a [RequestId],
-    ) -> BoxFuture<'a, Option<Vec<Option<Position>>>>;
-}
-
-impl<E: Runtime> Auditable for Guardian<E> {
+impl<E: Runtime> Auditable for Ledger<E> {
     fn credits(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>> {
         Box::pin(async move {
             let keys = Credited::keys(range.clone());
@@ -132,5 +118,21 @@ impl<E: Runtime> Auditable for Guardian<E> {
             let find = |id: &RequestId| read_set.redemption(*id).filter(|it| *it <= end);
             (position >= end).then(|| ids.iter().map(find).collect())
         })
+    }
+}
+
+/// Keeps the index's gauges up to date.
+/// Shows what the index holds, and what it costs in reads that it holds no more.
+pub(crate) async fn show_index<E: Runtime>(
+    context: E,
+    ledger: Arc<Ledger<E>>,
+    metrics: Arc<Metrics>,
+    files: Files<E>,
+) -> Result<Infallible, crate::Error> {
+    loop {
+        let page_reads = &metrics.page_reads;
+        page_reads.inc_by(files.page_reads() - page_reads.get());
+        show(&metrics.index_bytes, ledger.read().await.store.index_bytes());
+        context.sleep(SAMPLE_INTERVAL).await;
     }
 }

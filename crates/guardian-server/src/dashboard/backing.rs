@@ -102,13 +102,13 @@ mod tests {
     use rand_core::SeedableRng;
 
     use super::*;
-    use harbormint_guardian::Monitor;
+    use harbormint_guardian::Controls;
 
     #[test]
     fn after_an_overdraft_a_balance_can_be_too_low_but_never_enough() {
         let Dealt { federation, .. } =
             Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
-        let mut books = Status { deposited: 10, ..Monitor::new(&federation).status() };
+        let mut books = Status { deposited: 10, ..Controls::new(&federation).monitor().status() };
         let earlier = Earlier::from(&books);
         books.deposited = 12;
         let turnover = Turnover { deposited: 10, paid: 0 };

@@ -100,7 +100,7 @@ mod tests {
 
     use super::*;
     use crate::dashboard::{Verdict, backing::Earlier};
-    use harbormint_guardian::{Monitor, Status};
+    use harbormint_guardian::{Controls, Status};
 
     /// What a reserve's folder holds.
     #[derive(Clone, Default)]
@@ -146,7 +146,7 @@ mod tests {
                 LazyLock::new(|| Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap());
             Self {
                 rng: ChaCha8Rng::seed_from_u64(seed),
-                books: Monitor::new(&DEALT.federation).status(),
+                books: Controls::new(&DEALT.federation).monitor().status(),
                 list: Vec::new(),
                 unclaimed: Vec::new(),
                 folder: Folder::default(),

@@ -29,11 +29,8 @@ use super::{
 };
 use crate::limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, DISK_DAYS_MIN, INQUIRY_INTERVAL};
 use harbormint_guardian::{
-    Conviction, Monitor, Obstacle, Phase, Setup, Status,
-    channels::{Class, addresses},
-    limits::SAMPLE_INTERVAL,
-    metrics::show,
-    recovery_io::lost_history::roll_call::RollCall,
+    Class, Controls, Conviction, Monitor, Obstacle, Phase, Setup, Status, addresses,
+    limits::SAMPLE_INTERVAL, show,
 };
 
 pub(super) struct Recorder {
@@ -43,6 +40,7 @@ pub(super) struct Recorder {
     me: GuardianId,
     peer_overrides: Option<Vec<String>>,
     monitor: Monitor,
+    controls: Controls,
     history: Mutex<History>,
     version: &'static str,
     versions: Versions,
@@ -88,7 +86,7 @@ struct Gauges {
 
 impl Recorder {
     pub fn new<R>(context: Context, setup: &Setup<R>, settings: &Settings) -> Self {
-        let Setup { federation, keys, monitor, .. } = setup;
+        let Setup { federation, keys, controls, .. } = setup;
         let gauges = Gauges {
             workers_busy_percent: context.gauge(
                 "workers_busy_percent",
@@ -113,7 +111,8 @@ impl Recorder {
             fingerprint: federation.fingerprint(),
             me,
             peer_overrides: setup.peers.clone(),
-            monitor: monitor.clone(),
+            monitor: controls.monitor().clone(),
+            controls: controls.clone(),
             history: Mutex::new(History::kept_in(
                 claim(&settings.run_folder).is_ok().then_some(day),
             )),
@@ -142,7 +141,7 @@ impl Recorder {
         for (peer, (identity, address)) in guardians.iter_mut().zip(addresses) {
             peer.address = address;
             [peer.votes_link, peer.bulk_link] = [Class::Votes, Class::Bulk]
-                .map(|class| self.monitor.links.peer(identity, class as u8));
+                .map(|class| self.controls.links.peer(identity, class as u8));
         }
         guardians.iter_mut().zip(versions).for_each(|(peer, version)| peer.version = version);
         for (peer, port) in guardians.iter_mut().zip(closed_ports) {
@@ -178,16 +177,13 @@ impl Recorder {
             headline,
             status,
             guardians,
-            client_links: self.monitor.links.clients(),
+            client_links: self.controls.links.clients(),
             backing,
             lacks_account,
             headroom,
             disk_days_left,
             warnings,
-            amendments: super::amendments::pending(
-                &self.federation,
-                &self.monitor.ballots.ledger.get(),
-            ),
+            amendments: super::amendments::pending(&self.federation, &self.monitor.amendments()),
             workers_advice: workers::advice(&workers),
             workers,
             charges: self.monitor.convictions().into_iter().map(charge).collect(),
@@ -199,7 +195,7 @@ impl Recorder {
     async fn closed_ports(&self) -> Vec<Option<String>> {
         let peers = self.guardians(&self.monitor.status());
         // Many routers do not let a machine call its own public address.
-        let has_clients = !self.monitor.links.clients().is_empty();
+        let has_clients = !self.controls.links.clients().is_empty();
         let knock = |Guardian { client_address: address, .. }| async move {
             self.client_ports.is_open(&address).await.then_some(()).ok_or(address)
         };
@@ -239,23 +235,21 @@ impl Recorder {
                 headroom.memory_used_percent.unwrap_or_default(),
             );
 
-            if let Some(instruments) = self.monitor.instruments() {
+            if let Some(workers) = self.monitor.workers() {
                 let mut looks = self.workers.lock();
-                looks.add(self.context.current(), instruments.workers.workers());
+                looks.add(self.context.current(), workers);
                 show(&self.gauges.workers_busy_percent, workers::busy_percent(&looks.workers()));
             }
 
-            let metrics = self.monitor.instruments().and_then(|it| it.metrics.upgrade());
-            let Some(metrics) = metrics else { continue };
+            let Some(traffic) = self.monitor.traffic() else { continue };
             let now = self.context.current();
             let elapsed = now.duration_since(mem::replace(&mut since, now)).unwrap_or_default();
             let seconds = elapsed.max(SAMPLE_INTERVAL).as_secs_f64();
-            let decided = metrics.counted("accepted") + metrics.counted("refused");
-            let counts = [decided, metrics.counted("turned_away")];
+            let counts = [traffic.decided, traffic.turned_away];
             let [decided_per_s, turned_away_per_s] =
                 [0, 1].map(|i| ((counts[i] - before[i]) as f64 / seconds).round() as u64);
             before = counts;
-            let waits = mem::take(&mut *metrics.order_waits.lock());
+            let waits = traffic.order_waits;
 
             let sample = Sample {
                 decided_per_s,
@@ -297,7 +291,7 @@ impl Recorder {
             if called.is_none() && unjudged.is_some() {
                 let mut nonce = Nonce([0; 32]);
                 rng.fill_bytes(&mut nonce.0);
-                *self.monitor.roll_call.lock() = Some(RollCall::new(nonce));
+                self.controls.begin_roll_call(nonce);
                 called = unjudged;
             }
 
@@ -345,13 +339,13 @@ impl Recorder {
     }
 
     async fn read_credits(&self, range: Range<u64>) -> Option<Vec<Credit>> {
-        self.monitor.instruments()?.ledger.upgrade()?.credits(range).await
+        self.monitor.ledger()?.credits(range).await
     }
 
     /// Ends it if these books hold every request that had a receipt when it began, and says whether.
     fn end_roll_call(&self, status: &Status) -> bool {
         let (position, t) = (status.mark.position, self.federation.t());
-        self.monitor.roll_call.lock().take_if(|it| it.is_reached_by(position, t)).is_some()
+        self.controls.end_roll_call(position, t)
     }
 
     fn backing(&self) -> Option<Backing> {
@@ -368,7 +362,7 @@ impl Recorder {
 
     fn guardians(&self, status: &Status) -> Vec<Peer> {
         let now = self.context.current();
-        let heard = self.monitor.instruments().map(|it| it.heard.borrow().clone());
+        let heard = self.monitor.heard();
         let mut heard = heard.unwrap_or_default();
         heard.resize(self.federation.n(), None);
         let (voting, ready) = (status.phase == Phase::Live, status.readiness.obstacle.is_none());
@@ -383,7 +377,7 @@ impl Recorder {
         let roster = self.federation.charter().guardians.iter().zip(heard);
         let mut peers: Vec<_> =
             roster.map(|(guardian, heard)| Peer::new(&guardian.name, heard, front, now)).collect();
-        let muted_until = self.monitor.instruments().map(|it| it.muted_until.borrow().clone());
+        let muted_until = self.monitor.muted_until();
         for (peer, until) in peers.iter_mut().zip(muted_until.unwrap_or_default()) {
             peer.muted = now < until;
         }

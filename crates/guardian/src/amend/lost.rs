@@ -5,27 +5,29 @@
 use harbormint_protocol::AmendmentStep;
 use harbormint_reserve::Board;
 
+use super::Amender;
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
     lane::spread::Admitted,
     limits::{ENTRY_ORDERING_TIMEOUT, RESERVE_RETRY_INTERVAL},
+    reserve::ask_reserve,
 };
 
 /// Returns once the ledger has the head that the last restart names, or cannot get there.
 pub(super) async fn take_in<E: Runtime>(
-    guardian: &Guardian<E>,
+    amender: &Amender<E>,
     reserve: &impl Board,
 ) -> Result<(), Error> {
-    let Guardian { context, federation, monitor, .. } = guardian;
-    let Some(named) = guardian.eras.restarts().last().and_then(|it| it.amendments) else {
+    let Amender { context, seat, monitor, .. } = amender;
+    let federation = &seat.federation;
+    let Some(named) = seat.eras.restarts().last().and_then(|it| it.amendments) else {
         return Ok(());
     };
     // How long the chain was when a link was last put in the lane, and when to do that again.
     let mut offered = None;
     loop {
         let may_answer = monitor.lifecycle().may_answer();
-        let amendments = monitor.ballots.ledger.get();
+        let amendments = monitor.amendments();
         if amendments.chain.passes(federation.id(), named) {
             return Ok(());
         }
@@ -34,7 +36,7 @@ pub(super) async fn take_in<E: Runtime>(
             offered.is_some_and(|(at, until)| at == length && context.current() < until);
         if may_answer
             && !is_offered
-            && let Ok(link) = guardian.ask_reserve(reserve.link(length + 1)).await
+            && let Ok(link) = ask_reserve(context, reserve.link(length + 1)).await
         {
             let next =
                 link.filter(|it| it.amendment.previous == amendments.chain.head(federation.id()));
@@ -46,7 +48,7 @@ pub(super) async fn take_in<E: Runtime>(
                 );
                 return Ok(());
             };
-            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+            amender.lane.send(entry).await.map_err(|_| Error::Stopped)?;
             offered = Some((length, context.current() + ENTRY_ORDERING_TIMEOUT));
         }
         context.sleep(RESERVE_RETRY_INTERVAL).await;

@@ -5,7 +5,7 @@ mod inspection;
 mod keyring;
 mod lost;
 mod rotator;
-mod shown;
+
 #[cfg(test)]
 mod tests;
 
@@ -18,31 +18,43 @@ use std::{
 
 use commonware_macros::select;
 use harbormint_ledger::{Amendments, Rotations};
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, Eras, GuardianId};
+use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
 use harbormint_reserve::Board;
-pub(crate) use keyring::Keyring;
 use rotator::{Due, Rotator};
-use tokio::sync::watch;
-
-pub(crate) use self::shown::Shown;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, Misconduct, Runtime,
-    guardian::Guardian,
+    Error, Misconduct, Monitor, Runtime,
+    cpu_pool::CpuPool,
+    evidence::EvidencePool,
     lane::spread::Admitted,
     limits::{ENTRY_ORDERING_TIMEOUT, RESERVE_REMINDER_INTERVAL, RESERVE_RETRY_INTERVAL},
     metrics::Stage,
+    recovery_io::reserve_cursor::CursorWatch,
+    reserve::ask_reserve,
+    seat::Seat,
 };
 
-/// What passes between a guardian and the pages at which operators decide.
+pub(crate) use keyring::Keyring;
+
+/// Takes this guardian's steps in amendments.
+pub(crate) struct Amender<E> {
+    pub context: E,
+    pub seat: Arc<Seat>,
+    pub keyring: Arc<Keyring>,
+    pub ballots: Ballots,
+    pub lane: mpsc::Sender<Admitted>,
+    pub pool: Arc<CpuPool<E>>,
+    pub evidence: Arc<EvidencePool<E>>,
+    pub cursor: Arc<CursorWatch<E>>,
+    pub monitor: Monitor,
+}
+
+/// What operators have handed in at this guardian's pages.
 #[derive(Clone, Default)]
-pub struct Ballots {
-    /// As the ledger has them.
-    pub ledger: Arc<Shown>,
+pub(crate) struct Ballots {
     /// Each operator's newest that was handed in here, verified.
     pub handed_in: watch::Sender<BTreeMap<GuardianId, Ballot>>,
-    /// The longest list of eras that was handed in here, verified.
-    pub eras: watch::Sender<Eras>,
 }
 
 impl Ballots {
@@ -60,15 +72,15 @@ impl Ballots {
 
 /// Puts each step that is due into the lane, again and again until the ledger has it.
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    amender: Arc<Amender<E>>,
     reserve: impl Board,
 ) -> Result<Infallible, Error> {
     // Any other step could make a rival of a lost link. What is carried already only needs endorsing.
     select! {
-        taken_in = lost::take_in(&guardian, &reserve) => taken_in?,
-        never = take_steps(&guardian, Steps::Endorsements) => return never,
+        taken_in = lost::take_in(&amender, &reserve) => taken_in?,
+        never = take_steps(&amender, Steps::Endorsements) => return never,
     }
-    take_steps(&guardian, Steps::All).await
+    take_steps(&amender, Steps::All).await
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,15 +89,16 @@ enum Steps {
     All,
 }
 
-async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<Infallible, Error> {
-    let (clock, ballots) = (&guardian.context, &guardian.monitor.ballots);
+async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<Infallible, Error> {
+    let (clock, ballots) = (&amender.context, &amender.ballots);
+    let ledger = amender.monitor.shown_amendments();
     let mut handed_in = ballots.handed_in.subscribe();
     let (mut under_way, mut retry_at) = (Vec::new(), clock.current());
-    let mut rotator = Rotator::new(guardian.keyring.clone());
+    let mut rotator = Rotator::new(amender.keyring.clone());
     loop {
         // An endorsement is an answer: a ledger that may have gone back must give none.
-        let may_answer = guardian.monitor.lifecycle().may_answer();
-        let amendments = ballots.ledger.get();
+        let may_answer = amender.monitor.lifecycle().may_answer();
+        let amendments = ledger.get();
         let has_rotations = amendments.rotations != Rotations::default();
         let mut rotating = Due::default();
         if may_answer && has_rotations {
@@ -93,16 +106,16 @@ async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<
             let amendments = amendments.clone();
             let decide =
                 move |rng: &mut _| (rotator.due(&amendments.rotations, now_s, rng), rotator);
-            (rotating, rotator) = guardian.pool.run(Stage::Background, decide).await;
+            (rotating, rotator) = amender.pool.run(Stage::Background, decide).await;
         }
         for proof in rotating.proofs {
-            guardian.try_case(Misconduct::Dealing(proof)).await;
+            amender.evidence.try_case(Misconduct::Dealing(proof)).await;
         }
         let cast = handed_in.borrow_and_update().clone().into_values();
         let cast = cast.filter(|ballot| amendments.is_news(ballot)).map(AmendmentStep::Ballot);
-        let mut due = Vec::from_iter(cast.chain(endorsement(guardian, &amendments)));
+        let mut due = Vec::from_iter(cast.chain(endorsement(amender, &amendments)));
         due.extend(rotating.steps.into_iter().map(AmendmentStep::Rotation));
-        due.extend(succession(guardian, &amendments));
+        due.extend(succession(amender, &amendments));
         due.retain(|step| steps == Steps::All || matches!(step, AmendmentStep::Endorsement(..)));
 
         if clock.current() >= retry_at {
@@ -116,8 +129,9 @@ async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<
         due.retain(|step| may_answer && !under_way.contains(step));
         for step in due {
             under_way.push(step.clone());
-            let entry = Admitted::amendment(step, &guardian.federation).expect("it is verified");
-            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+            let entry =
+                Admitted::amendment(step, &amender.seat.federation).expect("it is verified");
+            amender.lane.send(entry).await.map_err(|_| Error::Stopped)?;
         }
         let retry = async {
             match wake_at {
@@ -126,7 +140,7 @@ async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<
             }
         };
         select! {
-            _ = ballots.ledger.until(|it| !Arc::ptr_eq(it, &amendments)) => {},
+            _ = ledger.until(|it| !Arc::ptr_eq(it, &amendments)) => {},
             _ = handed_in.changed() => {},
             () = retry => {},
         }
@@ -135,54 +149,48 @@ async fn take_steps<E: Runtime>(guardian: &Guardian<E>, steps: Steps) -> Result<
 
 /// Shows the reserve each new link, and all of them again if it has gone back to a backup.
 pub(crate) async fn remind_reserve<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    amender: Arc<Amender<E>>,
     reserve: impl Board,
 ) -> Result<Infallible, Error> {
-    let ledger = &guardian.monitor.ballots.ledger;
+    let ledger = amender.monitor.shown_amendments();
     loop {
         let amendments = ledger.until(|it| !it.chain.0.is_empty()).await;
         let length = amendments.chain.0.len();
-        let knows_all = show_links(&guardian, &reserve, &amendments.chain).await == Some(true);
+        let knows_all = show_links(&amender, &reserve, &amendments.chain).await == Some(true);
         let gap = if knows_all { RESERVE_REMINDER_INTERVAL } else { RESERVE_RETRY_INTERVAL };
         select! {
             _ = ledger.until(|it| it.chain.0.len() > length) => {},
-            () = guardian.pin.has_new_run.notified() => {},
-            () = guardian.context.sleep(gap) => {},
+            () = amender.cursor.reserve_restarted() => {},
+            () = amender.context.sleep(gap) => {},
         }
     }
 }
 
 /// Returns whether the reserve says that it has the whole chain, or nothing if a call fails.
 async fn show_links<E: Runtime>(
-    guardian: &Guardian<E>,
+    amender: &Amender<E>,
     reserve: &impl Board,
     chain: &Chain,
 ) -> Option<bool> {
-    let (mut next, era) = (chain.0.last(), Some(guardian.eras.current()));
+    let (mut next, era) = (chain.0.last(), Some(amender.seat.eras.current()));
     for _ in 0..=chain.0.len() {
         let Some(link) = next else { break };
-        let known = guardian.ask_reserve(reserve.amend(link.clone(), era)).await.ok()?;
+        let known = ask_reserve(&amender.context, reserve.amend(link.clone(), era)).await.ok()?;
         next = chain.link(known.saturating_add(1));
     }
     Some(next.is_none())
 }
 
 /// The operators' decision for a new reserve that the ledger has yet to carry.
-fn succession<E: Runtime>(
-    guardian: &Guardian<E>,
-    amendments: &Amendments,
-) -> Option<AmendmentStep> {
-    let is_next = |it| amendments.is_next_succession(&guardian.federation, it);
-    let next = guardian.eras.successions().find(|step| step.succession().is_some_and(is_next));
+fn succession<E: Runtime>(amender: &Amender<E>, amendments: &Amendments) -> Option<AmendmentStep> {
+    let is_next = |it| amendments.is_next_succession(&amender.seat.federation, it);
+    let next = amender.seat.eras.successions().find(|step| step.succession().is_some_and(is_next));
     next.cloned().map(AmendmentStep::Succession)
 }
 
 /// This guardian's endorsement of what the ledger has carried, if the ledger lacks it.
-fn endorsement<E: Runtime>(
-    guardian: &Guardian<E>,
-    amendments: &Amendments,
-) -> Option<AmendmentStep> {
-    let Guardian { keys, federation, me, .. } = guardian;
+fn endorsement<E: Runtime>(amender: &Amender<E>, amendments: &Amendments) -> Option<AmendmentStep> {
+    let Seat { keys, federation, me, .. } = &*amender.seat;
     let carried = amendments.carried.as_ref();
     let id =
         carried.filter(|it| it.endorsements.iter().all(|it| it.guardian != *me))?.amendment.id();

@@ -2,17 +2,28 @@
 
 use std::{convert::Infallible, sync::Arc};
 
+use commonware_utils::sync::Mutex;
 use harbormint_ledger::Decision;
 use harbormint_ordering::Batch;
-use harbormint_protocol::{Notice, Statement, price};
+use harbormint_protocol::{GuardianId, Notice, Statement, price};
+use harbormint_transport::fair::Rewarded;
 use tokio::sync::mpsc;
 
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
     lane::checked::Checked,
-    sign::{Awaited, Drafts},
+    metrics::Metrics,
+    sign::{Awaited, Drafts, Signer, watches::Watches},
 };
+
+/// The way from the ledger back to the sessions that wait.
+pub(crate) struct Announcer<E> {
+    pub me: GuardianId,
+    pub watches: Arc<Mutex<Watches>>,
+    pub rewarded: Arc<Rewarded>,
+    pub signer: Arc<Signer<E>>,
+    pub metrics: Arc<Metrics>,
+}
 
 /// What has come of some batches of the block at `height`.
 pub(crate) struct Decided {
@@ -23,34 +34,34 @@ pub(crate) struct Decided {
 }
 
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    announcer: Announcer<E>,
     mut decided: mpsc::Receiver<Decided>,
 ) -> Result<Infallible, Error> {
     while let Some(Decided { height, decisions, batches }) = decided.recv().await {
         let mut drafts = Drafts::default();
         batches.into_iter().filter_map(|it| it.checked).for_each(|it| drafts.take_over(&it.drafts));
-        let awaited = announce(&guardian, decisions, &drafts);
-        guardian.signer.release(height, awaited).await;
+        let awaited = announce(&announcer, decisions, &drafts);
+        announcer.signer.release(height, awaited).await;
     }
     Err(Error::Stopped)
 }
 
 /// Sends the refusals, and returns what is to be signed. Nothing is signed that nobody waits for.
 fn announce<E: Runtime>(
-    guardian: &Guardian<E>,
+    announcer: &Announcer<E>,
     mut decisions: Vec<Decision>,
     drafts: &Drafts,
 ) -> Vec<Awaited> {
     let refused = decisions.iter().filter(|d| matches!(d, Decision::Refused(_))).count();
     let deferred = decisions.iter().filter(|d| matches!(d, Decision::Deferred { .. })).count();
-    guardian.metrics.count("refused", refused);
-    guardian.metrics.count("deferred", deferred);
-    guardian.metrics.count("accepted", decisions.len() - refused - deferred);
+    announcer.metrics.count("refused", refused);
+    announcer.metrics.count("deferred", deferred);
+    announcer.metrics.count("accepted", decisions.len() - refused - deferred);
 
     // A copy in another's full lane ends no watch, or a cheat could end them at will.
-    decisions.retain(|it| !matches!(it, Decision::Deferred { lane, .. } if *lane != guardian.me));
+    decisions.retain(|it| !matches!(it, Decision::Deferred { lane, .. } if *lane != announcer.me));
     let ended: Vec<_> = {
-        let mut watches = guardian.watches.lock();
+        let mut watches = announcer.watches.lock();
         decisions.iter().map(|decision| watches.take(decision.id())).collect()
     };
     let mut awaited = Vec::with_capacity(decisions.len());
@@ -60,7 +71,7 @@ fn announce<E: Runtime>(
                 let reward = accepted.verified().map(|it| price::reward(it.request()));
                 let watchers = watch.accepted(reward.unwrap_or_default());
                 if let Some(first) = watchers.first() {
-                    guardian.give_weight(first, accepted.acceptance());
+                    first.give_weight(&announcer.rewarded, accepted.acceptance());
                     awaited.push(Awaited::new(accepted, watchers, drafts));
                 }
             }

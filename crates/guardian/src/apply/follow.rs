@@ -16,11 +16,13 @@ use harbormint_protocol::GuardianId;
 use harbormint_recovery::permissions::Permissions;
 use tokio::sync::{mpsc, watch};
 
+use super::{applier::Applier, catch_up::CatchUp};
 use crate::{
     Checkpoint, Error, Misconduct, Phase, Runtime,
     apply::{BegunBlock, Step, announce::Decided},
-    checkpoint::catch_up::CatchUp,
-    guardian::Guardian,
+    checkpoint::epochs,
+    evidence::EvidencePool,
+    lag::Lag,
     lane::{checked::Checked, spread::Admitted},
     limits::{
         FOLLOW_INTERVAL, JUMP_BLOCKS_MIN, JUMP_EPOCHS_MIN, JUMP_POSITIONS_MIN, JUMP_TIMEOUT,
@@ -28,17 +30,26 @@ use crate::{
     },
     metrics::show,
     recovery_io::{
-        era::epochs,
-        freshness::{
-            check::{FreshnessCheck, FreshnessSources},
-            history::History,
-        },
-        lifecycle::Lifecycle,
+        freshness::{check::FreshnessCheck, history::History},
+        lost_history::LostHistory,
     },
+    status::Lifecycle,
 };
 
+/// The stages that the follower drives, or takes its facts from.
+pub(crate) struct Stages<E: Runtime, S: Sender> {
+    pub catch_up: CatchUp<E, S>,
+    pub freshness: FreshnessCheck<E>,
+    pub history: Arc<History<E>>,
+    pub lost_history: Arc<LostHistory<E>>,
+    pub evidence: Arc<EvidencePool<E>>,
+    pub lag: Lag,
+    pub lane: mpsc::Sender<Admitted>,
+    pub announcer: mpsc::Sender<Decided>,
+}
+
 struct Follower<E: Runtime, S: Sender> {
-    guardian: Arc<Guardian<E>>,
+    applier: Arc<Applier<E>>,
     catch_up: CatchUp<E, S>,
     handle: Handle<Checked>,
     announcer: mpsc::Sender<Decided>,
@@ -46,6 +57,9 @@ struct Follower<E: Runtime, S: Sender> {
     live: watch::Sender<bool>,
     freshness: FreshnessCheck<E>,
     history: Arc<History<E>>,
+    lost_history: Arc<LostHistory<E>>,
+    evidence: Arc<EvidencePool<E>>,
+    lane: mpsc::Sender<Admitted>,
     /// Whether this run has put the entry in its lane at which the block keys begin.
     has_asked_for_keys: bool,
     place: Place,
@@ -78,24 +92,28 @@ struct Place {
 }
 
 pub(crate) async fn run<E: Runtime, S: Sender>(
-    catch_up: CatchUp<E, S>,
+    stages: Stages<E, S>,
     mut events: Events<Checked>,
     ordering: Handle<Checked>,
-    announcer: mpsc::Sender<Decided>,
-    sources: FreshnessSources<E>,
+
     live: watch::Sender<bool>,
 ) -> Result<Infallible, Error> {
-    let guardian = catch_up.guardian.clone();
+    let Stages { catch_up, freshness, history, lost_history, evidence, lag, lane, announcer } =
+        stages;
+    let applier = catch_up.applier.clone();
     let checkpoint = catch_up.restore().await?;
     let mut follower = Follower {
         place: Place::after(&checkpoint),
         last_change: checkpoint.frontier.block(),
-        guardian: guardian.clone(),
+        applier: applier.clone(),
         catch_up,
         ordering: ordering.status(),
         recalled_height: ordering.recalled_height(),
-        history: sources.history.clone(),
-        freshness: FreshnessCheck::new(guardian.clone(), ordering.clone(), sources),
+        history,
+        freshness,
+        lost_history: lost_history.clone(),
+        evidence,
+        lane,
         has_asked_for_keys: false,
         handle: ordering,
         announcer,
@@ -108,18 +126,19 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         offer_timeout: OFFER_TIMEOUT,
         goal: None,
     };
+    follower.freshness.begin();
     follower.history.extend(follower.last_change, checkpoint.books.first_keyed_height());
     // Only a block or a halt changes anything for a guardian that is live.
     let pause = async |is_live: bool| {
         if !is_live {
-            return guardian.context.sleep(FOLLOW_INTERVAL).await;
+            return applier.context.sleep(FOLLOW_INTERVAL).await;
         }
         select! {
-            () = guardian.lag.pause(&guardian.context, FOLLOW_INTERVAL) => {},
-            () = guardian.lost_history.halted() => {},
+            () = lag.pause(&applier.context, FOLLOW_INTERVAL) => {},
+            () = lost_history.halted() => {},
         }
     };
-    let begin = |event: Result<_, _>| event.map(|event| Step::begin(&guardian, event));
+    let begin = |event: Result<_, _>| event.map(|event| Step::begin(&applier, event));
     // When blocks wait, the next one is looked up while this one is applied.
     let mut ahead = None;
     let mut tick = pin!(pause(false));
@@ -145,11 +164,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             Step::Block(block) if block.frontier.height() <= self.place.height => {}
             Step::Block(block) => self.apply(block).await?,
             Step::Replayed => self.replayed = true,
-            Step::Evidence(evidence) => {
-                let guardian = self.guardian.clone();
-                let case = async move { guardian.try_case(Misconduct::Ordering(evidence)).await };
-                self.guardian.context.child("evidence").spawn(|_| case);
-            }
+            Step::Evidence(evidence) => self.evidence.accuse(Misconduct::Ordering(evidence)),
         }
         Ok(())
     }
@@ -164,9 +179,9 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
                 self.freshness.tell_sources(id).await?;
             }
         }
-        block.stretches.apply(&self.guardian, &self.announcer).await?;
+        block.stretches.apply(&self.applier, &self.announcer).await?;
         let first_keyed_height = {
-            let state = &mut *self.guardian.state.write().await;
+            let state = &mut *self.applier.state.write().await;
             for key in state.books.end_block(id) {
                 state.store.insert(key, &[]);
             }
@@ -175,7 +190,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         self.history.extend(id, first_keyed_height);
         self.stuck_since = None;
 
-        let (place, rules) = (&mut self.place, self.guardian.federation.charter().epochs);
+        let (place, rules) = (&mut self.place, self.applier.seat.federation.charter().epochs);
         place.height += 1;
         place.epoch_blocks += 1;
         place.epoch_batch_bytes += block.bytes;
@@ -189,12 +204,12 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
 
     /// Freezes the state. Writing and signing it go on beside the next blocks.
     async fn end_epoch(&mut self, frontier: Frontier) -> Result<(), Error> {
-        let epoch = epochs::next(&self.guardian.eras, self.place.epoch, frontier.height());
+        let epoch = epochs::next(&self.applier.seat.eras, self.place.epoch, frontier.height());
         self.place =
             Place { height: frontier.height(), epoch, epoch_blocks: 0, epoch_batch_bytes: 0 };
         let (books, manifest) = {
-            let mut state = self.guardian.state.write().await;
-            let rules = self.guardian.federation.charter().epochs;
+            let mut state = self.applier.state.write().await;
+            let rules = self.applier.seat.federation.charter().epochs;
             let seal = state.store.tail_entries() >= rules.segment_entries_min;
             if seal {
                 tracing::debug!(epoch, "sealing a segment");
@@ -217,14 +232,14 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
                 self.last_change = checkpoint.frontier.block();
                 self.history.extend(self.last_change, checkpoint.books.first_keyed_height());
             } else {
-                self.blocks_until = Some(self.guardian.context.current() + self.offer_timeout);
+                self.blocks_until = Some(self.applier.context.current() + self.offer_timeout);
                 self.offer_timeout *= 2;
             }
             (self.stuck_since, self.goal) = (None, None);
         }
         self.show();
         let inventory = self.freshness.inventory().await;
-        *self.guardian.monitor.inventory.lock() = inventory;
+        self.applier.monitor.show_inventory(inventory);
         let progress = self.progress();
         self.enter(progress).await
     }
@@ -235,8 +250,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     /// and only applying them makes the files of the checkpoints that we have signed.
     fn is_far_behind(&mut self) -> bool {
         // A halted guardian follows the others only to help with a restart.
-        let is_halted =
-            self.guardian.lost_history.halt().is_some() && !self.guardian.eras.is_sealed();
+        let is_halted = self.lost_history.halt().is_some() && !self.applier.seat.eras.is_sealed();
         if self.place.height < self.recalled_height || is_halted {
             return false;
         }
@@ -245,8 +259,8 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             (self.chase_timeout, self.offer_timeout) = (JUMP_TIMEOUT, OFFER_TIMEOUT);
             return false;
         };
-        let position = self.guardian.monitor.read(|status| status.mark.position);
-        let now = self.guardian.context.current();
+        let position = self.applier.monitor.read(|status| status.mark.position);
+        let now = self.applier.context.current();
         let needs_jump = self.ordering.borrow().needs_jump;
         if !needs_jump && self.blocks_until.is_some_and(|until| now < until) {
             return false;
@@ -274,7 +288,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     /// too: its shares may be needed.
     fn progress(&mut self) -> Phase {
         let ordering = self.ordering.borrow().clone();
-        if self.guardian.monitor.lifecycle().may_testify() {
+        if self.applier.monitor.lifecycle().may_testify() {
             return Phase::Live;
         }
         if !self.replayed {
@@ -283,7 +297,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         if ordering.role != Role::Voting {
             return Phase::Probing;
         }
-        let (desk, federation) = (&self.catch_up.desk, &self.guardian.federation);
+        let (desk, federation) = (&self.catch_up.desk, &self.applier.seat.federation);
         let Some(peers) = desk.peers_height(federation.f(), federation.t()) else {
             return Phase::Probing;
         };
@@ -309,8 +323,8 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
 
     /// The one place where a guardian gains or loses the right to vote, answer or pay.
     async fn enter(&mut self, progress: Phase) -> Result<(), Error> {
-        let guardian = self.guardian.clone();
-        let Guardian { lost_history, monitor, metrics, .. } = &*guardian;
+        let (applier, lost_history) = (self.applier.clone(), self.lost_history.clone());
+        let Applier { cursor, monitor, metrics, .. } = &*applier;
         let role = self.ordering.borrow().role;
         let mut permissions = Permissions {
             freshness: self.freshness.verdict,
@@ -336,7 +350,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         }
         monitor.enter(Lifecycle { permissions, role, progress });
         if self.live.send_if_modified(|live| std::mem::replace(live, is_live) != is_live) {
-            guardian.cursor_became_known();
+            cursor.became_known();
         }
         show(&metrics.live, u8::from(is_live));
         Ok(())
@@ -345,13 +359,13 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     /// Has the block keys begin, unless they have.
     async fn ask_for_block_keys(&mut self) {
         self.has_asked_for_keys = self.has_asked_for_keys
-            || self.guardian.state.read().await.books.first_keyed_height().is_some()
-            || self.guardian.lane.try_send(Admitted::block_keys()).is_ok();
+            || self.applier.state.reader().read().await.books.first_keyed_height().is_some()
+            || self.lane.try_send(Admitted::block_keys()).is_ok();
     }
 
     fn show(&self) {
         let harbormint_ordering::Status { leader, lost_disk, .. } = *self.ordering.borrow();
-        self.guardian.monitor.update(|status| {
+        self.applier.monitor.update(|status| {
             (status.height, status.epoch) = (self.place.height, self.place.epoch);
             (status.leader, status.lost_disk) = (leader.map(GuardianId), lost_disk);
         });

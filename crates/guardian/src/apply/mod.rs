@@ -3,26 +3,30 @@
 //! Only deciding must go one request after another. So a block is cut into *stretches*, whose keys
 //! are looked up in the segments side by side, and another task [announces](crate::apply::announce) the decisions.
 //!
-//! `follow` takes the blocks from ordering, and `announce` tells those who wait what was decided.
+//! `follow` takes the blocks from ordering, or has `catch_up` jump to a checkpoint. Both change the
+//! ledger through the `applier`, and `announce` tells those who wait what was decided.
 
 pub(crate) mod announce;
+pub(crate) mod applier;
+pub(crate) mod catch_up;
 pub(crate) mod follow;
 
 use std::{collections::VecDeque, sync::Arc, vec};
 
-use borsh::BorshDeserialize;
 use commonware_runtime::Handle;
 use harbormint_ledger::{Ordered, ReadSet, keys};
 use harbormint_ordering::{Batch, Block, Event, Evidence, Frontier};
-use harbormint_protocol::{Entry, Finding, GuardianId};
+use harbormint_protocol::GuardianId;
 use harbormint_store::SegmentCount;
 use tokio::sync::mpsc;
 
 use crate::{
     Error, Runtime,
-    apply::announce::Decided,
-    guardian::Guardian,
-    lane::{checked::Checked, entries::vouched},
+    apply::{announce::Decided, applier::Applier},
+    lane::{
+        checked::Checked,
+        entries::{only_moves_the_cursor, vouched},
+    },
     limits::{FOLLOW_INTERVAL, STRETCH_BYTES_TARGET, STRETCHES_AHEAD_MAX},
     metrics::Stage,
 };
@@ -63,12 +67,12 @@ pub(crate) struct Stretches {
 }
 
 impl Step {
-    pub fn begin<E: Runtime>(guardian: &Arc<Guardian<E>>, event: Event<Checked>) -> Self {
+    pub fn begin<E: Runtime>(applier: &Arc<Applier<E>>, event: Event<Checked>) -> Self {
         match event {
             Event::Block(Block { frontier, batches }) => Self::Block(BegunBlock {
                 bytes: batches.iter().map(|batch| batch.payload.len() as u64).sum(),
                 only_moves_the_cursor: batches.iter().all(|it| only_moves_the_cursor(&it.payload)),
-                stretches: Stretches::begin(guardian, frontier.height(), batches),
+                stretches: Stretches::begin(applier, frontier.height(), batches),
                 frontier,
             }),
             Event::Replayed => Self::Replayed,
@@ -80,7 +84,7 @@ impl Step {
 impl Stretches {
     /// Begins the look-ups. Earlier blocks need not have been applied yet.
     fn begin<E: Runtime>(
-        guardian: &Arc<Guardian<E>>,
+        applier: &Arc<Applier<E>>,
         height: u64,
         batches: Vec<Batch<Checked>>,
     ) -> Self {
@@ -88,55 +92,44 @@ impl Stretches {
         let are_decoded = batches.iter().all(|batch| batch.checked.is_some());
         let mut stretches = Self { height, begun: VecDeque::new(), rest: batches.into_iter() };
         if are_decoded {
-            stretches.begin_more(guardian);
+            stretches.begin_more(applier);
         }
         stretches
     }
 
     pub async fn apply<E: Runtime>(
         mut self,
-        guardian: &Arc<Guardian<E>>,
+        applier: &Arc<Applier<E>>,
         announcer: &mpsc::Sender<Decided>,
     ) -> Result<(), Error> {
-        let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
+        let (since, _queued) = (applier.context.current(), applier.metrics.enqueue(Stage::Apply));
         let height = self.height;
-        let era = guardian.eras.number_at(height) as u32;
-        let era_start = guardian.eras.start_at(height);
-        if guardian.monitor.read(|status| status.mark.position) < era_start {
-            let mut state = guardian.state.write().await;
+        let era = applier.seat.eras.number_at(height) as u32;
+        let era_start = applier.seat.eras.start_at(height);
+        if applier.monitor.read(|status| status.mark.position) < era_start {
+            let mut state = applier.state.write().await;
             state.books.skip_to(era_start, era);
-            guardian.show_books(&state.books);
+            applier.show_books(&state.books);
         }
-        self.begin_more(guardian);
+        self.begin_more(applier);
         while let Some(stretch) = self.begun.pop_front() {
-            self.begin_more(guardian);
+            self.begin_more(applier);
             let decided =
-                stretch.await.or(Err(Error::Stopped))??.decide(guardian, height, era).await?;
+                stretch.await.or(Err(Error::Stopped))??.decide(applier, height, era).await?;
             announcer.send(decided).await.or(Err(Error::Stopped))?;
         }
-        guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
+        applier.metrics.observe(Stage::Apply, since, applier.context.current());
         Ok(())
     }
 
-    fn begin_more<E: Runtime>(&mut self, guardian: &Arc<Guardian<E>>) {
+    fn begin_more<E: Runtime>(&mut self, applier: &Arc<Applier<E>>) {
         while self.begun.len() < STRETCHES_AHEAD_MAX
             && let Some(batches) = next_stretch(&mut self.rest)
         {
-            let work = Stretch::prepare(guardian.clone(), self.height, batches);
-            self.begun.push_back(guardian.context.child("look_up").spawn(|_| work));
+            let work = Stretch::prepare(applier.clone(), self.height, batches);
+            self.begun.push_back(applier.context.child("look_up").spawn(|_| work));
         }
     }
-}
-
-/// Guardians move the reserve cursor unasked. If the witnesses heard of that, backups that opened by mistake
-/// would shut the true folders out before any member had come.
-pub(crate) fn only_moves_the_cursor(mut payload: &[u8]) -> bool {
-    u32::deserialize(&mut payload).is_ok_and(|entries| {
-        (0..entries).all(|_| {
-            let entry = Entry::deserialize(&mut payload);
-            matches!(entry, Ok(Entry::Excerpt(it)) if matches!(it.finding, Finding::Extends(_)))
-        })
-    })
 }
 
 /// Takes the batches of the next stretch, if there are any.
@@ -153,49 +146,50 @@ fn next_stretch(batches: &mut impl Iterator<Item = Batch<Checked>>) -> Option<Ve
 
 impl Stretch {
     async fn prepare<E: Runtime>(
-        guardian: Arc<Guardian<E>>,
+        applier: Arc<Applier<E>>,
         height: u64,
         batches: Vec<Batch<Checked>>,
     ) -> Result<Self, Error> {
         let mut entries = Vec::new();
         for batch in &batches {
             let in_lane = |entry| (GuardianId(batch.author), entry);
-            let decode = || vouched(&guardian.federation, &batch.payload);
+            let decode = || vouched(&applier.seat.federation, &batch.payload);
             if let Some(checked) = &batch.checked {
-                guardian.metrics.observe(Stage::Order, checked.since, guardian.context.current());
+                applier.metrics.observe(Stage::Order, checked.since, applier.context.current());
                 entries.extend(checked.entries.iter().cloned().map(in_lane));
-            } else if let Some(decoded) = guardian.metrics.charge(Stage::Apply, decode) {
+            } else if let Some(decoded) = applier.metrics.charge(Stage::Apply, decode) {
                 entries.extend(decoded.into_iter().map(in_lane));
             } else {
                 // Every guardian leaves out all of it.
                 tracing::error!(height, "skipping a malformed batch: more than f guardians cheat");
-                guardian.metrics.void_batches.inc();
+                applier.metrics.void_batches.inc();
             }
         }
-        Ok(Self { sealed: look_up_sealed(&guardian, &entries).await?, entries, batches })
+        Ok(Self { sealed: look_up_sealed(&applier, &entries).await?, entries, batches })
     }
 
     async fn decide<E: Runtime>(
         self,
-        guardian: &Guardian<E>,
+        applier: &Applier<E>,
         height: u64,
         era: u32,
     ) -> Result<Decided, Error> {
         let Self { mut batches, entries, mut sealed } = self;
         loop {
             let (mut read_set, segments) = sealed;
-            let mut state = guardian.state.write().await;
+            let mut state = applier.state.write().await;
             if !state.store.lookup_unsealed(segments, read_set.absent()) {
                 drop(state);
-                sealed = look_up_sealed(guardian, &entries).await?;
+                sealed = look_up_sealed(applier, &entries).await?;
                 continue;
             }
-            return guardian.metrics.charge(Stage::Apply, || {
-                let applied = state.books.apply(&guardian.federation, era, read_set, &entries)?;
+            return applier.metrics.charge(Stage::Apply, || {
+                let applied =
+                    state.books.apply(&applier.seat.federation, era, read_set, &entries)?;
                 for (key, value) in &applied.inserts {
                     state.store.insert(*key, value);
                 }
-                guardian.show_books(&state.books);
+                applier.show_books(&state.books);
                 // The books count their redemptions now, so these must not.
                 batches
                     .iter_mut()
@@ -209,16 +203,16 @@ impl Stretch {
 
 /// Waits for the repair of a damaged segment, since no block can be skipped.
 async fn look_up_sealed<E: Runtime>(
-    guardian: &Guardian<E>,
+    applier: &Applier<E>,
     entries: &[Ordered],
 ) -> Result<(ReadSet, SegmentCount), Error> {
     let keys = keys(entries);
     loop {
-        let lookup = guardian.state.read().await.store.lookup_sealed(&keys);
+        let lookup = applier.state.reader().read().await.store.lookup_sealed(&keys);
         match lookup.await {
             Ok((values, segments)) => return Ok((ReadSet::new(keys, values), segments)),
             Err(harbormint_store::Error::Damaged(_)) => {
-                guardian.context.sleep(FOLLOW_INTERVAL).await
+                applier.context.sleep(FOLLOW_INTERVAL).await
             }
             Err(error) => return Err(error.into()),
         }

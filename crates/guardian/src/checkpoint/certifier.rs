@@ -25,20 +25,22 @@ use tokio::sync::{Mutex as AsyncMutex, mpsc, watch};
 use super::{
     Certified, Checkpoint, Endorsement, FalseCheckpoint, Heading, Vote,
     download::Download,
+    epochs,
     offers::Offers,
     store::CheckpointStore,
     votes::{Votes, may_sign},
     wire::{Message, News},
 };
 use crate::{
-    Error, Misconduct, Runtime,
-    guardian::Guardian,
+    Error, Misconduct, Monitor, Runtime,
+    evidence::EvidencePool,
+    lag::Lag,
     lane::checked::Checked,
     limits::{
         ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SAMPLE_INTERVAL, SIGNED_CHECKPOINTS_MAX,
         SNAPSHOTS_QUEUED_MAX,
     },
-    recovery_io::era::epochs,
+    seat::Seat,
 };
 
 /// A checkpoint of our own, ready once its files are fsynced.
@@ -52,7 +54,10 @@ pub(crate) struct Desk {
 }
 
 pub(crate) struct Certifier<E: Runtime, S> {
-    guardian: Arc<Guardian<E>>,
+    context: Arc<E>,
+    seat: Arc<Seat>,
+    monitor: Monitor,
+    evidence: Arc<EvidencePool<E>>,
     roster: Vec<PeerKey>,
     sender: S,
     muter: Muter,
@@ -101,22 +106,36 @@ impl Desk {
 
 /// Returns the desk, and the task that serves it.
 pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
-    guardian: Arc<Guardian<E>>,
+    context: E,
+    seat: Arc<Seat>,
+    evidence: Arc<EvidencePool<E>>,
+    lag: Lag,
     roster: Vec<PeerKey>,
     checkpoints: Arc<AsyncMutex<CheckpointStore<E>>>,
     (sender, receiver): (S, Inbox),
 ) -> (Desk, impl Future<Output = Result<Infallible, Error>>) {
-    let (kept, ordering, offers) = {
-        let checkpoints = checkpoints.lock().await;
-        (checkpoints.kept.clone(), checkpoints.ordering.clone(), checkpoints.offers.clone())
+    let (kept, ordering, offers, monitor, is_disk_tight) = {
+        let CheckpointStore { kept, ordering, offers, monitor, is_disk_tight, .. } =
+            &*checkpoints.lock().await;
+        (
+            kept.clone(),
+            ordering.clone(),
+            offers.clone(),
+            Monitor::clone(monitor),
+            is_disk_tight.clone(),
+        )
     };
+    let keeper = context.child("keeper");
     let endorsements = kept.iter().map(|kept| kept.endorsement.clone()).collect();
     let hearsay = Arc::new(Mutex::new(Hearsay { heights: vec![None; roster.len()], endorsements }));
     let (snapshots, snapshots_queued) = mpsc::channel(SNAPSHOTS_QUEUED_MAX);
     let (downloads, downloads_queued) = mpsc::channel(1);
     let (endorsed, to_keep) = watch::channel(None);
     let certifier = Certifier {
-        guardian: guardian.clone(),
+        context: Arc::new(context),
+        seat,
+        monitor,
+        evidence,
         computed: vec![Vec::new(); roster.len()],
         votes: Votes::default(),
         roster,
@@ -129,55 +148,60 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
         offers,
         download: None,
     };
-    let certifier = certifier.run(receiver, snapshots_queued, downloads_queued);
+    let certifier = certifier.run(lag, receiver, snapshots_queued, downloads_queued);
     let task = async {
-        Ok(future::try_join(certifier, keep_endorsed(guardian, checkpoints, to_keep)).await?.0)
+        Ok(future::try_join(certifier, keep_endorsed(keeper, checkpoints, is_disk_tight, to_keep))
+            .await?
+            .0)
     };
     (Desk { snapshots, downloads, hearsay }, task)
 }
 
 /// A slow disk skips checkpoints here, and holds up neither the certifier nor the blocks.
 async fn keep_endorsed<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    context: E,
     checkpoints: Arc<AsyncMutex<CheckpointStore<E>>>,
+    mut is_disk_tight: watch::Receiver<bool>,
     mut endorsed: watch::Receiver<Option<Certified>>,
 ) -> Result<Infallible, Error> {
-    let mut is_disk_tight = guardian.monitor.is_disk_tight.subscribe();
     loop {
         let tight = async {
-            is_disk_tight.wait_for(|it| *it).await.expect("the monitor holds the sender");
-            guardian.context.sleep(SAMPLE_INTERVAL).await;
+            if is_disk_tight.wait_for(|it| *it).await.is_err() {
+                future::pending().await
+            }
+            context.sleep(SAMPLE_INTERVAL).await;
         };
         select! {
             changed = endorsed.changed() => changed.map_err(|_| Error::Stopped)?,
             () = tight => {
-                checkpoints.lock().await.make_room(&guardian).await?;
+                checkpoints.lock().await.make_room().await?;
                 continue;
             },
         }
         // A catch-up holds the checkpoint store, so that the files which it fetches are not swept away.
         let mut checkpoints = checkpoints.lock().await;
         let newest = endorsed.borrow_and_update().clone().expect("only checkpoints are sent");
-        checkpoints.keep(&guardian, newest).await?;
+        checkpoints.keep(newest).await?;
     }
 }
 
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
     async fn run(
         mut self,
+        lag: Lag,
         mut receiver: Inbox,
         mut snapshots: mpsc::Receiver<Snapshot>,
         mut downloads: mpsc::Receiver<Download>,
     ) -> Result<Infallible, Error> {
         let mut written =
             pin!(stream::poll_fn(|cx| snapshots.poll_recv(cx)).then(|snapshot| snapshot));
-        let guardian = self.guardian.clone();
+        let context = self.context.clone();
         // A checkpoint that is being signed or fetched does not keep the mint awake.
         let pause = async |is_busy| {
             if is_busy {
-                guardian.context.sleep(NEWS_INTERVAL).await;
+                context.sleep(NEWS_INTERVAL).await;
             } else {
-                guardian.lag.pause(&guardian.context, NEWS_INTERVAL).await;
+                lag.pause(&*context, NEWS_INTERVAL).await;
             }
         };
         let mut tick = pin!(pause(true));
@@ -224,12 +248,12 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
     }
 
     fn own_vote(&self, epoch: u64) -> Option<&Vote> {
-        self.votes.cast(epoch).find(|vote| vote.guardian == self.guardian.me)
+        self.votes.cast(epoch).find(|vote| vote.guardian == self.seat.me)
     }
 
     /// Signs those of our checkpoints that may now be signed. Returns whether there were any.
     fn sign(&mut self) -> bool {
-        let Guardian { federation, keys, me, .. } = &*self.guardian.clone();
+        let Seat { federation, keys, me, .. } = &*self.seat.clone();
         let mut due = self.open_headings();
         due.retain(|heading| {
             self.own_vote(heading.epoch).is_none()
@@ -244,7 +268,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
 
     /// Says where we stand. It is said again and again, since any message may be lost.
     fn tell(&mut self) {
-        let height = self.guardian.monitor.read(|status| status.height);
+        let height = self.monitor.read(|status| status.height);
         let newest = self.hearsay.lock().endorsements.back().cloned();
         let computed = self.open_headings();
         let votes = computed.iter().filter_map(|heading| self.own_vote(heading.epoch));
@@ -255,7 +279,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
 
     fn ask(&mut self, peer: usize) {
         if let Some(download) = self.download.as_ref().filter(|download| download.is_wanted())
-            && peer != self.guardian.me.index()
+            && peer != self.seat.me.index()
         {
             download.ask(peer).send(&mut self.sender, Recipients::One(self.roster[peer].clone()));
         }
@@ -282,15 +306,15 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
     fn hear(&mut self, peer: usize, News { height, newest, mut computed, votes }: News) {
         if let Some(newest) = newest
             && newest.heading.epoch > self.newest_epoch()
-            && !epochs::is_void(&self.guardian.eras, &newest.heading)
+            && !epochs::is_void(&self.seat.eras, &newest.heading)
         {
-            if !newest.verify(&self.guardian.federation) {
+            if !newest.verify(&self.seat.federation) {
                 return self.muter.mute(&self.roster[peer], "an endorsement that no quorum signed");
             }
             self.note(newest);
         }
         self.hearsay.lock().heights[peer] = Some(height);
-        self.offers.lock().hear(peer, height, self.guardian.context.current());
+        self.offers.lock().hear(peer, height, self.context.current());
 
         for (heading, signature) in votes.into_iter().take(SIGNED_CHECKPOINTS_MAX) {
             self.hear_vote(Vote { guardian: GuardianId(peer as u8), heading, signature });
@@ -303,7 +327,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
     }
 
     fn hear_vote(&mut self, vote: Vote) {
-        if epochs::is_void(&self.guardian.eras, &vote.heading) {
+        if epochs::is_void(&self.seat.eras, &vote.heading) {
             return;
         }
         if self.is_open(&vote.heading) {
@@ -320,7 +344,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
 
     /// Mutes the guardian that sent `vote` as its own, if it is not.
     fn is_signed(&self, vote: &Vote) -> bool {
-        let is_signed = vote.verify(&self.guardian.federation);
+        let is_signed = vote.verify(&self.seat.federation);
         if !is_signed {
             let peer = &self.roster[vote.guardian.index()];
             self.muter.mute(peer, "a false signature on a checkpoint");
@@ -332,9 +356,9 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
     fn count(&mut self, vote: Vote) {
         self.votes.add(vote);
         let leading = self.votes.leading(vote.heading.epoch).expect("there is a vote");
-        if leading.signatures.len() >= self.guardian.federation.t() {
+        if leading.signatures.len() >= self.seat.federation.t() {
             self.note(leading);
-        } else if self.guardian.federation.committee().includes_honest(leading.signatures.len()) {
+        } else if self.seat.federation.committee().includes_honest(leading.signatures.len()) {
             self.accuse_all_against(&leading);
         }
     }
@@ -358,14 +382,12 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
 
     fn is_new_lie(&self, vote: &Vote, truth: &Endorsement) -> bool {
         vote.contradicts(&truth.heading)
-            && !self.guardian.monitor.has_convicted((vote.guardian, FalseCheckpoint::OFFENCE))
+            && !self.monitor.has_convicted((vote.guardian, FalseCheckpoint::OFFENCE))
     }
 
     fn accuse(&self, lie: Vote, truth: &Endorsement) {
         let proof = Box::new(FalseCheckpoint { lie, truth: truth.clone() });
-        let guardian = self.guardian.clone();
-        let case = async move { guardian.try_case(Misconduct::Checkpoint(proof)).await };
-        self.guardian.context.child("evidence").spawn(|_| case);
+        self.evidence.accuse(Misconduct::Checkpoint(proof));
     }
 
     fn endorsement(&self, epoch: u64) -> Option<Endorsement> {

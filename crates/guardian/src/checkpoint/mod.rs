@@ -1,24 +1,26 @@
 //! Checkpoints: the whole state at the end of an epoch, named by hash and signed by t guardians.
 //!
 //! `certifier.rs` gathers the signatures and `votes.rs` counts them. `store.rs` keeps the result and
-//! prunes behind it, `offers.rs` holds back what peers still need, and `catch_up.rs` turns another
+//! prunes behind it, `offers.rs` holds back what peers still need. `apply/catch_up.rs` turns another
 //! guardian's checkpoint into this one's state.
 
-pub(crate) mod catch_up;
 pub(crate) mod certifier;
 mod download;
+pub(crate) mod epochs;
 pub(crate) mod offers;
 pub(crate) mod store;
 mod votes;
 pub mod wire;
 
 use harbormint_checkpoint::digest;
-pub use harbormint_checkpoint::{Certified, Checkpoint, Endorsement, Heading};
 use harbormint_ordering::Window;
 use harbormint_protocol::EpochRules;
 
 use crate::limits::{WINDOW_BLOCKS_MIN, WINDOW_BYTES_MIN, WINDOW_EPOCHS};
-pub use votes::{FalseCheckpoint, Vote};
+
+pub use harbormint_checkpoint::{
+    Certified, Checkpoint, Endorsement, FalseCheckpoint, Heading, Vote,
+};
 
 /// How far ordering may run beyond the newest certified checkpoint. An epoch ends within that.
 pub(crate) fn window(epochs: EpochRules) -> Window {

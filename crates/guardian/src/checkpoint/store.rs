@@ -11,23 +11,32 @@ use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_ordering::Handle;
 use harbormint_protocol::{Eras, Federation, decode, encode};
 use harbormint_store::{Files, Manifest};
+use tokio::sync::watch;
 
-use super::{Certified, Checkpoint, offers::Offers};
+use super::{Certified, Checkpoint, epochs::is_void, offers::Offers};
 use crate::{
-    Error, Runtime, guardian::Guardian, lane::checked::Checked, limits::CHECKPOINTS_KEPT,
-    metrics::show, recovery_io::era::epochs::is_void,
+    Error, Runtime,
+    lane::checked::Checked,
+    limits::CHECKPOINTS_KEPT,
+    metrics::{Metrics, show},
+    status::Publisher,
 };
 
 const PARTITION: Partition = Partition::CHECKPOINTS;
 
 /// A guardian restarts from the newest of these, and replays the blocks after it.
 pub(crate) struct CheckpointStore<E: Runtime> {
+    pub context: E,
     /// Oldest first.
     pub kept: VecDeque<Certified>,
     pub files: Files<E>,
     pub ordering: Handle<Checked>,
     pub offers: Arc<Mutex<Offers>>,
     pub quarantine: Quarantine,
+    pub is_sealed: bool,
+    pub is_disk_tight: watch::Receiver<bool>,
+    pub monitor: Publisher,
+    pub metrics: Arc<Metrics>,
 }
 
 /// Reads the checkpoints that are sound, oldest first.
@@ -119,48 +128,44 @@ impl<E: Runtime> CheckpointStore<E> {
     }
 
     /// Adds a checkpoint *whose files are on disk*, and drops what is no longer needed.
-    pub async fn keep(
-        &mut self,
-        guardian: &Guardian<E>,
-        certified: Certified,
-    ) -> Result<(), Error> {
+    pub async fn keep(&mut self, certified: Certified) -> Result<(), Error> {
         // A checkpoint may have been lost, and then nothing says that its files are old ones.
         if self.kept.len() < CHECKPOINTS_KEPT {
             self.files.expect_whole(&certified.checkpoint.manifest);
             self.files.set_aside_strays().await?;
         }
         if certified.checkpoint.epoch > self.epoch() {
-            write(&guardian.context, &certified).await?;
+            write(&self.context, &certified).await?;
             tracing::debug!(epoch = certified.checkpoint.epoch, "kept a certified checkpoint");
             self.kept.push_back(certified);
         }
-        self.show(guardian);
-        self.prune(guardian).await
+        self.show();
+        self.prune().await
     }
 
     /// Drops what was held for peers, without waiting for a checkpoint: under the margin none comes.
-    pub async fn make_room(&mut self, guardian: &Guardian<E>) -> Result<(), Error> {
+    pub async fn make_room(&mut self) -> Result<(), Error> {
         // Until then, a file that no checkpoint here names may be half fetched, or the last copy.
-        if self.kept.len() >= CHECKPOINTS_KEPT && guardian.monitor.lifecycle().may_answer() {
-            self.prune(guardian).await?;
+        if self.kept.len() >= CHECKPOINTS_KEPT && self.monitor.lifecycle().may_answer() {
+            self.prune().await?;
         }
         Ok(())
     }
 
     /// The checkpoint before the newest stays with its files and blocks, and so does what
     /// [`Offers`] holds for peers.
-    async fn prune(&mut self, guardian: &Guardian<E>) -> Result<(), Error> {
+    async fn prune(&mut self) -> Result<(), Error> {
         // The operators may yet restart at an earlier block.
-        if guardian.eras.is_sealed() {
+        if self.is_sealed {
             return Ok(());
         }
         while self.kept.len() > CHECKPOINTS_KEPT {
-            PARTITION.remove(&guardian.context, &name(&self.kept[0])).await?;
+            PARTITION.remove(&self.context, &name(&self.kept[0])).await?;
             self.kept.pop_front();
         }
         let log = self.ordering.status().borrow().kept;
-        let is_tight = *guardian.monitor.is_disk_tight.borrow();
-        let hold = self.offers.lock().renew(&self.kept, log, is_tight, guardian.context.current());
+        let is_tight = *self.is_disk_tight.borrow();
+        let hold = self.offers.lock().renew(&self.kept, log, is_tight, self.context.current());
         if self.kept.len() == CHECKPOINTS_KEPT {
             self.ordering.prune(self.kept[0].checkpoint.frontier.height().min(hold.height));
         }
@@ -170,12 +175,12 @@ impl<E: Runtime> CheckpointStore<E> {
         Ok(self.files.retain(&manifests).await?)
     }
 
-    pub fn show(&self, guardian: &Guardian<E>) {
+    pub fn show(&self) {
         // The checkpoint comes first, so that no report names a later one than is served.
         let newest = self.kept.back().map(|newest| encode(newest).into());
-        *guardian.monitor.certified.lock() = newest;
-        guardian.monitor.update(|status| status.certified_epoch = self.epoch());
-        show(&guardian.metrics.certified_epoch, self.epoch());
+        self.monitor.show_certified(newest);
+        self.monitor.update(|status| status.certified_epoch = self.epoch());
+        show(&self.metrics.certified_epoch, self.epoch());
     }
 }
 

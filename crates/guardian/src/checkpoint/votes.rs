@@ -2,57 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::ed25519::Signature;
-use harbormint_protocol::{Federation, GuardianId};
-
-use super::{Endorsement, Heading};
-
-/// One guardian's signature on a heading.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Vote {
-    /// Who signed.
-    pub guardian: GuardianId,
-    /// What it signed.
-    pub heading: Heading,
-    /// By its identity key, on [`Heading::message`].
-    pub signature: Signature,
-}
-
-/// Proof that a guardian signed a false checkpoint.
-///
-/// An epoch has one true heading, and an honest guardian signs no other: see `may_sign`. One of
-/// any f+1 signers is honest, so theirs is the true one.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FalseCheckpoint {
-    /// The culprit's signature.
-    pub lie: Vote,
-    /// Another heading for the same epoch, with f+1 signatures or more.
-    pub truth: Endorsement,
-}
-
-impl FalseCheckpoint {
-    pub(crate) const OFFENCE: &str = "false_checkpoint";
-
-    /// The guardian that this convicts, if it holds.
-    pub fn culprit(&self, federation: &Federation) -> Option<GuardianId> {
-        let Self { lie, truth } = self;
-        let holds = lie.contradicts(&truth.heading)
-            && lie.verify(federation)
-            && truth.has_signers(federation, federation.f() + 1);
-        holds.then_some(lie.guardian)
-    }
-}
-
-impl Vote {
-    pub(super) fn verify(&self, federation: &Federation) -> bool {
-        self.heading.is_signed(federation, self.guardian, &self.signature)
-    }
-
-    pub(super) fn contradicts(&self, other: &Heading) -> bool {
-        self.heading.epoch == other.epoch && self.heading != *other
-    }
-}
+use super::{Endorsement, Heading, Vote};
 
 /// Whether a guardian may sign a heading that it has computed, given what each *peer* says it has.
 ///
@@ -107,7 +57,10 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng;
 
+    use harbormint_protocol::GuardianId;
+
     use super::*;
+    use crate::checkpoint::FalseCheckpoint;
 
     static MINT: LazyLock<Dealt> =
         LazyLock::new(|| Dealt::new(7, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap());

@@ -5,18 +5,20 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use futures::StreamExt;
 use harbormint_ordering::{AppendError, Handle};
 use harbormint_protocol::{
-    AdoptionStep, AmendmentStep, Entry, Excerpt, Federation, VerifiedEntry, encode,
+    AdoptionStep, AmendmentStep, Entry, Excerpt, Federation, GuardianId, VerifiedEntry, encode,
 };
 use harbormint_transport::{Source, batches::batches};
-use harbormint_worker::Sound;
+use harbormint_worker::{Pool, Sound};
 use tokio::sync::mpsc;
 
+use super::{payout_room::PayoutRoom, unapplied::Unapplied};
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
+    lag::Lag,
     lane::checked::{Checked, Waiting},
     limits::{HINTS_PAUSE, IDLE_TURNAROUND_MAX, LANE_BATCH_BYTES_TARGET, LANE_GAP},
-    payouts::PayoutRoom,
+    metrics::Metrics,
+    sign::Signer,
 };
 
 /// An entry that has been verified here. One bad entry in our lane would be proof against us.
@@ -68,33 +70,44 @@ impl Admitted {
     }
 }
 
+/// The author of this guardian's lane.
+pub(crate) struct Spreader<E> {
+    pub context: E,
+    pub me: GuardianId,
+    pub signer: Arc<Signer<E>>,
+    pub workers: Pool,
+    pub unapplied: Unapplied,
+    pub lag: Lag,
+    pub metrics: Arc<Metrics>,
+}
+
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    spreader: Spreader<E>,
     admitted: mpsc::Receiver<Admitted>,
     ordering: Handle<Checked>,
 ) -> Result<Infallible, Error> {
     let weigh =
         |Admitted { entry, .. }: &Admitted| borsh::object_length(entry).expect("it encodes");
     let target = || LANE_BATCH_BYTES_TARGET;
-    let mut batches = pin!(batches(&guardian.context, admitted, || LANE_GAP, target, weigh));
+    let mut batches = pin!(batches(&spreader.context, admitted, || LANE_GAP, target, weigh));
     let mut bare_until = None;
     while let Some(mut batch) = batches.next().await {
         // Hints trade an eighth more bytes for less work, which is a loss while the links are the limit.
         // Guardians that are short of cores look congested too, and need them most.
-        let now = guardian.context.current();
-        if guardian.lag.is_congested() && guardian.workers.turnaround() < IDLE_TURNAROUND_MAX {
+        let now = spreader.context.current();
+        if spreader.lag.is_congested() && spreader.workers.turnaround() < IDLE_TURNAROUND_MAX {
             bare_until = Some(now + HINTS_PAUSE);
         }
         if bare_until > Some(now) {
             batch.iter_mut().for_each(Admitted::drop_hints);
         }
-        guardian.metrics.count("admitted", batch.len());
+        spreader.metrics.count("admitted", batch.len());
         let (entries, verified, places): (Vec<_>, _, Vec<_>) =
             batch.into_iter().map(|a| (a.entry, a.verified, a.place)).collect();
         let payload = encode(&entries);
-        let drafted = guardian.signer.draft(guardian.me.0, verified);
-        let mut checked = Checked::new(drafted, guardian.context.current(), &guardian.metrics);
-        let counted = guardian.unapplied.add(payload.len(), now);
+        let drafted = spreader.signer.draft(spreader.me.0, verified);
+        let mut checked = Checked::new(drafted, spreader.context.current(), &spreader.metrics);
+        let counted = spreader.unapplied.add(payload.len(), now);
         checked.unapplied = Some(Arc::new((counted, places.into_iter().flatten().collect())));
         match ordering.append(payload.into(), checked).await {
             Ok(()) => {}

@@ -25,18 +25,19 @@ use harbormint_protocol::{Entry, Federation, decode};
 use harbormint_worker::{Begun, Class, JOB_NOTES_TARGET, Pool, Sound, pieces, vouched, weigh};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
+use super::entries::only_moves_the_cursor;
 use crate::{
     Runtime,
-    amend::Shown,
     cpu_pool::CpuPool,
+    lag::Lag,
     lane::{
         checked::{Checked, Waiting},
         demand::{Demand, Role},
-        lag::Lag,
     },
     limits::{ATTESTER_TIMEOUT, DEMAND_SAMPLE_STEP, VERDICT_TIME_ALLOWED},
     metrics::{Metrics, Stage},
     sign::Signer,
+    status::Shown,
 };
 
 /// What ordering calls.
@@ -72,7 +73,7 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
     type Checked = Checked;
 
     fn matters(&self, payload: &[u8]) -> bool {
-        !crate::apply::only_moves_the_cursor(payload)
+        !only_moves_the_cursor(payload)
     }
 
     fn validate(

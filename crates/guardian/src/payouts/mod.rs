@@ -2,7 +2,7 @@
 //!
 //! Each guardian delivers only its own attestation. The reserve pays when it has t.
 
-mod room;
+pub(crate) mod repay;
 
 use std::{
     collections::VecDeque,
@@ -16,17 +16,32 @@ use harbormint_reserve::{
     Reserve, Subject,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
 };
-pub(crate) use room::PayoutRoom;
+use tokio::sync::mpsc;
 
 use crate::{
-    Error, Runtime,
-    guardian::Guardian,
+    Error, Monitor, Runtime,
+    lag::Lag,
     lane::spread::Admitted,
     limits::{
         DELIVERY_PAYOUTS_MIN, ENTRY_ORDERING_TIMEOUT, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX,
         RESERVE_TIMEOUT,
     },
+    recovery_io::reserve_cursor::CursorWatch,
+    reserve::ask_reserve,
+    seat::Seat,
+    state::Ledger,
 };
+
+/// Tells the reserve of the ledger's redemptions, and the ledger of the reserve's payouts.
+pub(crate) struct Payer<E: Runtime> {
+    pub context: E,
+    pub seat: Arc<Seat>,
+    pub ledger: Arc<Ledger<E>>,
+    pub cursor: Arc<CursorWatch<E>>,
+    pub lane: mpsc::Sender<Admitted>,
+    pub lag: Lag,
+    pub monitor: Monitor,
+}
 
 /// The acknowledgements on their way through this guardian's lane: the position of each one's last
 /// redemption, and when it set out.
@@ -34,30 +49,30 @@ use crate::{
 struct Unordered(VecDeque<(Position, SystemTime)>);
 
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    payer: Arc<Payer<E>>,
     reserve: impl Reserve,
 ) -> Result<Infallible, Error> {
     let (mut unordered, mut pause) = (Unordered::default(), PAYOUT_INTERVAL);
     let (mut was_reachable, mut size) = (true, DELIVERY_PAYOUTS_MAX);
     loop {
-        guardian.context.sleep(pause).await;
+        payer.context.sleep(pause).await;
         let due = loop {
-            let due = due(&guardian, &mut unordered, size).await;
+            let due = due(&payer, &mut unordered, size).await;
             if !due.is_empty() {
                 break due;
             }
             pause = PAYOUT_INTERVAL;
-            guardian.lag.pause(&guardian.context, pause).await;
+            payer.lag.pause(&payer.context, pause).await;
         };
 
-        let (began, is_behind) = (guardian.context.current(), due.len() == size);
-        let mut paid = deliver(&guardian, &reserve, &due).await;
-        if paid.is_some() && guardian.context.current() < began + RESERVE_TIMEOUT / 2 {
+        let (began, is_behind) = (payer.context.current(), due.len() == size);
+        let mut paid = deliver(&payer, &reserve, &due).await;
+        if paid.is_some() && payer.context.current() < began + RESERVE_TIMEOUT / 2 {
             size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
-        } else if paid.is_none() && due.len() > DELIVERY_PAYOUTS_MIN && may_deliver(&guardian) {
+        } else if paid.is_none() && due.len() > DELIVERY_PAYOUTS_MIN && may_deliver(&payer) {
             // A narrow link never carries a long delivery in time, and a crowded reserve hangs up on
             // it. A short one tells those from an outage.
-            paid = deliver(&guardian, &reserve, &due[..DELIVERY_PAYOUTS_MIN]).await;
+            paid = deliver(&payer, &reserve, &due[..DELIVERY_PAYOUTS_MIN]).await;
             if paid.is_some() {
                 size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN);
             }
@@ -67,9 +82,9 @@ pub(crate) async fn run<E: Runtime>(
         }
         was_reachable = paid.is_some();
 
-        if let Some((last, entry)) = settlement(&guardian, &reserve, &due, paid).await {
-            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
-            unordered.0.push_back((last, guardian.context.current()));
+        if let Some((last, entry)) = settlement(&payer, &reserve, &due, paid).await {
+            payer.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+            unordered.0.push_back((last, payer.context.current()));
             pause = if is_behind { Duration::ZERO } else { PAYOUT_INTERVAL };
         } else {
             pause = (pause * 2).clamp(PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX);
@@ -78,51 +93,51 @@ pub(crate) async fn run<E: Runtime>(
 }
 
 /// To be asked before every call, since a guardian may have halted during the one before.
-fn may_deliver<E: Runtime>(guardian: &Guardian<E>) -> bool {
-    guardian.monitor.lifecycle().may_pay() && guardian.monitor.read(|status| status.unpaid > 0)
+fn may_deliver<E: Runtime>(payer: &Payer<E>) -> bool {
+    payer.monitor.lifecycle().may_pay() && payer.monitor.read(|status| status.unpaid > 0)
 }
 
 /// The oldest `size` payouts for which this guardian has no acknowledgement.
 async fn due<E: Runtime>(
-    guardian: &Guardian<E>,
+    payer: &Payer<E>,
     unordered: &mut Unordered,
     size: usize,
 ) -> Vec<Acceptance> {
-    if !may_deliver(guardian) || guardian.is_paused() {
+    if !may_deliver(payer) || payer.cursor.is_paused() {
         return Vec::new();
     }
-    let state = guardian.state.read().await;
+    let state = payer.ledger.read().await;
     let unpaid = state.books.unpaid();
     let Some(oldest) = unpaid.oldest() else { return Vec::new() };
-    let acknowledged = unordered.reach(oldest.position, guardian.context.current());
+    let acknowledged = unordered.reach(oldest.position, payer.context.current());
     unpaid.after(acknowledged).take(size).copied().collect()
 }
 
 /// The entry that settles what is `paid` of `due` once the reserve cursor covers it, and how far that goes.
 async fn settlement<E: Runtime>(
-    guardian: &Guardian<E>,
+    payer: &Payer<E>,
     reserve: &impl Reserve,
     due: &[Acceptance],
     paid: Option<Paid>,
 ) -> Option<(Position, Admitted)> {
     let paid = paid.filter(|paid| !paid.requests.is_empty())?;
-    let excerpt = guardian.pinned_excerpt(reserve, Subject::Paid(paid)).await?;
+    let excerpt = payer.cursor.pinned_excerpt(reserve, Subject::Paid(paid)).await?;
     let Finding::Paid(pinned) = &excerpt.finding else { return None };
     let last = due.get(..pinned.len())?.last()?.position;
-    Some((last, Admitted::excerpt(excerpt, &guardian.federation)?))
+    Some((last, Admitted::excerpt(excerpt, &payer.seat.federation)?))
 }
 
-pub(crate) async fn deliver<E: Runtime>(
-    guardian: &Guardian<E>,
+async fn deliver<E: Runtime>(
+    payer: &Payer<E>,
     reserve: &impl Reserve,
     due: &[Acceptance],
 ) -> Option<Paid> {
-    guardian.ask_reserve(reserve.endorse(endorse(guardian, due))).await.ok()
+    ask_reserve(&payer.context, reserve.endorse(endorse(payer, due))).await.ok()
 }
 
-fn endorse<E: Runtime>(guardian: &Guardian<E>, due: &[Acceptance]) -> Vec<Bulletin> {
+fn endorse<E: Runtime>(payer: &Payer<E>, due: &[Acceptance]) -> Vec<Bulletin> {
     let attest = |facts: &[Acceptance]| {
-        guardian.attest(facts.iter().map(|fact| fact.statement()).collect()).into_bulletin()
+        payer.seat.attest(payer.monitor.mark(), facts.iter().map(|fact| fact.statement()).collect())
     };
     due.chunks(DELIVERY_PAYOUTS_MAX / DELIVERY_BULLETINS_MAX).map(attest).collect()
 }

@@ -6,7 +6,7 @@
 mod judge;
 #[cfg(test)]
 mod tests;
-pub mod watchdog;
+pub(crate) mod watchdog;
 
 use std::{
     convert::Infallible,
@@ -15,33 +15,49 @@ use std::{
 
 use commonware_runtime::telemetry::metrics::{Gauge, GaugeFamily, MetricsExt};
 use harbormint_ordering::{Handle, Role};
-
-use crate::{
-    Error, Phase, Runtime, Status, guardian::Guardian, lane::checked::Checked,
-    limits::READINESS_INTERVAL, metrics::show, serve::admit::shortage,
-};
-pub use judge::{Census, Obstacle, Outage, Readiness};
+use harbormint_protocol::Federation;
 use judge::{Judge, Observation};
+
+use self::watchdog::Pulse;
+use crate::{
+    DiskHealth, Error, Obstacle, Outage, Phase, Readiness, Runtime, Status,
+    lag::Lag,
+    lane::{backpressure::Backpressure, checked::Checked},
+    limits::READINESS_INTERVAL,
+    metrics::show,
+    status::Publisher,
+};
 
 type Reasons = GaugeFamily<[(&'static str, &'static str); 1]>;
 
-pub struct Gauges {
+pub(crate) struct Gauges {
     ready: Gauge,
     obstacle: Reasons,
     outage: Reasons,
 }
 
+/// Where the judge gets its facts, and leaves its verdict.
+pub(crate) struct Observer<E> {
+    pub context: E,
+    pub federation: Arc<Federation>,
+    pub backpressure: Arc<Backpressure>,
+    pub disk: Arc<DiskHealth>,
+    pub lag: Lag,
+    pub pulse: Arc<Pulse>,
+    pub monitor: Publisher,
+}
+
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    observer: Observer<E>,
     ordering: Handle<Checked>,
     gauges: Arc<Gauges>,
 ) -> Result<Infallible, Error> {
-    let Guardian { context, federation, monitor, .. } = &*guardian;
+    let Observer { context, federation, backpressure, disk, lag, pulse, monitor } = &observer;
     let mut judge = Judge::new(federation.n(), federation.t(), context.current());
     let (lanes, heard) = (ordering.status(), ordering.heard());
-    *monitor.pulse.gauges.lock() = Arc::downgrade(&gauges);
+    *pulse.gauges.lock() = Arc::downgrade(&gauges);
     loop {
-        monitor.pulse.misses.store(0, Relaxed);
+        pulse.misses.store(0, Relaxed);
         let (lanes, before) = (lanes.borrow().clone(), monitor.status());
         let observation = Observation {
             is_live: before.phase == Phase::Live,
@@ -49,9 +65,9 @@ pub(crate) async fn run<E: Runtime>(
             awaited_batch: lanes.awaited,
             ordered_at: lanes.ordered_at,
             is_window_full: lanes.is_window_full,
-            is_disk_stuck: monitor.pulse.is_disk_stuck.load(Relaxed),
-            is_short_of_disk: monitor.is_short_of_disk.load(Relaxed),
-            is_turning_away: shortage(&guardian).is_some(),
+            is_disk_stuck: disk.is_stuck(),
+            is_short_of_disk: disk.is_short(),
+            is_turning_away: backpressure.shortage(context.current()).is_some(),
             is_keyset_closed: before.closed.contains(&federation.active_keyset().id()),
             finalized_height: lanes.finalized_height,
             applied: (before.height, before.mark.position),
@@ -61,13 +77,13 @@ pub(crate) async fn run<E: Runtime>(
         ordering.set_ready(Obstacle::lets_sign(readiness.obstacle));
         ordering.set_short_of_disk(observation.is_short_of_disk);
         let is_room_scarce = readiness.obstacle == Some(Obstacle::PeersShortOfDisk);
-        monitor.are_peers_short_of_disk.store(is_room_scarce, Relaxed);
+        backpressure.are_peers_short_of_disk.store(is_room_scarce, Relaxed);
         monitor.update(|status| status.readiness = readiness);
         gauges.show(&readiness);
         log_change(&before, readiness);
         // The mint may fall quiet while our own ledger is stuck.
         if readiness.is_ready() && before.height >= lanes.finalized_height {
-            guardian.lag.pause(context, READINESS_INTERVAL).await;
+            lag.pause(context, READINESS_INTERVAL).await;
         } else {
             context.sleep(READINESS_INTERVAL).await;
         }

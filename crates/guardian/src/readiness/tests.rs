@@ -2,12 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use Says::*;
 use harbormint_ordering::Heard;
 use harbormint_protocol::Position;
 
-use super::{Judge, Observation, Obstacle, Outage, Readiness};
+use super::{Judge, Observation};
 use crate::{
-    Phase,
+    Obstacle, Outage, Phase, Readiness,
     limits::{PEER_SILENCE_MAX, READINESS_INTERVAL, STALL_TIMEOUT},
 };
 
@@ -28,8 +29,6 @@ enum Says {
     ReadyWithoutVoting,
     Nothing,
 }
-
-use Says::*;
 
 const ALL_WORDS: [Says; 5] = [Ready, Unready, Recovering, ReadyWithoutVoting, Nothing];
 

@@ -4,31 +4,31 @@
 //! The pages are on another, and would go on showing its last verdict. So this runs beside them.
 
 use std::sync::{
-    Weak,
-    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    Arc, Weak,
+    atomic::{AtomicU32, Ordering::Relaxed},
 };
 
 use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 
-use super::{Gauges, Obstacle, Outage};
+use super::Gauges;
 use crate::{
-    Monitor, Phase,
+    Obstacle, Outage, Phase,
     limits::{READINESS_MISSES_MAX, WATCHDOG_INTERVAL},
+    status::Publisher,
 };
 
 /// What the judge shares with the tasks that watch from another runtime.
 #[derive(Default)]
-pub struct Pulse {
+pub(crate) struct Pulse {
     /// The watchdog's turns since the judge's last. Unlike time, they stop when the whole process does.
     pub(super) misses: AtomicU32,
-    /// Set while a check of the disk is overdue, or has failed.
-    pub is_disk_stuck: AtomicBool,
+
     pub(super) gauges: Mutex<Weak<Gauges>>,
 }
 
-pub async fn run(clock: impl Clock, monitor: Monitor) {
-    let Pulse { misses, gauges, .. } = &*monitor.pulse;
+pub(crate) async fn run(clock: impl Clock, monitor: Publisher, pulse: Arc<Pulse>) {
+    let Pulse { misses, gauges } = &*pulse;
     loop {
         clock.sleep(WATCHDOG_INTERVAL).await;
         if misses.fetch_add(1, Relaxed) < READINESS_MISSES_MAX {
@@ -47,7 +47,6 @@ pub async fn run(clock: impl Clock, monitor: Monitor) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
 
     use commonware_runtime::{Metrics, Runner, Spawner, Supervisor, deterministic};
 
@@ -57,18 +56,18 @@ mod tests {
     #[test]
     fn a_verdict_is_withdrawn_if_the_judge_has_stopped_and_not_if_it_is_slow() {
         deterministic::Runner::default().start(|context| async move {
-            let monitor = Monitor::new(&DEALT.federation);
+            let (monitor, pulse) = (Publisher::new(&DEALT.federation), Arc::<Pulse>::default());
             let gauges = Arc::new(Gauges::new(&context));
-            *monitor.pulse.gauges.lock() = Arc::downgrade(&gauges);
-            let watched = monitor.clone();
-            context.child("watchdog").spawn(|clock| run(clock, watched));
+            *pulse.gauges.lock() = Arc::downgrade(&gauges);
+            let (watched, beat) = (monitor.clone(), pulse.clone());
+            context.child("watchdog").spawn(|clock| run(clock, watched, beat));
             let patience = READINESS_MISSES_MAX * WATCHDOG_INTERVAL;
             context.sleep(2 * patience).await;
             assert_eq!(monitor.status().readiness.obstacle, Some(Obstacle::NotLive));
 
             let ready = Readiness { obstacle: None, outage: None, ..monitor.status().readiness };
             for _ in 0..3 {
-                monitor.pulse.misses.store(0, Relaxed);
+                pulse.misses.store(0, Relaxed);
                 monitor.update(|status| (status.phase, status.readiness) = (Phase::Live, ready));
                 gauges.show(&ready);
                 context.sleep(patience * 9 / 10).await;

@@ -9,12 +9,14 @@
 //! | `reserve_cursor` | Has the reserve gone back in time? |
 //! | `era` | Have the operators signed a restart? |
 //! | `quarantine` | Which damaged files have been moved aside? |
-//! | `lifecycle` | Given all that, may the guardian vote, answer and pay? |
+//! | `peers` | What do the other guardians know of all that? |
+//!
+//! `apply/follow.rs` turns the answers into what the guardian may do.
 
 pub mod era;
 pub(crate) mod folder;
 pub(crate) mod freshness;
-pub mod lifecycle;
-pub mod lost_history;
+pub(crate) mod lost_history;
+pub(crate) mod peers;
 pub(crate) mod quarantine;
 pub(crate) mod reserve_cursor;

@@ -6,18 +6,21 @@ use harbormint_disk::{Partition, Quarantine, Size};
 use harbormint_store::{Files, Hash};
 
 use crate::{
-    Error, Phase, Runtime, guardian::Guardian, limits::QUARANTINE_INTERVAL, metrics::show,
+    Error, Monitor, Phase, Runtime,
+    limits::QUARANTINE_INTERVAL,
+    metrics::{Metrics, show},
 };
 
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    context: E,
+    monitor: Monitor,
+    metrics: Arc<Metrics>,
     quarantine: Quarantine,
     files: Files<E>,
 ) -> Result<Infallible, Error> {
-    let Guardian { context, metrics, monitor, .. } = &*guardian;
     let progress = || monitor.read(|it| (it.phase == Phase::Live).then_some(it.certified_epoch));
     loop {
-        let mut entries = quarantine.entries(context).await?;
+        let mut entries = quarantine.entries(&context).await?;
         let held = Size::of(&entries);
         show(&metrics.quarantine_files, held.files);
         show(&metrics.quarantine_bytes, held.bytes);
@@ -31,7 +34,7 @@ pub(crate) async fn run<E: Runtime>(
                 && is_replaced(entry.partition, &entry.name, |hash| files.holds(hash))
         });
         if !entries.is_empty() {
-            quarantine.make_room(context, entries).await?;
+            quarantine.make_room(&context, entries).await?;
         }
     }
 }

@@ -9,7 +9,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -18,20 +18,37 @@ use commonware_utils::sync::Mutex;
 use futures::{FutureExt, StreamExt, stream};
 use harbormint_protocol::{Entry, Inputs, Notice, Rejection, Request, RequestId, Topic, price};
 use harbormint_transport::{Permit, fair::Reservation};
-use harbormint_worker::{Begun, Class, Sound};
-use tokio::sync::Notify;
+use harbormint_worker::{Begun, Class, Pool, Sound};
+use tokio::sync::{Notify, mpsc};
 
-use super::reply::Outbox;
 use crate::{
     Runtime,
-    guardian::Guardian,
-    lane::spread::Admitted,
+    clients::reply::Outbox,
+    lane::{backpressure::Backpressure, payout_room::PayoutRoom, spread::Admitted},
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
-        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, UNPOOLED_EARNINGS, VERIFY_GAP,
+        OWN_BATCH_RESERVATION_TARGET, UNPOOLED_EARNINGS, VERIFY_GAP,
     },
-    recovery_io::reserve_cursor::claims::Claim,
+    metrics::Metrics,
+    recovery_io::reserve_cursor::{CursorWatch, claims::Claim},
+    sign::{Signer, watches::Watches},
 };
+
+/// The way from every session into this guardian's lane.
+pub(crate) struct Admission<E> {
+    pub context: E,
+    pub backpressure: Arc<Backpressure>,
+    pub payout_room: Arc<PayoutRoom>,
+    pub cursor: Arc<CursorWatch<E>>,
+    pub watches: Arc<Mutex<Watches>>,
+    pub signer: Arc<Signer<E>>,
+    pub workers: Pool,
+    /// How many of their cores are this machine's.
+    pub own_cores: usize,
+    pub lane: mpsc::Sender<Admitted>,
+    pub claims: mpsc::Sender<Claim>,
+    pub metrics: Arc<Metrics>,
+}
 
 /// One session's requests, waiting to be paid for.
 pub(crate) struct Queue {
@@ -63,26 +80,35 @@ impl Queue {
     }
 
     /// Queues a request, or turns it away at once.
-    pub fn offer<E: Runtime>(&self, guardian: &Guardian<E>, id: RequestId, request: Arc<Request>) {
-        let (since, resources) = (guardian.context.current(), self.outbox.resources());
-        if guardian.watches.lock().is_admitted(id, since) {
+    pub fn offer<E: Runtime>(
+        &self,
+        admission: &Admission<E>,
+        id: RequestId,
+        request: Arc<Request>,
+    ) {
+        let (since, resources) = (admission.context.current(), self.outbox.resources());
+        if admission.watches.lock().is_admitted(id, since) {
             return;
         }
         let needs_reserve =
             request.terms.payout.is_some() || matches!(request.inputs, Inputs::Deposit(_));
-        if needs_reserve && guardian.is_paused() {
+        if needs_reserve && admission.cursor.is_paused() {
             return self.outbox.put_off(Topic::Request(id), true);
         }
         let source = resources.holder.source();
-        if request.terms.payout.is_some() && !guardian.payout_room.is_open_to(source) {
-            return no_payout_room(guardian, &self.outbox, id);
+        if request.terms.payout.is_some() && !admission.payout_room.is_open_to(source) {
+            return no_payout_room(admission, &self.outbox, id);
         }
         let bytes = borsh::object_length(&request).expect("it was decoded");
         let mut waiting = self.waiting.lock();
         let is_full = waiting.candidates.len() >= ADMIT_QUEUE_REQUESTS_MAX
             || waiting.bytes + bytes > ADMIT_QUEUE_BYTES_MAX;
-        if let Some(cause) = shortage(guardian).or(is_full.then_some("session")) {
-            return turn_away(guardian, &self.outbox, id, cause);
+        if let Some(cause) = admission
+            .backpressure
+            .shortage(admission.context.current())
+            .or(is_full.then_some("session"))
+        {
+            return turn_away(admission, &self.outbox, id, cause);
         }
         let _memory = resources.hold(bytes);
         waiting.bytes += bytes;
@@ -121,7 +147,7 @@ impl Candidate {
 }
 
 /// Has a session's requests paid for and verified, in whichever way is open to the oldest first.
-pub(crate) async fn run<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) {
+pub(crate) async fn run<E: Runtime>(admission: &Admission<E>, queue: &Queue) {
     let (earnings, own_job) = (&queue.outbox.resources().requests, tokio::sync::Mutex::new(()));
     let next = async |()| {
         let price = queue.next_price().await;
@@ -129,13 +155,13 @@ pub(crate) async fn run<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) {
             () = earnings.has_earned(price) => None,
             turn = own_job.lock() => Some(turn),
         };
-        let now = guardian.context.current();
+        let now = admission.context.current();
         for (late, ()) in queue.take(|it| (now > it.since + ADMIT_WAIT_MAX).then_some(())) {
-            turn_away(guardian, &queue.outbox, late.id, "session");
+            turn_away(admission, &queue.outbox, late.id, "session");
         }
         let job = match own_turn {
-            None => verify_pooled(guardian, queue).left_future(),
-            Some(turn) => verify_apart(guardian, queue).map(|()| drop(turn)).right_future(),
+            None => verify_pooled(admission, queue).left_future(),
+            Some(turn) => verify_apart(admission, queue).map(|()| drop(turn)).right_future(),
         };
         Some((job, ()))
     };
@@ -143,12 +169,12 @@ pub(crate) async fn run<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) {
 }
 
 /// Takes at once all the requests that the session's earnings cover.
-fn verify_pooled<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) -> impl Future<Output = ()> {
+fn verify_pooled<E: Runtime>(admission: &Admission<E>, queue: &Queue) -> impl Future<Output = ()> {
     let earnings = &queue.outbox.resources().requests;
     let paid = queue.take(|it| earnings.pay_leaving(it.pooled_price(), UNPOOLED_EARNINGS));
-    guardian.metrics.count("shared", paid.len());
+    admission.metrics.count("shared", paid.len());
     async move {
-        let verdicts = verify(guardian, Class::Admit, &paid).await;
+        let verdicts = verify(admission, Class::Admit, &paid).await;
         let settle = |((candidate, mut paid), verdict): ((_, Reservation), &Result<_, _>)| {
             let search = paid.split_off(price::SEARCH);
             if verdict.is_ok() {
@@ -157,16 +183,16 @@ fn verify_pooled<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) -> impl Futu
             Reserved(candidate, paid)
         };
         let batch = paid.into_iter().zip(&verdicts).map(settle).collect();
-        spread(guardian, &queue.outbox, batch, verdicts).await;
+        spread(admission, &queue.outbox, batch, verdicts).await;
     }
 }
 
 /// Takes at once the requests for a job of the session's own, which may have to wait for free time.
-fn verify_apart<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) -> impl Future<Output = ()> {
-    let (resources, began) = (queue.outbox.resources(), guardian.context.current());
+fn verify_apart<E: Runtime>(admission: &Admission<E>, queue: &Queue) -> impl Future<Output = ()> {
+    let (resources, began) = (queue.outbox.resources(), admission.context.current());
     // Free time is a part of the guardian's own cores. This work takes the same part of its workers'.
     let own_part =
-        guardian.own_cores as f64 / guardian.workers.cores().max(guardian.own_cores) as f64;
+        admission.own_cores as f64 / admission.workers.cores().max(admission.own_cores) as f64;
     let mut total = Duration::ZERO;
     let priced = queue.take(|candidate| {
         let price = price::reservation(&candidate.request).mul_f64(own_part);
@@ -178,35 +204,35 @@ fn verify_apart<E: Runtime>(guardian: &Guardian<E>, queue: &Queue) -> impl Futur
         }
         // A job keeps its turn however late that comes, or a crowd could keep a newcomer out.
         let mut payment = resources.requests.pay(price::BATCH + total).await;
-        let verdicts = verify(guardian, Class::Stranger, &priced).await;
+        let verdicts = verify(admission, Class::Stranger, &priced).await;
         let reserve = |(candidate, price)| Reserved(candidate, payment.split_off(price));
         let batch = priced.into_iter().map(reserve).collect();
         drop(payment);
-        spread(guardian, &queue.outbox, batch, verdicts).await;
+        spread(admission, &queue.outbox, batch, verdicts).await;
         if total < OWN_BATCH_RESERVATION_TARGET {
-            guardian.context.sleep_until(began + VERIFY_GAP).await;
+            admission.context.sleep_until(began + VERIFY_GAP).await;
         }
     }
 }
 
 async fn verify<E: Runtime, T>(
-    guardian: &Guardian<E>,
+    admission: &Admission<E>,
     class: Class,
     batch: &[(Candidate, T)],
 ) -> Vec<Result<Sound, Rejection>> {
     let entries = batch.iter().map(|(it, _)| Entry::Request(it.request.clone())).collect();
-    guardian.signer.verify(class, entries, &Begun::default()).await
+    admission.signer.verify(class, entries, &Begun::default()).await
 }
 
 /// Puts the sound requests in our lane. A forgery forfeits its reservation.
 async fn spread<E: Runtime>(
-    guardian: &Guardian<E>,
+    admission: &Admission<E>,
     outbox: &Outbox,
     batch: Vec<Reserved>,
     verdicts: Vec<Result<Sound, Rejection>>,
 ) {
-    let now = guardian.context.current();
-    guardian.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
+    let now = admission.context.current();
+    admission.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
     for (Reserved(candidate, reservation), verdict) in batch.into_iter().zip(verdicts) {
         let id = &candidate.id;
         let verified = match verdict {
@@ -218,53 +244,38 @@ async fn spread<E: Runtime>(
             }
         };
         let source = outbox.resources().holder.source();
-        let Some(entry) = Admitted::request(verified, &guardian.payout_room, source) else {
-            no_payout_room(guardian, outbox, *id);
+        let Some(entry) = Admitted::request(verified, &admission.payout_room, source) else {
+            no_payout_room(admission, outbox, *id);
             continue;
         };
         if let Inputs::Deposit(deposit) = &candidate.request.inputs
-            && guardian.monitor.read(|status| status.pin.generation.is_some())
+            && admission.cursor.is_adopted()
         {
             let transfer = deposit.fact.transfer;
             let claim = Claim { transfer, id: *id, entry, outbox: outbox.clone(), reservation };
-            guardian
+            admission
                 .claims
                 .try_send(claim)
-                .unwrap_or_else(|_| turn_away(guardian, outbox, *id, "reserve"));
-        } else if let Ok(place) = guardian.lane.reserve().await {
+                .unwrap_or_else(|_| turn_away(admission, outbox, *id, "reserve"));
+        } else if let Ok(place) = admission.lane.reserve().await {
             // Few wait here, since the door is shut while the lane is full.
-            guardian.watches.lock().mark_admitted(*id, reservation, now);
+            admission.watches.lock().mark_admitted(*id, reservation, now);
             place.send(entry);
         }
     }
 }
 
-/// What there is too little of for another request.
-pub(crate) fn shortage<E: Runtime>(guardian: &Guardian<E>) -> Option<&'static str> {
-    let now = guardian.context.current();
-    let causes = [
-        (guardian.workers.longest_wait(now) > POOL_WAIT_MAX, "cores"),
-        (guardian.unapplied.is_late(now), "ordering"),
-        (guardian.lane.capacity() == 0, "lane"),
-        (guardian.lag.is_window_full(), "checkpoints"),
-        (guardian.lag.is_congested(), "links"),
-        (guardian.monitor.is_short_of_disk.load(Relaxed), "disk"),
-        (guardian.monitor.are_peers_short_of_disk.load(Relaxed), "disk"),
-    ];
-    causes.into_iter().find_map(|(is_short, cause)| is_short.then_some(cause))
-}
-
 fn turn_away<E: Runtime>(
-    guardian: &Guardian<E>,
+    admission: &Admission<E>,
     outbox: &Outbox,
     id: RequestId,
     cause: &'static str,
 ) {
-    guardian.metrics.turn_away(cause);
+    admission.metrics.turn_away(cause);
     outbox.busy(id);
 }
 
-fn no_payout_room<E: Runtime>(guardian: &Guardian<E>, outbox: &Outbox, id: RequestId) {
-    guardian.metrics.count("no_payout_room", 1);
+fn no_payout_room<E: Runtime>(admission: &Admission<E>, outbox: &Outbox, id: RequestId) {
+    admission.metrics.count("no_payout_room", 1);
     outbox.notify(Notice::NoPayoutRoom(id));
 }

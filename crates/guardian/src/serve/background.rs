@@ -12,16 +12,15 @@ use harbormint_transport::Permit;
 use tokio::sync::mpsc;
 
 use super::{
-    intake::{self, Keyed},
+    intake::{self, Intake, Keyed},
     read::{self, Read},
-    reply::Outbox,
-    resources::Resources,
     session::Session,
 };
 use crate::{
     Runtime,
-    guardian::Guardian,
+    clients::{reply::Outbox, resources::Resources},
     limits::{BACKGROUND_JOBS_QUEUED_MAX, BACKGROUND_JOBS_RUNNING_MAX},
+    sign::Signer,
 };
 
 pub(crate) enum Job {
@@ -106,17 +105,22 @@ impl Job {
     }
 }
 
-pub(crate) async fn run<E: Runtime>(guardian: &Guardian<E>, session: &Session, jobs: Queued<Job>) {
+pub(crate) async fn run<E: Runtime>(
+    intake: &Intake<E>,
+    signer: &Signer<E>,
+    session: &Session,
+    jobs: Queued<Job>,
+) {
     let outbox = &session.outbox;
     let each = |job: Job| async move {
         let _payment = outbox.resources().answers.pay(job.price()).await;
         match job {
             Job::Shares(accepted) => {
-                let answers = guardian.signer.sign_again(&accepted, outbox.share_form()).await;
+                let answers = signer.sign_again(&accepted, outbox.share_form()).await;
                 answers.into_iter().for_each(|it| outbox.state(it));
             }
-            Job::Question(keyed, _) => intake::answer_from_disk(guardian, session, keyed).await,
-            Job::Read(read, _) => read::answer_from_disk(guardian, outbox, read).await,
+            Job::Question(keyed, _) => intake::answer_from_disk(intake, session, keyed).await,
+            Job::Read(read, _) => read::answer_from_disk(&intake.ledger, outbox, read).await,
         }
     };
     jobs.for_each(outbox, each).await;

@@ -4,11 +4,11 @@ use futures::future::join;
 use harbormint_protocol::{Deposit, Finding, Notice, ReserveCursor, Statement, Topic, price};
 use harbormint_reserve::{Reserve, Subject};
 
-use super::{
-    background::{Asked, Queue, Queued},
-    reply::Outbox,
+use super::background::{Asked, Queue, Queued};
+use crate::{
+    Runtime, clients::reply::Outbox, limits::DEPOSIT_WAIT_MAX,
+    recovery_io::reserve_cursor::CursorWatch, reserve::ask_reserve,
 };
-use crate::{Runtime, guardian::Guardian, limits::DEPOSIT_WAIT_MAX};
 
 /// A deposit that waits for the reserve cursor to go on from `pin` to `length`.
 pub(crate) struct Unpinned {
@@ -19,24 +19,24 @@ pub(crate) struct Unpinned {
 
 /// Deposits wait for the reserve cursor in a queue of their own, so that any number share one move of it.
 pub(crate) async fn attest<E: Runtime>(
-    guardian: &Guardian<E>,
+    cursor: &CursorWatch<E>,
     reserve: &impl Reserve,
     outbox: &Outbox,
     transfers: Queued<Asked>,
     (unpinned, waiting): (Queue<Unpinned>, Queued<Unpinned>),
 ) {
     let unpinned = &unpinned;
-    let put_off = |transfer| outbox.put_off(Topic::Deposit(transfer), guardian.is_paused());
+    let put_off = |transfer| outbox.put_off(Topic::Deposit(transfer), cursor.is_paused());
     let look_up = |(transfer, since)| async move {
         // Or what piled up while the reserve hung would hold up new deposits long after.
-        if guardian.context.current() > since + DEPOSIT_WAIT_MAX || guardian.is_paused() {
+        if cursor.context.current() > since + DEPOSIT_WAIT_MAX || cursor.is_paused() {
             return put_off(transfer);
         }
         let _payment = outbox.resources().deposits.pay(price::DEPOSIT).await;
-        let _call = guardian.reserve_calls.acquire().await;
-        match guardian.ask_reserve(reserve.deposit(transfer)).await {
+        let _call = cursor.calls.acquire().await;
+        match ask_reserve(&cursor.context, reserve.deposit(transfer)).await {
             Ok(Some(deposit)) => {
-                let waits = attest_if_pinned(guardian, reserve, outbox, deposit).await;
+                let waits = attest_if_pinned(cursor, reserve, outbox, deposit).await;
                 if waits.is_some_and(|it| !unpinned.push(it, 0)) {
                     put_off(transfer);
                 }
@@ -46,10 +46,10 @@ pub(crate) async fn attest<E: Runtime>(
         }
     };
     let wait = |Unpinned { deposit, pin, length }| async move {
-        if guardian.cursor_reaches(pin, length).await {
+        if cursor.reaches(pin, length).await {
             let _payment = outbox.resources().deposits.pay(price::DEPOSIT).await;
-            let _call = guardian.reserve_calls.acquire().await;
-            if attest_if_pinned(guardian, reserve, outbox, deposit).await.is_none() {
+            let _call = cursor.calls.acquire().await;
+            if attest_if_pinned(cursor, reserve, outbox, deposit).await.is_none() {
                 return;
             }
         }
@@ -60,19 +60,19 @@ pub(crate) async fn attest<E: Runtime>(
 
 /// Answers the session, unless the deposit must wait for the reserve cursor.
 async fn attest_if_pinned<E: Runtime>(
-    guardian: &Guardian<E>,
+    cursor: &CursorWatch<E>,
     reserve: &impl Reserve,
     outbox: &Outbox,
     deposit: Deposit,
 ) -> Option<Unpinned> {
-    let excerpt = guardian.excerpt(reserve, Subject::Deposit(deposit.transfer)).await;
+    let excerpt = cursor.excerpt(reserve, Subject::Deposit(deposit.transfer)).await;
     match excerpt.map(|it| (it.finding, it.pin)) {
         // Promise 4: a reserve that loses this deposit no longer extends the reserve cursor.
         Some((Finding::Deposited(it), _)) if it == deposit.transfer => {
             outbox.state(vec![Statement::Deposited(deposit)]);
         }
         Some((Finding::Unpinned(length), pin)) => return Some(Unpinned { deposit, pin, length }),
-        _ => outbox.put_off(Topic::Deposit(deposit.transfer), guardian.is_paused()),
+        _ => outbox.put_off(Topic::Deposit(deposit.transfer), cursor.is_paused()),
     }
     None
 }

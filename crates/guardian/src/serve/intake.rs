@@ -2,15 +2,34 @@
 
 use std::sync::Arc;
 
+use commonware_utils::sync::Mutex;
 use harbormint_ledger::{Accepted, ReadSet, RequestStatus, Supply};
 use harbormint_protocol::{
     Federation, FederationId, LedgerKey, Names, Notice, Refusal, Request, RequestId, Statement,
     Summary, Tag,
 };
+use harbormint_transport::fair::Rewarded;
 use harbormint_worker::pieces;
 
-use super::{background::Job, session::Session};
-use crate::{Runtime, guardian::Guardian, metrics::Stage};
+use super::{admit::Admission, background::Job, session::Session};
+use crate::{
+    Runtime,
+    metrics::{Metrics, Stage},
+    sign::watches::Watches,
+    state::Ledger,
+};
+
+/// Holds each request against the ledger before any work is spent on it.
+pub(crate) struct Intake<E: Runtime> {
+    pub context: E,
+    pub federation: Arc<Federation>,
+    pub ledger: Arc<Ledger<E>>,
+    pub watches: Arc<Mutex<Watches>>,
+    /// The positions of the accepted requests whose weight a session has had.
+    pub rewarded: Arc<Rewarded>,
+    pub admission: Admission<E>,
+    pub metrics: Arc<Metrics>,
+}
 
 /// The queries that are about one request. See [`Query`](harbormint_protocol::Query).
 pub(crate) enum Question {
@@ -43,20 +62,20 @@ enum Answer {
 
 /// Answers what memory can, and leaves the rest as jobs.
 pub(crate) async fn answer<E: Runtime>(
-    guardian: &Guardian<E>,
+    intake: &Intake<E>,
     session: &Session,
     questions: Vec<Question>,
 ) {
-    let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Intake));
-    let (questions, keys) = guardian.metrics.charge(Stage::Intake, || {
+    let (since, _queued) = (intake.context.current(), intake.metrics.enqueue(Stage::Intake));
+    let (questions, keys) = intake.metrics.charge(Stage::Intake, || {
         let reject = |notice| {
-            guardian.metrics.count("rejected", 1);
+            intake.metrics.count("rejected", 1);
             session.outbox.notify(notice);
         };
-        let keyed = Keyed::all(&guardian.federation, questions);
+        let keyed = Keyed::all(&intake.federation, questions);
         let keyed: Vec<_> = keyed.filter_map(|it| it.map_err(reject).ok()).collect();
         // Watch first and look second. Applying goes the other way, so no decision falls between.
-        let mut watches = guardian.watches.lock();
+        let mut watches = intake.watches.lock();
         let expired = watches.age(since);
         keyed.iter().for_each(|keyed| watches.add(keyed.id, &session.outbox));
         drop(watches);
@@ -66,8 +85,8 @@ pub(crate) async fn answer<E: Runtime>(
         (keyed, keys)
     });
 
-    let glance = guardian.glance(&keys, |books| books.supply().clone()).await;
-    guardian.metrics.charge(Stage::Intake, || {
+    let glance = intake.ledger.glance(&keys, |books| books.supply().clone()).await;
+    intake.metrics.charge(Stage::Intake, || {
         let mut known = Vec::with_capacity(questions.len());
         for keyed in questions {
             match (keyed.id, glance.pages(keyed.ledger_keys())) {
@@ -75,34 +94,35 @@ pub(crate) async fn answer<E: Runtime>(
                 (id, pages) => put_off(session, Job::Question(keyed, pages), [id]),
             }
         }
-        respond_to_all(guardian, session, &(glance.read_set, glance.books), known);
+        respond_to_all(intake, session, &(glance.read_set, glance.books), known);
     });
-    guardian.metrics.observe(Stage::Intake, since, guardian.context.current());
+    intake.metrics.observe(Stage::Intake, since, intake.context.current());
 }
 
 /// Answers a question that [`answer`] has left. It is being watched already.
 pub(crate) async fn answer_from_disk<E: Runtime>(
-    guardian: &Guardian<E>,
+    intake: &Intake<E>,
     session: &Session,
     keyed: Keyed,
 ) {
-    match guardian
+    match intake
+        .ledger
         .read_set_with(keyed.ledger_keys().collect(), |books| books.supply().clone())
         .await
     {
-        Ok(ledger) => respond_to_all(guardian, session, &ledger, vec![keyed]),
+        Ok(ledger) => respond_to_all(intake, session, &ledger, vec![keyed]),
         // A damaged segment is never answered from. It is being fetched again.
         Err(_) => session.outbox.busy(keyed.id),
     }
 }
 
 fn respond_to_all<E: Runtime>(
-    guardian: &Guardian<E>,
+    intake: &Intake<E>,
     session: &Session,
     ledger: &(ReadSet, Supply),
     questions: Vec<Keyed>,
 ) {
-    let accepted = questions.into_iter().filter_map(|q| respond(guardian, session, ledger, q));
+    let accepted = questions.into_iter().filter_map(|q| respond(intake, session, ledger, q));
     for (job, _) in pieces(accepted.collect(), |it: &Accepted| it.terms().outputs.len().max(1)) {
         let ids: Vec<_> = job.iter().map(|accepted| accepted.acceptance().id).collect();
         put_off(session, Job::Shares(job), ids);
@@ -118,7 +138,7 @@ fn put_off(session: &Session, job: Job, ids: impl IntoIterator<Item = RequestId>
 
 /// Answers one question if it can. Returns the request if its shares are to be made again.
 fn respond<E: Runtime>(
-    guardian: &Guardian<E>,
+    intake: &Intake<E>,
     Session { outbox, admit, .. }: &Session,
     ledger: &(ReadSet, Supply),
     keyed: Keyed,
@@ -126,12 +146,12 @@ fn respond<E: Runtime>(
     let id = keyed.id;
     // A session that lags behind the ledger earns nothing. In a crowd it would never catch up.
     if let Some(acceptance) = ledger.0.acceptance(id, &keyed.tag) {
-        guardian.give_weight(outbox, acceptance);
+        outbox.give_weight(&intake.rewarded, acceptance);
     }
-    let accepted = match decide(guardian.federation.id(), ledger, keyed) {
+    let accepted = match decide(intake.federation.id(), ledger, keyed) {
         Answer::Wait => return None,
         Answer::Admit(request) => {
-            admit.offer(guardian, id, request);
+            admit.offer(&intake.admission, id, request);
             return None;
         }
         Answer::Refuse(refusal) => {
@@ -144,7 +164,7 @@ fn respond<E: Runtime>(
         }
         Answer::Sign(accepted) => Some(accepted),
     };
-    guardian.watches.lock().remove(id, outbox);
+    intake.watches.lock().remove(id, outbox);
     accepted
 }
 

@@ -1,7 +1,7 @@
 //! Serving clients: from a session's frames to the signed statements that answer them.
 //!
-//! A request goes through `session`, `intake` and `admit` on its way to ordering, and through `reply`
-//! once the ledger has decided it. `read` answers questions.
+//! A request goes through `session`, `intake` and `admit` on its way to ordering. `read` answers
+//! questions. The answers wait in `clients/reply.rs`.
 
 pub(crate) mod admit;
 pub(crate) mod background;
@@ -9,7 +9,6 @@ pub(crate) mod connection_slot;
 mod deposits;
 pub(crate) mod intake;
 pub(crate) mod read;
-pub(crate) mod reply;
-pub(crate) mod resources;
+
 pub(crate) mod session;
 pub(crate) mod workers;

@@ -9,8 +9,8 @@ use harbormint_protocol::{
     Tag, Topic, limits::READ_ITEMS_MAX,
 };
 
-use super::{background::Job, reply::Outbox, session::Session};
-use crate::{Runtime, guardian::Guardian};
+use super::{background::Job, session::Session};
+use crate::{Runtime, clients::reply::Outbox, state::Ledger};
 
 /// See [`Query`](harbormint_protocol::Query).
 pub(crate) enum Read {
@@ -24,14 +24,14 @@ pub(crate) enum Read {
 type Extract = (Position, RestoreNotices);
 
 /// Answers at once if memory is enough.
-pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session, read: Read) {
+pub(crate) async fn answer<E: Runtime>(ledger: &Ledger<E>, session: &Session, read: Read) {
     let outbox = &session.outbox;
     outbox.room().await;
     if read.len() > READ_ITEMS_MAX {
         return outbox.notify(Notice::Unreadable(Rejection::TooManyItems));
     }
     let keys = read.keys();
-    let glance = guardian.glance(&keys, |books| read.extract(books)).await;
+    let glance = ledger.glance(&keys, |books| read.extract(books)).await;
     match glance.pages(keys) {
         0 => outbox.state(vec![read.statement(&glance.read_set, glance.books)]),
         pages => {
@@ -44,12 +44,8 @@ pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session
 }
 
 /// There is no answer from a damaged segment. The other guardians will give one.
-pub(crate) async fn answer_from_disk<E: Runtime>(
-    guardian: &Guardian<E>,
-    outbox: &Outbox,
-    read: Read,
-) {
-    let looked_up = guardian.read_set_with(read.keys(), |books| read.extract(books)).await;
+pub(crate) async fn answer_from_disk<E: Runtime>(ledger: &Ledger<E>, outbox: &Outbox, read: Read) {
+    let looked_up = ledger.read_set_with(read.keys(), |books| read.extract(books)).await;
     if let Ok((read_set, extract)) = looked_up {
         outbox.state(vec![read.statement(&read_set, extract)]);
     }

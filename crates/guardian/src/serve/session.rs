@@ -16,7 +16,9 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::Reserve;
 use harbormint_transport::{
-    Permit, price as wire,
+    Permit,
+    peers::Links,
+    price as wire,
     session::{Call, Receiver},
 };
 use tokio::sync::{mpsc, watch};
@@ -26,20 +28,42 @@ use super::{
     background::{self, Job},
     connection_slot::{ConnectionSlot, ConnectionSlots, Stage},
     deposits,
-    intake::{self, Question},
+    intake::{self, Intake, Question},
     read::{self, Read},
-    reply::{self, Outbox},
-    resources::{Commons, Metered, Resources},
+    workers::WorkerDoor,
 };
 use crate::{
-    Error, Runtime,
-    guardian::Guardian,
+    Error, Monitor, Runtime,
+    clients::{
+        reply::{self, Outbox},
+        resources::{Commons, Metered, Resources},
+    },
+    evidence::EvidencePool,
     limits::{
         ESTABLISHED_BALANCE_MIN, FAREWELL, FRAME_WEIGHT, LAPSED_BALANCE_MAX, SAMPLE_INTERVAL,
         SESSIONS_CLOSING_MAX,
     },
-    metrics::show,
+    metrics::{Metrics, show},
+    recovery_io::{lost_history::LostHistory, reserve_cursor::CursorWatch},
+    seat::Seat,
+    sign::Signer,
 };
+
+/// The stages to which a session hands its queries.
+pub(crate) struct Server<E: Runtime> {
+    /// The guardian's own runtime, to which established sessions move.
+    pub context: E,
+    pub seat: Arc<Seat>,
+    pub monitor: Monitor,
+    pub links: Links,
+    pub intake: Intake<E>,
+    pub signer: Arc<Signer<E>>,
+    pub cursor: Arc<CursorWatch<E>>,
+    pub lost_history: Arc<LostHistory<E>>,
+    pub evidence: Arc<EvidencePool<E>>,
+    pub worker_door: WorkerDoor<E>,
+    pub metrics: Arc<Metrics>,
+}
 
 /// Where one client's work goes.
 pub(crate) struct Session {
@@ -65,7 +89,7 @@ struct Task {
 /// runtime, where it stands in no queue behind them.
 pub(crate) async fn listen<E: Runtime>(
     context: E,
-    guardian: Arc<Guardian<E>>,
+    server: Arc<Server<E>>,
     reserve: impl Reserve,
     mut listener: E::Listener,
     commons: Commons,
@@ -86,7 +110,7 @@ pub(crate) async fn listen<E: Runtime>(
                 std::mem::take(&mut sessions).iter().for_each(Handle::abort);
             },
             moving = next_to_end(&mut sessions) => {
-                sessions.extend(moving.map(|task| task.spawn(&context, &guardian.context)));
+                sessions.extend(moving.map(|task| task.spawn(&context, &server.context)));
             },
             () = context.sleep(SAMPLE_INTERVAL) => {},
             accepted = accept => match accepted {
@@ -95,23 +119,23 @@ pub(crate) async fn listen<E: Runtime>(
                     let slot = seats.take(resources.holder.clone());
                     let work = serve(
                         context.child("handshake"),
-                        guardian.clone(),
+                        server.clone(),
                         reserve.clone(),
                         resources.clone(),
                         slot,
                         (sink, stream),
                     );
                     let task = Task { work: work.boxed(), resources, is_established: false };
-                    sessions.push(task.spawn(&context, &guardian.context));
+                    sessions.push(task.spawn(&context, &server.context));
                 }
                 Ok(_) => {}
                 // Most likely the process is out of file descriptors.
                 Err(_) => context.sleep(Duration::from_millis(10)).await,
             },
         }
-        show(&guardian.metrics.sessions, sessions.len());
-        show(&guardian.metrics.free_time_waiting, commons.time.waiting());
-        show(&guardian.metrics.free_time_spent_ms, commons.time.spent().as_millis());
+        show(&server.metrics.sessions, sessions.len());
+        show(&server.metrics.free_time_waiting, commons.time.waiting());
+        show(&server.metrics.free_time_spent_ms, commons.time.spent().as_millis());
     }
 }
 
@@ -149,22 +173,22 @@ impl Task {
 /// Each frame renews the client's `slot`.
 async fn serve<E: Runtime>(
     context: E,
-    guardian: Arc<Guardian<E>>,
+    server: Arc<Server<E>>,
     reserve: impl Reserve,
     resources: Arc<Resources>,
     mut slot: ConnectionSlot,
     (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
-    resources.attach(&sink, &guardian.monitor.links);
+    resources.attach(&sink, &server.links);
     let Ok(call) = Call::hear(&context, sink, resources.meter(stream)).await else { return };
     slot.advance(Stage::Handshake);
     drop(resources.frames.pay(wire::HANDSHAKE).await);
-    let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
+    let (namespace, identity) = (server.seat.federation.id().0, &server.seat.keys.identity);
     let handshake = call.accept(context, &namespace, identity, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
-    if guardian.worker_door.lists(&receiver.peer()) {
+    if server.worker_door.lists(&receiver.peer()) {
         resources.exempt();
-        return guardian.worker_door.admit((sender, receiver));
+        return server.worker_door.admit((sender, receiver));
     }
     // It is kept after the client has hung up, or what that has asked could not be thrown out.
     slot.advance(Stage::Session);
@@ -177,18 +201,18 @@ async fn serve<E: Runtime>(
     let unpinned = background::Queue::new(resources);
     let session = Session { outbox, admit, jobs, deposits };
     let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
-    let read = read_frames(&guardian, &session.outbox, &mut slot, receiver, received);
+    let read = read_frames(&server, &session.outbox, &mut slot, receiver, received);
     select! {
-        () = join(read, answer_queries(&guardian, &session, queries)).map(drop) => {},
-        () = reply::write(&guardian, replies, sender) => {},
-        () = admit::run(&guardian, &session.admit) => {},
-        () = background::run(&guardian, &session, queued_jobs) => {},
-        () = deposits::attest(&guardian, &reserve, &session.outbox, transfers, unpinned) => {},
+        () = join(read, answer_queries(&server, &session, queries)).map(drop) => {},
+        () = reply::write(&server.context, (&server.seat, &server.monitor), &server.metrics, replies, sender) => {},
+        () = admit::run(&server.intake.admission, &session.admit) => {},
+        () = background::run(&server.intake, &server.signer, &session, queued_jobs) => {},
+        () = deposits::attest(&server.cursor, &reserve, &session.outbox, transfers, unpinned) => {},
     }
 }
 
 async fn read_frames<E: Runtime>(
-    guardian: &Arc<Guardian<E>>,
+    server: &Server<E>,
     outbox: &Outbox,
     slot: &mut ConnectionSlot,
     mut receiver: Receiver<Metered<StreamOf<E>>>,
@@ -222,7 +246,7 @@ async fn read_frames<E: Runtime>(
                     && !std::mem::replace(&mut has_shown, true)
                 {
                     drop(resources.answers.pay(price::PAGE + price::PROOF).await);
-                    if !guardian.hear_receipt(*shown).await {
+                    if !server.lost_history.hear_receipt(*shown).await {
                         return;
                     }
                 }
@@ -236,14 +260,14 @@ async fn read_frames<E: Runtime>(
     // Such a frame is not read, so the next one cannot be found.
     if error.is_too_large() {
         outbox.notify(Notice::Unreadable(Rejection::TooLarge));
-        guardian.context.sleep(FAREWELL).await;
+        server.context.sleep(FAREWELL).await;
     }
 }
 
 /// Takes all that has come at once. A gateway sends hundreds of frames a second, and on a busy
 /// machine each wait for the ledger or for a thread is longer than the gap between them.
 async fn answer_queries<E: Runtime>(
-    guardian: &Arc<Guardian<E>>,
+    server: &Server<E>,
     session: &Session,
     mut received: mpsc::Receiver<Received>,
 ) {
@@ -253,7 +277,7 @@ async fn answer_queries<E: Runtime>(
             return;
         }
         let (queries, _places): (_, Vec<_>) = batch.into_iter().unzip();
-        dispatch(guardian, session, queries).await;
+        dispatch(server, session, queries).await;
         // A client that never pauses must not keep this thread from the other tasks.
         commonware_runtime::reschedule().await;
     }
@@ -274,7 +298,7 @@ fn weigh(frame: &[u8], queries: &[Query]) -> usize {
     frame.len() * FRAME_WEIGHT + queries.len() * size_of::<Received>()
 }
 
-async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, queries: Vec<Query>) {
+async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Vec<Query>) {
     let mut questions = Vec::new();
     for query in queries {
         match query {
@@ -283,34 +307,34 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
             Query::Watch { id, tag } => questions.push(Question::Watch(id, tag)),
             Query::Collect(summary) => questions.push(Question::Collect(summary)),
             Query::Check { nonce, serials } => {
-                read::answer(guardian, session, Read::Check(nonce, serials)).await
+                read::answer(&server.intake.ledger, session, Read::Check(nonce, serials)).await
             }
             Query::Find { nonce, tags } => {
-                read::answer(guardian, session, Read::Find(nonce, tags)).await
+                read::answer(&server.intake.ledger, session, Read::Find(nonce, tags)).await
             }
             Query::Recall { nonce, tags } => {
-                read::answer(guardian, session, Read::Recall(nonce, tags)).await
+                read::answer(&server.intake.ledger, session, Read::Recall(nonce, tags)).await
             }
             Query::List { nonce, page } => {
-                read::answer(guardian, session, Read::List(nonce, page)).await
+                read::answer(&server.intake.ledger, session, Read::List(nonce, page)).await
             }
             Query::AttestDeposit(transfer) => {
-                if !session.deposits.offer((transfer, guardian.context.current())) {
+                if !session.deposits.offer((transfer, server.context.current())) {
                     session.outbox.ask_again(Topic::Deposit(transfer));
                 }
             }
             // In its place, so that the answer to a later read shows that the proof has been heard.
             Query::Accuse(proof) => {
                 let _payment = session.outbox.resources().answers.pay(price::PROOF).await;
-                guardian.hear(*proof).await;
+                server.evidence.hear(*proof).await;
             }
             // A guardian that has sealed its era is not live, and so has no sessions.
             Query::Era(nonce) => {
-                let number = guardian.eras.restarts().count() as u32;
+                let number = server.seat.eras.restarts().count() as u32;
                 session.outbox.room().await;
                 session.outbox.state(vec![Statement::Open(OpenEra { nonce, number })]);
             }
-            Query::Ready => session.outbox.tell(guardian.monitor.read(|status| status.readiness)),
+            Query::Ready => session.outbox.tell(server.monitor.read(|status| status.readiness)),
             Query::ExplainReadiness => session.outbox.explain_readiness(),
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),
@@ -318,7 +342,7 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
         }
     }
     if !questions.is_empty() {
-        intake::answer(guardian, session, questions).await;
+        intake::answer(&server.intake, session, questions).await;
     }
 }
 

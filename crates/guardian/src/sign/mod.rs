@@ -17,12 +17,13 @@ use harbormint_protocol::{
 use harbormint_worker::{Begun, Class, Pool, Sealed, Sound, pieces};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::sign::watches::{Watchers, Watches, share_form};
+use super::sign::watches::{Watchers, share_form};
 use crate::{
     Runtime,
-    lane::lag::Lag,
+    lag::Lag,
     limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, UNSIGNED_OUTPUT_BYTES},
     metrics::{Metrics, Stage},
+    sign::watches::Watches,
 };
 
 /// The guardian's way to its workers.

@@ -10,8 +10,10 @@ use harbormint_protocol::{RequestId, ShareForm, Topic, limits::WATCH_LIFE_MS};
 use harbormint_transport::fair::Reservation;
 use smallvec::SmallVec;
 
-use crate::limits::{WATCH_BYTES, WATCHERS_MAX};
-use crate::serve::reply::Outbox;
+use crate::{
+    clients::reply::Outbox,
+    limits::{WATCH_BYTES, WATCHERS_MAX},
+};
 
 /// Two generations, so that forgetting costs nothing.
 pub(crate) struct Watches {
@@ -147,7 +149,7 @@ impl Drop for Expired {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::serve::resources::Resources;
+    use crate::clients::resources::Resources;
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
     const WATCHES_MAX: usize = 1_000;

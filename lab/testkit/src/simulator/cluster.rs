@@ -9,7 +9,7 @@ use std::{
 };
 
 use commonware_runtime::{Supervisor, deterministic};
-use harbormint_guardian::{self as guardian, Misconduct, Monitor, Phase, Setup, Status};
+use harbormint_guardian::{self as guardian, Controls, Misconduct, Phase, Setup, Status};
 use harbormint_ordering::Evidence;
 use harbormint_protocol::{Dealt, Federation, GuardianId, GuardianKeys};
 use harbormint_reserve_server::LocalReserve;
@@ -141,7 +141,7 @@ impl Cluster {
                 ..guardian::Memory::AMPLE
             },
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
-            monitor: Monitor::new(&federation),
+            controls: Controls::new(&federation),
         };
         let setups = dealt.guardians.iter().zip(roster).cycle().take(2 * n).map(setup).collect();
         let (backups, faulty, twins) = (vec![Vec::new(); n], BTreeMap::new(), BTreeMap::new());
@@ -205,7 +205,9 @@ impl Cluster {
     }
 
     pub fn status(&self, guardian: GuardianId) -> Option<Status> {
-        self.machine(guardian.0).is_on().then(|| self.setups[guardian.index()].monitor.status())
+        self.machine(guardian.0)
+            .is_on()
+            .then(|| self.setups[guardian.index()].controls.monitor().status())
     }
 
     /// Whom the guardian that is furthest ahead takes for the leader.
@@ -220,7 +222,7 @@ impl Cluster {
         if self.machines[index].is_on() || !self.is_in_use(id) {
             return;
         }
-        self.setups[index].monitor = Monitor::new(&self.federation);
+        self.setups[index].controls = Controls::new(&self.federation);
         self.setups[index].federation = Arc::new(self.founded.clone());
         let setup = self.setups[index].clone();
         let switches =
@@ -388,7 +390,8 @@ impl Cluster {
 
     /// Records every proof that honest guardians hold.
     pub fn record_convictions(&self) {
-        for conviction in self.honest().flat_map(|id| self.setups[id.index()].monitor.convictions())
+        for conviction in
+            self.honest().flat_map(|id| self.setups[id.index()].controls.monitor().convictions())
         {
             self.log.record(match &*conviction.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof.clone()),

@@ -56,7 +56,8 @@ impl Cluster {
     pub fn run_operators(&mut self) {
         let Some(Operators { era, signers }) = self.operators.clone() else { return };
         let (federation, reserve) = (self.federation.clone(), &self.reserve.local);
-        let inventory = |id| Some((id, self.status(id).and(self.setup(id).monitor.inventory())?));
+        let inventory =
+            |id| Some((id, self.status(id).and(self.setup(id).controls.monitor().inventory())?));
         let inventories: Option<BTreeMap<_, _>> =
             federation.guardian_ids().map(inventory).collect();
         let Some(inventories) = inventories else { return };

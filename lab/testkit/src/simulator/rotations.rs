@@ -56,7 +56,7 @@ impl Rotations {
         for operator in federation.guardian_ids() {
             let (key, number) = (&cluster.setup(operator).keys.identity, chain.0.len() as u64);
             let ballot = Ballot::sign(key, mint, operator, number, Some(order.clone()));
-            cluster.setup(operator).monitor.hand_in(ballot);
+            cluster.setup(operator).controls.hand_in(ballot);
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use futures::future::{join, join_all};
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_crypto::bls::SecretKey;
 use harbormint_guardian::{
-    Checkpoint, Misconduct, Monitor, Phase, Setup, Status, WorkerList, initialize_folder,
+    Checkpoint, Controls, Misconduct, Phase, Setup, Status, WorkerList, initialize_folder,
 };
 use harbormint_ledger::Books;
 use harbormint_ordering::Timing;
@@ -205,7 +205,7 @@ impl World {
         let (liars, mut offences) =
             (Vec::from_iter(liars.iter().copied().map(GuardianId)), BTreeSet::new());
         for judge in self.honest() {
-            let monitor = &self.setups[usize::from(judge)].monitor;
+            let monitor = self.setups[usize::from(judge)].controls.monitor();
             assert_eq!(monitor.status().convicted, liars, "at guardian {judge}");
             for conviction in monitor.convictions() {
                 let file: Misconduct = decode(&encode(&conviction.misconduct)).unwrap();
@@ -252,15 +252,15 @@ impl World {
     }
 
     pub fn status(&self, guardian: u8) -> Status {
-        self.setups[usize::from(guardian)].monitor.status()
+        self.setups[usize::from(guardian)].controls.monitor().status()
     }
 
     pub fn tighten_disk(&self, guardian: u8) {
-        self.setups[usize::from(guardian)].monitor.set_disk_tight(true);
+        self.setups[usize::from(guardian)].controls.disk.set_tight(true);
     }
 
     pub fn proof_bytes(&self, guardian: u8) -> u64 {
-        let convictions = self.setups[usize::from(guardian)].monitor.convictions();
+        let convictions = self.setups[usize::from(guardian)].controls.monitor().convictions();
         convictions.iter().map(|it| encode(&it.misconduct).len() as u64).sum()
     }
 
@@ -335,7 +335,7 @@ impl World {
 
     pub fn start(&mut self, guardian: u8) {
         let index = usize::from(guardian);
-        self.setups[index].monitor = Monitor::new(&self.federation);
+        self.setups[index].controls = Controls::new(&self.federation);
         let (setup, switches) = (self.setups[index].clone(), self.switches[index].clone());
         let private = behind_proxy(guardian).parse().unwrap();
         self.machines[index].start(move |context| async move {
@@ -404,7 +404,7 @@ impl World {
     }
 
     pub fn offences(&self, judge: u8) -> Vec<&'static str> {
-        let convictions = self.setups[usize::from(judge)].monitor.convictions();
+        let convictions = self.setups[usize::from(judge)].controls.monitor().convictions();
         convictions.iter().map(|it| it.misconduct.offence()).collect()
     }
 
@@ -469,7 +469,7 @@ impl World {
             free_time_per_second: FREE_TIME_PER_SECOND,
             memory: harbormint_guardian::Memory::AMPLE,
             donate_bytes_per_s: NonZeroU64::new(1 << 20).unwrap(),
-            monitor: Monitor::new(&federation),
+            controls: Controls::new(&federation),
         });
         let setups = setups.collect();
 

@@ -11,7 +11,8 @@ use harbormint_protocol::Eras;
 use tokio::sync::mpsc;
 
 use crate::{
-    Runtime, guardian::Guardian, lane::checked::Checked, limits::NEWS_INTERVAL, metrics::Stage,
+    Runtime, cpu_pool::CpuPool, lane::checked::Checked, limits::NEWS_INTERVAL, metrics::Stage,
+    seat::Seat,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -29,7 +30,9 @@ pub(crate) enum Part {
 }
 
 pub(crate) struct Gossip<E: Runtime> {
-    pub guardian: Arc<Guardian<E>>,
+    pub context: E,
+    pub seat: Arc<Seat>,
+    pub pool: Arc<CpuPool<E>>,
     pub ordering: Handle<Checked>,
     /// Takes verified eras that extend this guardian's.
     pub later: mpsc::Sender<Eras>,
@@ -43,7 +46,7 @@ impl<E: Runtime> Gossip<E> {
     /// What to tell, and the peers that may need it: those that are connected, and not ready. After
     /// a seal, a peer that is still ready needs it most.
     pub fn tell(&mut self) -> Option<(EraNews, Part, Vec<usize>)> {
-        let eras = &self.guardian.eras;
+        let eras = &self.seat.eras;
         let peers = self.connected(|it| eras.is_sealed() || !it.ready);
         let highest = self.ordering.status().borrow().proof.clone();
         let mut parts = eras.parts();
@@ -55,14 +58,13 @@ impl<E: Runtime> Gossip<E> {
 
     /// The peers that have just reported, and whose reports `are_wanted`.
     pub fn connected(&self, are_wanted: impl Fn(Heard) -> bool) -> Vec<usize> {
-        let (now, heard) =
-            (self.guardian.context.current(), self.ordering.heard().borrow().clone());
+        let (now, heard) = (self.context.current(), self.ordering.heard().borrow().clone());
         let counts = |it: Heard| now < it.at + NEWS_INTERVAL && are_wanted(it);
         (0..heard.len()).filter(|it| heard[*it].is_some_and(counts)).collect()
     }
 
     pub async fn hear(&mut self, EraNews { eras, highest }: EraNews, part: Part) {
-        let (ours, federation) = (self.guardian.eras.clone(), self.guardian.federation.clone());
+        let (ours, federation) = (self.seat.eras.clone(), self.seat.federation.clone());
         let height = self.ordering.status().borrow().delivered_height;
         let is_wanted = |it: &Arc<FinalBlock>| it.era == ours.current() && it.height() > height;
         let highest = highest.filter(|it| ours.is_sealed() && is_wanted(it));
@@ -74,7 +76,7 @@ impl<E: Runtime> Gossip<E> {
             let is_whole = gathered.gather(&eras, &federation) && part == Part::Last;
             (gathered, is_whole, highest.filter(|it| it.verify(&federation)))
         };
-        let (gathered, is_whole, highest) = self.guardian.pool.run(Stage::Background, verify).await;
+        let (gathered, is_whole, highest) = self.pool.run(Stage::Background, verify).await;
         if is_whole && gathered != ours {
             // If it is full, the guardian is about to start again.
             let _ = self.later.try_send(gathered.clone());

@@ -12,8 +12,8 @@ use harbormint_reserve::Board;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, RunFile, Runtime, checkpoint::store, guardian::Guardian, limits::BOARD_INTERVAL,
-    recovery_io::lost_history,
+    Error, RunFile, Runtime, checkpoint::store, limits::BOARD_INTERVAL, recovery_io::lost_history,
+    reserve::ask_reserve, seat::Seat,
 };
 
 /// The era of a data folder.
@@ -81,21 +81,22 @@ impl EraFile {
     /// Ends with [`Error::Handover`] once the reserve, a peer or an operator has shown a later step.
     pub async fn follow<E: Runtime>(
         mut self,
-        guardian: Arc<Guardian<E>>,
+        context: E,
+        seat: Arc<Seat>,
+        page: watch::Sender<Eras>,
         reserve: impl Board,
         ordering: watch::Receiver<ordering::Status>,
         mut shown: mpsc::Receiver<Eras>,
     ) -> Result<Infallible, Error> {
-        let page = &guardian.monitor.ballots.eras;
-        page.send_modify(|known| _ = known.gather(&guardian.eras, &guardian.federation));
+        page.send_modify(|known| _ = known.gather(&seat.eras, &seat.federation));
         let mut handed_in = page.subscribe();
         let handed_in = async {
-            let later = handed_in.wait_for(|it| it.extends(&guardian.eras, &guardian.federation));
+            let later = handed_in.wait_for(|it| it.extends(&seat.eras, &seat.federation));
             later.await.map(|it| it.clone()).map_err(|_| Error::Stopped)
         };
         let eras = select! {
             eras = handed_in => eras?,
-            eras = from_reserve(&guardian, reserve, &self.run_file) => eras?,
+            eras = from_reserve(&context, &seat, reserve, &self.run_file) => eras?,
             eras = shown.recv() => eras.ok_or(Error::Stopped)?,
         };
         // A folder that is older than the new era is at worst a backup, which the probe notices. An
@@ -106,7 +107,7 @@ impl EraFile {
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
         let note = self.run_file.read()?.filter(|it| it.era == eras.current());
         let answered_height = note.and_then(|it| it.answered_height()).unwrap_or(0);
-        self.register.set(&guardian.context, Saved { eras, answered_height, handover }).await?;
+        self.register.set(&context, Saved { eras, answered_height, handover }).await?;
         tracing::warn!(era, sealed, "the operators have ended or begun an era: starting again");
         Err(Error::Handover)
     }
@@ -114,17 +115,18 @@ impl EraFile {
 
 /// Returns once the reserve is ahead of this guardian, and reminds it whenever it is behind.
 async fn from_reserve<E: Runtime>(
-    guardian: &Guardian<E>,
+    context: &E,
+    seat: &Seat,
     reserve: impl Board,
     run_file: &RunFile,
 ) -> Result<Eras, Error> {
-    let Guardian { context, federation, eras: ours, .. } = guardian;
+    let Seat { federation, eras: ours, .. } = seat;
     loop {
-        match guardian.ask_reserve(reserve.minutes()).await.map(|it| (it.eras, it.run)) {
+        match ask_reserve(context, reserve.minutes()).await.map(|it| (it.eras, it.run)) {
             Ok((theirs, _)) if theirs.extends(ours, federation) => return Ok(theirs),
             Ok((theirs, _)) if ours.extends(&theirs, federation) => {
                 // The next round finds out whether that has worked.
-                let _ = guardian.ask_reserve(reserve.remind(ours.clone())).await;
+                let _ = ask_reserve(context, reserve.remind(ours.clone())).await;
             }
             Ok((theirs, _)) if !theirs.agrees_with(ours) => {
                 tracing::error!(

@@ -13,11 +13,13 @@
 //! later step, it saves that and starts again. So a handover is a start like any other, and a crash
 //! in the middle of one needs no code of its own.
 
-pub(crate) mod epochs;
 pub(crate) mod gossip;
 pub(crate) mod handover;
 #[cfg(test)]
 mod tests;
+
+/// The most that one message about eras may take.
+pub const MESSAGE_BYTES_MAX: usize = super::peers::TARIFF.message_bytes_max;
 
 pub use harbormint_checkpoint::{Inventory, Provenance, SignedInventory};
 pub use harbormint_recovery::restart::{Choices, Objection, Survey};

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
 
 use super::{Inventory, Provenance, gossip::EraNews};
-use crate::{fixtures::DEALT, recovery_io::lost_history::peers::TARIFF};
+use crate::{fixtures::DEALT, recovery_io::peers::TARIFF};
 
 #[test]
 fn seven_guardians_can_tell_each_other_of_a_hundred_restarts() {

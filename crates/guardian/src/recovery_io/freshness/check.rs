@@ -16,13 +16,17 @@ use tokio::sync::watch;
 
 use super::{history::History, recording::BlockRecorder, roll_call::RollCall};
 use crate::{
-    Error, RunFile, Runtime, guardian::Guardian, lane::checked::Checked, limits::STALL_TIMEOUT,
-    recovery_io::era::Inventory,
+    Error, Monitor, RunFile, Runtime,
+    lane::checked::Checked,
+    limits::STALL_TIMEOUT,
+    recovery_io::{era::Inventory, lost_history::LostHistory},
+    seat::Seat,
 };
 
 /// What is known of this guardian's past outside its data folder.
 pub(crate) struct FreshnessSources<E: Runtime> {
     pub history: Arc<History<E>>,
+    pub lost_history: Arc<LostHistory<E>>,
     pub roll_call: Arc<RollCall<E>>,
     pub recorder: Arc<BlockRecorder<E>>,
     pub run_file: RunFile,
@@ -33,7 +37,9 @@ pub(crate) struct FreshnessSources<E: Runtime> {
 }
 
 pub(crate) struct FreshnessCheck<E: Runtime> {
-    guardian: Arc<Guardian<E>>,
+    context: E,
+    seat: Arc<Seat>,
+    monitor: Monitor,
     ordering: Handle<Checked>,
     sources: FreshnessSources<E>,
     /// Once open, the freshness check stays open for this run.
@@ -45,15 +51,30 @@ pub(crate) struct FreshnessCheck<E: Runtime> {
 
 impl<E: Runtime> FreshnessCheck<E> {
     pub fn new(
-        guardian: Arc<Guardian<E>>,
+        context: E,
+        seat: Arc<Seat>,
+        monitor: Monitor,
         ordering: Handle<Checked>,
         sources: FreshnessSources<E>,
     ) -> Self {
-        let run_file = sources.run_file.clone();
-        ordering.before_each_vote(move |vote| run_file.note_vote(vote));
-        let (verdict, newest_view) =
-            (Permissions::AT_START.freshness, (0, guardian.context.current()));
-        Self { guardian, ordering, sources, verdict, holds_frozen_rows: false, newest_view }
+        let (verdict, newest_view) = (Permissions::AT_START.freshness, (0, context.current()));
+        Self {
+            context,
+            seat,
+            monitor,
+            ordering,
+            sources,
+            verdict,
+            holds_frozen_rows: false,
+            newest_view,
+        }
+    }
+
+    /// The ledger is loaded. From now on the run file learns of each vote before it is sent.
+    pub fn begin(&mut self) {
+        let run_file = self.sources.run_file.clone();
+        self.ordering.before_each_vote(move |vote| run_file.note_vote(vote));
+        self.newest_view.1 = self.context.current();
     }
 
     /// Asks the witnesses, until one has opened the freshness check. No later block than `last_change` matters.
@@ -63,14 +84,14 @@ impl<E: Runtime> FreshnessCheck<E> {
             return Ok(());
         }
         // Once the reserve has helped to open the freshness check, answering must not need it a second time.
-        let has_payouts = self.guardian.lost_history.comparison() > Comparison::Asking;
+        let has_payouts = self.sources.lost_history.comparison() > Comparison::Asking;
         let rows = self.sources.rows.borrow().clone().filter(|_| has_payouts);
         let note = self.sources.run_file.read()?;
         let Some(seen) = self.observe(note, rows.as_deref()).await else { return Ok(()) };
         if seen.mint_never_opened() {
             self.ordering.begin_anew();
         }
-        let era = self.guardian.eras.current();
+        let era = self.seat.eras.current();
         self.holds_frozen_rows = rows.as_ref().is_some_and(|it| it.is_frozen && it.era == era)
             && seen.rows.as_ref().is_some_and(|it| it.are_contained(seen.n))
             && seen.era_start.is_none_or(|it| it.fit.is_held());
@@ -90,9 +111,9 @@ impl<E: Runtime> FreshnessCheck<E> {
         note: Option<RunNote>,
         rows: Option<&RecordedTips>,
     ) -> Option<Observations> {
-        let Guardian { context, eras, federation, lost_history, .. } = &*self.guardian;
-        let FreshnessSources { history, roll_call, .. } = &self.sources;
-        let (status, now) = (self.ordering.status().borrow().clone(), context.current());
+        let Seat { eras, federation, .. } = &*self.seat;
+        let FreshnessSources { history, lost_history, roll_call, .. } = &self.sources;
+        let (status, now) = (self.ordering.status().borrow().clone(), self.context.current());
         if status.finalized_view > self.newest_view.0 {
             self.newest_view = (status.finalized_view, now);
         }
@@ -156,7 +177,7 @@ impl<E: Runtime> FreshnessCheck<E> {
         let height = self.sources.history.last().height;
         self.sources.recorder.anchor_at(height).await?;
         let fresh =
-            RunNote { era: self.guardian.eras.current(), block: last_change, run: Run::default() };
+            RunNote { era: self.seat.eras.current(), block: last_change, run: Run::default() };
         let kept = note.filter(|_| witness == FreshnessSource::RunFile);
         self.sources.run_file.write(kept.unwrap_or(fresh))?;
         tracing::info!(height, "{witness} has opened the gate");
@@ -182,7 +203,7 @@ impl<E: Runtime> FreshnessCheck<E> {
 
     /// `None` until every block that an earlier run may have answered from is applied again.
     pub async fn inventory(&self) -> Option<Inventory> {
-        let Guardian { eras, monitor, .. } = &*self.guardian;
+        let eras = &self.seat.eras;
         let last = self.sources.history.last();
         (last.height >= self.ordering.recalled_height()).then_some(())?;
         Some(Inventory {
@@ -190,10 +211,10 @@ impl<E: Runtime> FreshnessCheck<E> {
             is_sealed: eras.is_sealed(),
             height: last.height,
             block: Digest(last.digest),
-            ledger: monitor.read(|status| status.mark),
+            ledger: self.monitor.mark(),
             answered_height: self.sources.answered_height,
             holds_rows: self.holds_frozen_rows,
-            halted_for: self.guardian.receipt_still_lost().await,
+            halted_for: self.sources.lost_history.receipt_still_lost().await,
             provenance: self.folder().provenance(),
         })
     }
@@ -203,6 +224,6 @@ impl<E: Runtime> FreshnessCheck<E> {
             return Folder::Original;
         }
         let FreshnessSources { recorder, history, .. } = &self.sources;
-        Folder::of(recorder.first_note, self.guardian.eras.current(), history.last().height)
+        Folder::of(recorder.first_note, self.seat.eras.current(), history.last().height)
     }
 }

@@ -8,19 +8,20 @@ use harbormint_ordering::{BlockRef, Digest, FinalizeVote, Handle};
 use harbormint_recovery::freshness::{self, Fit, LooseVote, Sighting};
 use harbormint_reserve::RecordedTips;
 
-use crate::{Runtime, guardian::Guardian, lane::checked::Checked};
+use crate::{Runtime, lane::checked::Checked, seat::Seat, state::Ledger};
 
 /// Each question about the ledger is answered with `None` while a damaged segment is fetched again.
 pub(crate) struct History<E: Runtime> {
-    guardian: Arc<Guardian<E>>,
+    seat: Arc<Seat>,
+    ledger: Arc<Ledger<E>>,
     ordering: Handle<Checked>,
     /// The ledger's last block, and those that this run has applied before the block keys began.
     recent: Mutex<BTreeMap<u64, Digest>>,
 }
 
 impl<E: Runtime> History<E> {
-    pub fn new(guardian: Arc<Guardian<E>>, ordering: Handle<Checked>) -> Self {
-        Self { guardian, ordering, recent: Mutex::default() }
+    pub fn new(seat: Arc<Seat>, ledger: Arc<Ledger<E>>, ordering: Handle<Checked>) -> Self {
+        Self { seat, ledger, ordering, recent: Mutex::default() }
     }
 
     /// Notes that the ledger has applied `block`, or has loaded a checkpoint that ends with it.
@@ -50,7 +51,7 @@ impl<E: Runtime> History<E> {
             Some(_) => Fit::Conflicting,
             None => {
                 let key = block_key(block);
-                let read = self.guardian.read_set_with(vec![key], |books| {
+                let read = self.ledger.read_set_with(vec![key], |books| {
                     (books.first_keyed_height(), books.holds_block_key(&key))
                 });
                 let (read_set, (first_keyed_height, is_in_books)) = read.await.ok()?;
@@ -63,7 +64,7 @@ impl<E: Runtime> History<E> {
 
     /// `rows` must be valid.
     pub async fn sight_rows(&self, rows: &RecordedTips) -> Option<freshness::RecordedTips> {
-        let Guardian { me, eras, state, .. } = &*self.guardian;
+        let Seat { me, eras, .. } = &*self.seat;
         let mut sighted = Vec::new();
         for row in &rows.rows {
             let is_own = row.guardian == *me;
@@ -81,7 +82,7 @@ impl<E: Runtime> History<E> {
             has_opened: rows.has_opened,
             is_copy: rows.is_copy,
             rows: sighted,
-            first_keyed_height: state.read().await.books.first_keyed_height(),
+            first_keyed_height: self.ledger.read().await.books.first_keyed_height(),
         })
     }
 

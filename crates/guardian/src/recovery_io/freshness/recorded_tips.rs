@@ -16,12 +16,25 @@ use tokio::sync::watch;
 
 use super::{history::History, recording::BlockRecorder};
 use crate::{
-    Error, RunFile, Runtime, guardian::Guardian, lane::checked::Checked,
-    limits::RESERVE_RETRY_INTERVAL, metrics::Stage,
+    Error, Monitor, RunFile, Runtime,
+    cpu_pool::CpuPool,
+    lag::Lag,
+    lane::{checked::Checked, unapplied::Unapplied},
+    limits::RESERVE_RETRY_INTERVAL,
+    metrics::Stage,
+    recovery_io::reserve_cursor::CursorWatch,
+    reserve::ask_reserve,
+    seat::Seat,
 };
 
 pub(crate) struct TipTask<E: Runtime, R> {
-    pub guardian: Arc<Guardian<E>>,
+    pub context: E,
+    pub seat: Arc<Seat>,
+    pub monitor: Monitor,
+    pub pool: Arc<CpuPool<E>>,
+    pub cursor: Arc<CursorWatch<E>>,
+    pub unapplied: Unapplied,
+    pub lag: Lag,
     pub reserve: R,
     pub ordering: Handle<Checked>,
     pub history: Arc<History<E>>,
@@ -47,12 +60,12 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
     }
 
     async fn read(&self, heard: &watch::Sender<Option<Arc<RecordedTips>>>) -> Result<(), Error> {
-        let Guardian { context, eras, monitor, .. } = &*self.guardian;
+        let Self { context, seat, monitor, .. } = self;
         let mut last_failure = None;
         while monitor.lifecycle().freshness.is_err() {
             match self.valid_rows().await {
                 Ok(rows) => {
-                    if rows.is_frozen && rows.era == eras.current() {
+                    if rows.is_frozen && rows.era == seat.eras.current() {
                         self.recorder.anchor_for_next_era().await?;
                     }
                     heard.send_replace(Some(Arc::new(rows)));
@@ -70,20 +83,21 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
     }
 
     async fn valid_rows(&self) -> Result<RecordedTips, ReserveError> {
-        let mut rows = self.guardian.ask_reserve(self.reserve.rows()).await?;
-        let federation = self.guardian.federation.clone();
+        let mut rows = ask_reserve(&self.context, self.reserve.rows()).await?;
+        let federation = self.seat.federation.clone();
         let verify = move |_: &mut _| {
             rows.rows.retain(|it| it.block.era == rows.era && it.verify(&federation));
             rows
         };
-        Ok(self.guardian.pool.run(Stage::Background, verify).await)
+        Ok(self.pool.run(Stage::Background, verify).await)
     }
 
     async fn write(
         &self,
         heard: &watch::Sender<Option<Arc<RecordedTips>>>,
     ) -> Result<Infallible, Error> {
-        let Guardian { context, federation, keys, lag, me, monitor, .. } = &*self.guardian;
+        let Self { context, lag, monitor, .. } = self;
+        let Seat { federation, keys, me, .. } = &*self.seat;
         let ordering = self.ordering.status();
         let mut certificate = match self.ordering.recalled_proof() {
             Some(proof) => proof,
@@ -131,7 +145,7 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
                 calls.push(self.put(recorder.call(now), last_row.clone().expect("one is signed")));
             }
             self.recorder.note_rows(&recorder, now);
-            self.guardian.unapplied.allow_for_rows(recorder.delay(now));
+            self.unapplied.allow_for_rows(recorder.delay(now));
 
             let next_ended = async {
                 match calls.next().await {
@@ -141,7 +155,7 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
             };
             select! {
                 ended = next_ended => self.conclude(&mut recorder, ended).await?,
-                () = self.guardian.cursor_changed() => is_report_due = true,
+                () = self.cursor.changed() => is_report_due = true,
                 _ = self.recorder.until(|it| it.wanted != progress.wanted) => {},
                 () = lag.until(|it| *it != status) => {},
                 () = context.sleep_until(recorder.deadline(now)) => {},
@@ -150,8 +164,8 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
     }
 
     async fn put(&self, call: Call, row: RecordedTip) -> (Call, Outcome) {
-        let row = RecordedTip { cursor: self.guardian.cursor_report(), ..row };
-        let outcome = match self.guardian.ask_reserve(self.reserve.record_tip(row)).await {
+        let row = RecordedTip { cursor: self.cursor.report(), ..row };
+        let outcome = match ask_reserve(&self.context, self.reserve.record_tip(row)).await {
             Ok(()) => Outcome::Stored,
             Err(ReserveError::Rejected(Rejection::OtherRow)) => {
                 self.valid_rows().await.map_or(Outcome::Failed, Outcome::Rejected)
@@ -166,19 +180,19 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
         recorder: &mut Recorder,
         (call, outcome): (Call, Outcome),
     ) -> Result<(), Error> {
-        let now = self.guardian.context.current();
+        let now = self.context.current();
         let rows = match outcome {
             Outcome::Stored => {
                 recorder.stored(call, now);
                 return Ok(());
             }
-            Outcome::Rejected(rows) if rows.era == self.guardian.eras.current() => rows,
+            Outcome::Rejected(rows) if rows.era == self.seat.eras.current() => rows,
             Outcome::Rejected(_) | Outcome::Failed => {
                 recorder.failed(call, now);
                 return Ok(());
             }
         };
-        let found = rows.of(self.guardian.me).map(RecordedTip::id);
+        let found = rows.of(self.seat.me).map(RecordedTip::id);
         if !recorder.rejected(call, found) {
             return Ok(());
         }
@@ -199,7 +213,7 @@ impl<E: Runtime, R: TipKeeper> TipTask<E, R> {
 
     /// Whether the folder holds this guardian's row. `None` while a damaged segment is fetched again.
     async fn judge_own(&self, rows: &RecordedTips, is_first: bool) -> Option<Result<(), Wait>> {
-        let Guardian { federation, monitor, .. } = &*self.guardian;
+        let (federation, monitor) = (&self.seat.federation, &self.monitor);
         let rows = self.history.sight_rows(rows).await?;
         let is_outlived =
             is_first && monitor.lifecycle().freshness == Ok(FreshnessSource::FreshBlock);

@@ -9,7 +9,9 @@ use commonware_utils::sync::Mutex;
 use harbormint_ordering::{BlockRef, FinalBlock, Handle, Role};
 use harbormint_protocol::{Era, Nonce};
 
-use crate::{Runtime, guardian::Guardian, lane::checked::Checked, metrics::Stage};
+use crate::{
+    Monitor, Runtime, cpu_pool::CpuPool, lane::checked::Checked, metrics::Stage, seat::Seat,
+};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Answer {
@@ -23,7 +25,9 @@ pub(crate) struct Answer {
 }
 
 pub(crate) struct RollCall<E: Runtime> {
-    guardian: Arc<Guardian<E>>,
+    seat: Arc<Seat>,
+    monitor: Monitor,
+    pool: Arc<CpuPool<E>>,
     ordering: Handle<Checked>,
     /// Drawn at this start, so that no answer is older.
     nonce: Nonce,
@@ -39,20 +43,26 @@ pub(crate) struct Heard {
 }
 
 impl<E: Runtime> RollCall<E> {
-    pub fn new(guardian: Arc<Guardian<E>>, ordering: Handle<Checked>, nonce: Nonce) -> Self {
-        Self { guardian, ordering, nonce, heard: Mutex::default() }
+    pub fn new(
+        seat: Arc<Seat>,
+        monitor: Monitor,
+        pool: Arc<CpuPool<E>>,
+        ordering: Handle<Checked>,
+        nonce: Nonce,
+    ) -> Self {
+        Self { seat, monitor, pool, ordering, nonce, heard: Mutex::default() }
     }
 
     /// What to ask the peers, if their answers can be of use.
     pub fn question(&self) -> Option<Nonce> {
-        let lifecycle = self.guardian.monitor.lifecycle();
-        let can_open = lifecycle.halt.is_none() && !self.guardian.eras.is_sealed();
+        let lifecycle = self.monitor.lifecycle();
+        let can_open = lifecycle.halt.is_none() && !self.seat.eras.is_sealed();
         (lifecycle.freshness.is_err() && can_open).then_some(self.nonce)
     }
 
     /// `None` until every block on this disk has been applied again.
     pub fn answer(&self, nonce: Nonce) -> Option<Answer> {
-        let Guardian { eras, monitor, .. } = &*self.guardian;
+        let (eras, monitor) = (&self.seat.eras, &self.monitor);
         let (inventory, lifecycle) = (monitor.inventory()?, monitor.lifecycle());
         // The inventory may be a moment old, but no block is applied before the log has a certificate.
         let proof = self.ordering.status().borrow().proof.clone();
@@ -69,7 +79,7 @@ impl<E: Runtime> RollCall<E> {
     }
 
     pub async fn hear(&self, peer: usize, answer: Answer) {
-        let era = self.guardian.eras.current();
+        let era = self.seat.eras.current();
         if self.question() != Some(answer.nonce) {
             return;
         } else if answer.open_era != Some(era) {
@@ -80,9 +90,9 @@ impl<E: Runtime> RollCall<E> {
         let known = self.heard.lock().proof.as_ref().map_or(0, |it| it.height());
         let known = known.max(self.ordering.status().borrow().delivered_height);
         if let Some(proof) = answer.proof.filter(|it| it.era == era && it.height() > known) {
-            let federation = self.guardian.federation.clone();
+            let federation = self.seat.federation.clone();
             let verify = move |_: &mut _| Some(proof).filter(|it| it.verify(&federation));
-            if let Some(proof) = self.guardian.pool.run(Stage::Background, verify).await {
+            if let Some(proof) = self.pool.run(Stage::Background, verify).await {
                 self.heard.lock().proof = Some(proof);
             }
         }

@@ -6,13 +6,12 @@
 //!
 //! A receipt for a position that this ledger has passed is looked up, or else searched for
 //! (`search.rs`), and is proof if it is not there. One for a later position may only mean that this
-//! guardian is behind. It is proof once a quorum has said that it is behind too (`peers.rs`).
+//! guardian is behind. It is proof once a quorum has said that it is behind too (`../peers.rs`).
 //!
 //! A halted guardian neither votes nor answers. Only another data folder or a signed restart ends that.
 
-pub mod peers;
 pub(crate) mod reserve;
-pub mod roll_call;
+pub(crate) mod roll_call;
 pub(crate) mod search;
 
 use std::sync::Arc;
@@ -25,18 +24,25 @@ use harbormint_recovery::permissions::Comparison;
 use tokio::sync::Notify;
 
 use crate::{
-    Error, Runtime,
-    guardian::Guardian,
+    Error, Monitor, Runtime,
+    cpu_pool::CpuPool,
     limits::{FOLLOW_INTERVAL, SHOWN_WAIT_MAX},
-    metrics::{Stage, show},
+    metrics::{Metrics, Stage, show},
+    seat::Seat,
+    state::Ledger,
 };
 
 const PARTITION: Partition = Partition::HALT;
 const FILE: &[u8] = b"receipt";
 
 /// What a guardian knows of receipts that its ledger may lack.
-#[derive(Default)]
-pub(crate) struct LostHistory {
+pub(crate) struct LostHistory<E: Runtime> {
+    context: E,
+    seat: Arc<Seat>,
+    ledger: Arc<Ledger<E>>,
+    pool: Arc<CpuPool<E>>,
+    monitor: Monitor,
+    metrics: Arc<Metrics>,
     known: Mutex<Known>,
     halted: Notify,
     searches: search::Searches,
@@ -53,7 +59,7 @@ struct Known {
 
 /// What is left to do about a receipt that has been shown.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+pub(super) enum Standing {
     Settled,
     /// It is true, and the ledger has not reached its position.
     Ahead,
@@ -61,7 +67,19 @@ enum Standing {
     Sought,
 }
 
-impl LostHistory {
+impl<E: Runtime> LostHistory<E> {
+    pub fn new(
+        context: E,
+        seat: Arc<Seat>,
+        ledger: Arc<Ledger<E>>,
+        pool: Arc<CpuPool<E>>,
+        monitor: Monitor,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let (known, halted, searches) = Default::default();
+        Self { context, seat, ledger, pool, monitor, metrics, known, halted, searches }
+    }
+
     /// The position of the receipt that this guardian has halted for.
     pub fn halt(&self) -> Option<Position> {
         self.proof().map(|proof| proof.position())
@@ -99,34 +117,35 @@ pub(crate) async fn end_halt_before(
     Ok(())
 }
 
-impl<E: Runtime> Guardian<E> {
+impl<E: Runtime> LostHistory<E> {
     /// Takes a client's receipt. Returns whether that client may be served.
     ///
     /// The client waits a moment for the verdict, since its next request may spend a note again. If
     /// the verdict takes a search it waits for all of that, since to be served is an all-clear.
     pub(crate) async fn hear_receipt(self: &Arc<Self>, shown: ShownReceipt) -> bool {
         let (fact, shown) = (shown.receipt.fact, Arc::new(shown));
-        let (guardian, copy) = (self.clone(), shown.clone());
-        let examine = async move { guardian.examine(copy).await };
+        let (this, copy) = (self.clone(), shown.clone());
+        let examine = async move { this.examine(copy).await };
         let standing = match self.context.timeout(SHOWN_WAIT_MAX, examine).await {
             Ok(standing) => standing,
             Err(_) if shown.summary.is_none() => self.consider(shown).await,
             Err(_) => Standing::Settled,
         };
-        let searches = &self.lost_history.searches;
+        let searches = &self.searches;
         while standing == Standing::Sought && searches.is_waiting(fact) {
             self.context.sleep(FOLLOW_INTERVAL).await;
         }
-        (standing != Standing::Sought || searches.has_found(fact))
-            && self.lost_history.proof().is_none()
+        (standing != Standing::Sought || searches.has_found(fact)) && self.proof().is_none()
     }
 
     /// Takes up the halt of an earlier run.
     pub(crate) async fn resume_halt(&self, quarantine: &Quarantine) -> Result<(), Error> {
         for (name, bytes) in whole::read_all(&self.context, quarantine, PARTITION).await? {
             let proof =
-                decode::<ShownReceipt>(&bytes).ok().filter(|it| it.verify(&self.federation));
-            self.halt(Arc::new(proof.ok_or_else(|| Error::ForeignFile(PARTITION.path(&name)))?));
+                decode::<ShownReceipt>(&bytes).ok().filter(|it| it.verify(&self.seat.federation));
+            self.halt_for(Arc::new(
+                proof.ok_or_else(|| Error::ForeignFile(PARTITION.path(&name)))?,
+            ));
         }
         Ok(())
     }
@@ -146,52 +165,52 @@ impl<E: Runtime> Guardian<E> {
     /// Halts if `shown` is proof by itself.
     ///
     /// Anyone can replay a receipt that the ledger holds. That costs one look-up and no signature.
-    async fn consider(&self, shown: Arc<ShownReceipt>) -> Standing {
-        if shown.position() <= self.eras.written_off() {
+    pub(super) async fn consider(&self, shown: Arc<ShownReceipt>) -> Standing {
+        if shown.position() <= self.seat.eras.written_off() {
             return Standing::Settled;
         }
         let is_ahead = self.position() < shown.position();
-        let needs_search = receipt_key(&shown).is_none()
-            && !self.lost_history.searches.has_found(shown.receipt.fact);
+        let needs_search =
+            receipt_key(&shown).is_none() && !self.searches.has_found(shown.receipt.fact);
         if !is_ahead && !needs_search && self.holds(&shown).await != Some(false) {
             return Standing::Settled;
         }
-        let (federation, copy) = (self.federation.clone(), shown.clone());
+        let (federation, copy) = (self.seat.federation.clone(), shown.clone());
         if !self.pool.run(Stage::Background, move |_| copy.verify(&federation)).await {
             return Standing::Settled;
         }
         if is_ahead {
-            let ahead = &mut self.lost_history.known.lock().ahead;
+            let ahead = &mut self.known.lock().ahead;
             if ahead.as_ref().is_none_or(|other| other.position() < shown.position()) {
                 *ahead = Some(shown);
             }
             Standing::Ahead
         } else if needs_search {
-            self.lost_history.searches.offer(shown);
+            self.searches.offer(shown);
             Standing::Sought
         } else {
-            self.halt(shown);
+            self.halt_for(shown);
             Standing::Settled
         }
     }
 
     /// `None` if the ledger cannot tell, or not without a search.
     async fn holds(&self, shown: &ShownReceipt) -> Option<bool> {
-        self.read_set(vec![receipt_key(shown)?]).await.ok()?.0.holds_receipt(shown)
+        self.ledger.read_set(vec![receipt_key(shown)?]).await.ok()?.0.holds_receipt(shown)
     }
 
-    fn halt(&self, proof: Arc<ShownReceipt>) {
-        let mut known = self.lost_history.known.lock();
+    pub(super) fn halt_for(&self, proof: Arc<ShownReceipt>) {
+        let mut known = self.known.lock();
         if known.proof.is_none() {
             let (request, position) = (proof.receipt.fact.id, proof.position());
             tracing::error!(%request, %position, "halting: the ledger has lost a request that has a receipt");
             show(&self.metrics.halted, 1);
             known.proof = Some(proof);
-            self.lost_history.halted.notify_one();
+            self.halted.notify_one();
         }
     }
 
-    async fn save_halt(&self, proof: &ShownReceipt) -> Result<(), Error> {
+    pub(super) async fn save_halt(&self, proof: &ShownReceipt) -> Result<(), Error> {
         whole::write(&self.context, PARTITION, FILE, &encode(proof)).await?;
         tracing::info!(file = PARTITION.path(FILE), "the halt is saved");
         Ok(())
@@ -199,11 +218,16 @@ impl<E: Runtime> Guardian<E> {
 
     /// The receipt that it has halted for, unless it has since fetched a ledger that holds the request.
     pub(crate) async fn receipt_still_lost(&self) -> Option<ShownReceipt> {
-        let proof = self.lost_history.proof()?;
+        let proof = self.proof()?;
         (self.holds(&proof).await != Some(true)).then(|| ShownReceipt::clone(&proof))
     }
 
-    fn position(&self) -> Position {
+    /// The furthest true receipt that has been ahead of the ledger since the last call.
+    pub(super) fn take_ahead(&self) -> Option<Arc<ShownReceipt>> {
+        self.known.lock().ahead.take()
+    }
+
+    pub(super) fn position(&self) -> Position {
         self.monitor.read(|status| status.mark.position)
     }
 }

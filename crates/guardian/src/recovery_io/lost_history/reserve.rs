@@ -8,23 +8,24 @@ use std::{cmp::Reverse, convert::Infallible, sync::Arc};
 use harbormint_recovery::permissions::Comparison;
 use harbormint_reserve::{Reserve, limits::SHOWN_PAYOUTS_MAX};
 
+use super::LostHistory;
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
     limits::{COMPARE_INTERVAL, RESERVE_RETRY_INTERVAL},
+    reserve::ask_reserve,
 };
 
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    lost_history: Arc<LostHistory<E>>,
     reserve: impl Reserve,
 ) -> Result<Infallible, Error> {
-    let Guardian { context, lost_history, .. } = &*guardian;
+    let context = &lost_history.context;
     let reach = |step: Comparison| {
         let comparison = &mut lost_history.known.lock().comparison;
         *comparison = step.max(*comparison);
     };
     loop {
-        let Ok(mut receipts) = guardian.ask_reserve(reserve.latest_payouts()).await else {
+        let Ok(mut receipts) = ask_reserve(context, reserve.latest_payouts()).await else {
             context.sleep(RESERVE_RETRY_INTERVAL).await;
             continue;
         };
@@ -32,7 +33,7 @@ pub(crate) async fn run<E: Runtime>(
         receipts.truncate(SHOWN_PAYOUTS_MAX);
         receipts.sort_by_key(|receipt| Reverse(receipt.fact.position));
         for receipt in receipts {
-            guardian.examine(Arc::new(receipt.into())).await;
+            lost_history.examine(Arc::new(receipt.into())).await;
         }
         reach(Comparison::Done);
         context.sleep(COMPARE_INTERVAL).await;

@@ -10,7 +10,7 @@ use harbormint_protocol::{Nonce, Position};
 /// Questions pile up in a link that is cut. Beyond the channel's burst they then hold up its votes.
 const TICKS_PER_QUESTION: u64 = 8;
 
-pub struct RollCall {
+pub(crate) struct RollCall {
     nonce: Nonce,
     ticks: u64,
     /// Each guardian's first answer.
@@ -49,7 +49,7 @@ mod tests {
         let mut call = RollCall::new(Nonce([1; 32]));
         let ticks = 8_000 / crate::limits::NEWS_INTERVAL.as_millis();
         let questions = (0..ticks).filter_map(|_| call.tick()).count() as u32;
-        let burst = crate::recovery_io::lost_history::peers::TARIFF.quota.burst_size().get();
+        let burst = crate::recovery_io::peers::TARIFF.quota.burst_size().get();
         assert!((2..=burst / 2).contains(&questions), "{questions}");
     }
 

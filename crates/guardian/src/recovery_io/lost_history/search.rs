@@ -11,9 +11,9 @@ use futures::{Stream, TryStreamExt};
 use harbormint_protocol::{Acceptance, Memo, Record, ShownReceipt, limits::OUTPUTS_MAX};
 use tokio::sync::Notify;
 
+use super::LostHistory;
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
     limits::{NEWS_INTERVAL, SEARCH_REST_PARTS, SEARCHES_MAX},
 };
 
@@ -61,15 +61,17 @@ impl Searches {
     }
 }
 
-pub(crate) async fn run<E: Runtime>(guardian: Arc<Guardian<E>>) -> Result<Infallible, Error> {
-    let Guardian { context, lost_history, state, .. } = &*guardian;
+pub(crate) async fn run<E: Runtime>(
+    lost_history: Arc<LostHistory<E>>,
+) -> Result<Infallible, Error> {
+    let LostHistory { context, ledger, .. } = &*lost_history;
     loop {
         let Some(shown) = lost_history.searches.next() else {
             lost_history.searches.1.notified().await;
             continue;
         };
         let (began, fact) = (context.current(), shown.receipt.fact);
-        let parts = state.read().await.store.scan_in_parts(acceptance_in);
+        let parts = ledger.read().await.store.scan_in_parts(acceptance_in);
         let search = context.child("search").shared(true).spawn(move |_| contains(parts, fact));
         // A damaged segment is being fetched again.
         let Ok(is_held) = search.await.map_err(|_| Error::Stopped)? else {
@@ -77,7 +79,7 @@ pub(crate) async fn run<E: Runtime>(guardian: Arc<Guardian<E>>) -> Result<Infall
             continue;
         };
         if !is_held {
-            guardian.halt(shown);
+            lost_history.halt_for(shown);
         }
         lost_history.searches.conclude(fact, is_held);
         let took = context.current().duration_since(began).unwrap_or_default();

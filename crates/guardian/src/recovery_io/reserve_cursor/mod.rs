@@ -2,10 +2,10 @@
 //!
 //! The pause is each guardian's own finding, from the reserve's signed answer to a fresh question. No
 //! entry can cause it. The reserve cursor moves at once to cover what a verdict, a deposit or a payout waits
-//! for, and for all else with the next check. The ledger's side is `pinned.rs` in its crate.
+//! for, and for all else with the next check. The ledger's side is `reserve_cursor.rs` in its crate.
 
 pub(crate) mod claims;
-pub(crate) mod repay;
+
 pub(crate) mod report;
 
 use std::{
@@ -19,22 +19,27 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{AdoptionStep, Digest, Excerpt, Finding, Nonce, ReserveCursor};
 use harbormint_reserve::{Board, Reserve, Subject, limits::EXCERPT_HASHES_MAX};
-use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::{
-    Error, Runtime,
-    guardian::Guardian,
+    Error, Pause, Runtime,
     lane::spread::Admitted,
     limits::{CURSOR_CHECK_INTERVAL, CURSOR_MOVE_GAP, ENTRY_ORDERING_TIMEOUT},
-    metrics::show,
+    metrics::{Metrics, show},
+    reserve::ask_reserve,
+    seat::Seat,
+    status::Publisher,
 };
 
-/// Why deposits and redemptions wait: the reserve's journal does not extend the reserve cursor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pause {
-    /// How many movements that journal has.
-    pub journal_length: u64,
+/// Asks the reserve about its journal for every stage, and so notices when that has gone back.
+pub(crate) struct CursorWatch<E> {
+    pub context: E,
+    pub seat: Arc<Seat>,
+    pub monitor: Publisher,
+    pub metrics: Arc<Metrics>,
+    /// Calls to the reserve on behalf of clients, each of which takes a connection.
+    pub calls: Semaphore,
+    pub signals: Signals,
 }
 
 /// What the tasks that wait for the reserve cursor share with the one that moves it.
@@ -49,15 +54,10 @@ pub(crate) struct Signals {
     reserve_run: Mutex<Option<(Nonce, u64)>>,
     is_report_due: Notify,
     /// For the one task that shows the reserve the amendments, which it may have lost at its start.
-    pub has_new_run: Notify,
+    has_new_run: Notify,
 }
 
 impl Signals {
-    pub fn note_move(&self) {
-        self.moved.notify_waiters();
-        self.is_report_due.notify_one();
-    }
-
     /// Asks for a reserve cursor of at least `length`.
     fn want(&self, length: u64) {
         let mut wanted = self.wanted.lock();
@@ -85,16 +85,17 @@ struct UnderWay {
 ///
 /// A move does not wait for the one before, or a deposit in a busy mint would wait for two rounds.
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    cursor: Arc<CursorWatch<E>>,
+    lane: mpsc::Sender<Admitted>,
     reserve: impl Reserve + Board,
 ) -> Result<Infallible, Error> {
-    let (clock, signals) = (&guardian.context, &guardian.pin);
+    let (clock, signals) = (&cursor.context, &cursor.signals);
     let (mut wanted, mut under_way, mut next_check) = (0, None::<UnderWay>, clock.current());
     // How long the journal was at the last check.
     let mut seen = 0;
     loop {
         let (moved, now) = (signals.moved.notified(), clock.current());
-        let pin = guardian.monitor.read(|status| status.pin);
+        let pin = cursor.monitor.read(|status| status.pin);
         let (generation, pinned) = (pin.generation, pin.head.length);
         under_way.take_if(|it| it.generation != generation || it.ends_at <= pinned);
         if under_way.take_if(|it| now >= it.since + ENTRY_ORDERING_TIMEOUT).is_some() {
@@ -114,18 +115,17 @@ pub(crate) async fn run<E: Runtime>(
             let goal: u64 = if must_move { wanted } else { seen };
             let hashes = goal.saturating_sub(pinned + 1).min(EXCERPT_HASHES_MAX.into());
             let subject = Subject::Extension { hashes: hashes as u32 };
-            let excerpt =
-                guardian.excerpt(&reserve, subject).await.filter(|_| guardian.may_order());
+            let excerpt = cursor.excerpt(&reserve, subject).await.filter(|_| cursor.may_order());
             seen = excerpt.as_ref().map_or(0, |it| it.head.length);
             let (entry, ends_at, length) = match excerpt {
                 Some(it @ Excerpt { finding: Finding::Extends(_), head, .. })
                     if (must_move || under_way.is_none()) && head.length > pinned =>
                 {
                     let ends_at = head.length.min(pinned + hashes + 1);
-                    (Admitted::excerpt(it, &guardian.federation), ends_at, head.length)
+                    (Admitted::excerpt(it, &cursor.seat.federation), ends_at, head.length)
                 }
                 Some(Excerpt { finding: Finding::Diverged, .. }) if under_way.is_none() => {
-                    (adoption(&guardian, &reserve, pin).await, u64::MAX, 0)
+                    (adoption(&cursor, &reserve, pin).await, u64::MAX, 0)
                 }
                 _ => (None, 0, under_way.as_ref().map_or(0, |it| it.length)),
             };
@@ -133,7 +133,7 @@ pub(crate) async fn run<E: Runtime>(
                 wanted = wanted.min(length);
             }
             if let Some(entry) = entry {
-                guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+                lane.send(entry).await.map_err(|_| Error::Stopped)?;
                 under_way = Some(UnderWay { generation, ends_at, length, since: now, pinned, gap });
                 clock.sleep_until(now + CURSOR_MOVE_GAP).await;
             }
@@ -149,28 +149,44 @@ pub(crate) async fn run<E: Runtime>(
 
 /// The adoption that ends the generation of `pin`, if t operators have approved one.
 async fn adoption<E: Runtime>(
-    guardian: &Guardian<E>,
+    cursor: &CursorWatch<E>,
     board: &impl Board,
     pin: ReserveCursor,
 ) -> Option<Admitted> {
-    let minutes = guardian.ask_reserve(board.minutes()).await.ok()?;
-    let step = AdoptionStep::Carried(minutes.carried(&guardian.federation)?);
+    let minutes = ask_reserve(&cursor.context, board.minutes()).await.ok()?;
+    let step = AdoptionStep::Carried(minutes.carried(&cursor.seat.federation)?);
     step.adoption().filter(|(adoption, _)| adoption.generation == pin.generation)?;
-    Admitted::adoption(step, &guardian.federation)
+    Admitted::adoption(step, &cursor.seat.federation)
 }
 
-impl<E: Runtime> Guardian<E> {
+impl<E: Runtime> CursorWatch<E> {
     /// Whether deposits and redemptions wait.
     pub fn is_paused(&self) -> bool {
         self.monitor.read(|status| status.pause.is_some())
     }
 
-    /// Asks the reserve about the present pin. An answer may begin or end the pause.
+    /// Whether the operators have adopted a journal that had gone back.
+    pub fn is_adopted(&self) -> bool {
+        self.monitor.read(|status| status.pin.generation.is_some())
+    }
+
+    /// The ledger has moved the cursor.
+    pub fn note_move(&self) {
+        self.signals.moved.notify_waiters();
+        self.signals.is_report_due.notify_one();
+    }
+
+    /// Returns when the reserve has started again, and so may have lost something. It is for one task.
+    pub async fn reserve_restarted(&self) {
+        self.signals.has_new_run.notified().await;
+    }
+
+    /// Asks the reserve about the present cursor. An answer may begin or end the pause.
     pub async fn excerpt(&self, reserve: &impl Reserve, subject: Subject) -> Option<Excerpt> {
         let pin = self.monitor.read(|status| status.pin);
-        let excerpt = self.ask_reserve(reserve.excerpt(pin, subject)).await.ok()?;
+        let excerpt = ask_reserve(&self.context, reserve.excerpt(pin, subject)).await.ok()?;
         if let Finding::Unpinned(length) = excerpt.finding {
-            self.pin.want(length);
+            self.signals.want(length);
         }
         self.note_pause(&excerpt);
         Some(excerpt)
@@ -184,15 +200,15 @@ impl<E: Runtime> Guardian<E> {
     ) -> Option<Excerpt> {
         let excerpt = self.excerpt(reserve, subject.clone()).await?;
         let Finding::Unpinned(length) = excerpt.finding else { return Some(excerpt) };
-        self.cursor_reaches(excerpt.pin, length).await.then_some(())?;
+        self.reaches(excerpt.pin, length).await.then_some(())?;
         self.excerpt(reserve, subject).await
     }
 
     /// Waits until the reserve cursor has `length`, or the generation of `from` is over. Returns whether that was in time.
-    pub async fn cursor_reaches(&self, from: ReserveCursor, length: u64) -> bool {
+    pub async fn reaches(&self, from: ReserveCursor, length: u64) -> bool {
         let deadline = self.context.current() + ENTRY_ORDERING_TIMEOUT;
         loop {
-            let moved = self.pin.moved.notified();
+            let moved = self.signals.moved.notified();
             if self
                 .monitor
                 .read(|it| it.pin.generation != from.generation || it.pin.head.length >= length)
@@ -207,7 +223,7 @@ impl<E: Runtime> Guardian<E> {
     }
 
     /// Whether it may act on what the reserve says.
-    fn may_order(&self) -> bool {
+    pub fn may_order(&self) -> bool {
         self.monitor.lifecycle().may_pay()
     }
 

@@ -8,17 +8,17 @@ use std::{convert::Infallible, sync::Arc};
 use commonware_macros::select;
 use harbormint_reserve::{Cursor, CursorReport, Reserve, limits::AWAITED_HOLD};
 
+use super::CursorWatch;
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
     limits::{CURSOR_MOVE_GAP, RESERVE_RETRY_INTERVAL},
 };
 
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    cursor: Arc<CursorWatch<E>>,
     reserve: impl Reserve,
 ) -> Result<Infallible, Error> {
-    let (clock, signals) = (&guardian.context, &guardian.pin);
+    let (clock, signals) = (&cursor.context, &cursor.signals);
     let mut known = None;
     loop {
         let awaited = select! {
@@ -44,25 +44,25 @@ pub(crate) async fn run<E: Runtime>(
     }
 }
 
-impl<E: Runtime> Guardian<E> {
+impl<E: Runtime> CursorWatch<E> {
     /// A report is an answer, so a ledger that may have gone back gives none.
-    pub fn cursor_report(&self) -> Option<CursorReport> {
+    pub fn report(&self) -> Option<CursorReport> {
         // The run is read first, so the rest is no older than that moment of it.
-        let (run, uptime_ms) = (*self.pin.reserve_run.lock())?;
+        let (run, uptime_ms) = (*self.signals.reserve_run.lock())?;
         self.monitor.lifecycle().may_answer().then_some(())?;
-        let (mint, pin) = (self.federation.id(), self.monitor.read(|status| status.pin));
-        let amendments = self.monitor.ballots.ledger.get().chain.head(mint);
-        let cursor = Cursor { run, uptime_ms, era: self.eras.current(), pin, amendments };
-        Some(CursorReport::sign(&self.keys.identity, mint, self.me, cursor))
+        let (mint, pin) = (self.seat.federation.id(), self.monitor.read(|status| status.pin));
+        let amendments = self.monitor.amendments().chain.head(mint);
+        let cursor = Cursor { run, uptime_ms, era: self.seat.eras.current(), pin, amendments };
+        Some(CursorReport::sign(&self.seat.keys.identity, mint, self.seat.me, cursor))
     }
 
     /// The guardian has begun to answer, so its next row can carry a report.
-    pub fn cursor_became_known(&self) {
-        self.pin.is_report_due.notify_one();
+    pub fn became_known(&self) {
+        self.signals.is_report_due.notify_one();
     }
 
     /// Returns if the reserve cursor or the reserve's run has changed since it last returned. It is for one task.
-    pub async fn cursor_changed(&self) {
-        self.pin.is_report_due.notified().await;
+    pub async fn changed(&self) {
+        self.signals.is_report_due.notified().await;
     }
 }

@@ -147,7 +147,7 @@ impl Cheat {
             posted: Arc::default(),
             attack: Attack::ALL[0],
             switches,
-            monitor: setup.monitor.clone(),
+            monitor: setup.controls.monitor().clone(),
             clock: Box::new(move || context.current()),
             informants,
         })

@@ -11,20 +11,21 @@ use std::{
 use commonware_runtime::SinkOf;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Notice, Reply, RequestId, ShareForm, Statement, Topic, encode, limits::BULLETIN_STATEMENTS_MAX,
+    Acceptance, Notice, Reply, RequestId, ShareForm, Statement, Topic, encode,
+    limits::BULLETIN_STATEMENTS_MAX,
 };
-use harbormint_transport::{Permit, price, session::Sender};
+use harbormint_transport::{Permit, fair::Rewarded, price, session::Sender};
 use tokio::sync::Notify;
 
 use super::resources::Resources;
 use crate::{
-    Readiness, Runtime,
-    guardian::Guardian,
+    Monitor, Readiness, Runtime,
     limits::{
         BULLETIN_BYTES_TARGET, BULLETIN_GAP, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX,
         OUTBOX_BYTES_PAUSE, RETRY_AFTER_MS,
     },
-    metrics::Stage,
+    metrics::{Metrics, Stage},
+    seat::Seat,
 };
 
 /// Takes replies for one session. It never waits: a client that falls too far behind is dropped.
@@ -131,6 +132,13 @@ impl Outbox {
         });
     }
 
+    /// Counts an accepted request to the weight of the first session that shows that it knows of it.
+    pub fn give_weight(&self, rewarded: &Rewarded, acceptance: Acceptance) {
+        if rewarded.is_first(acceptance.position.0) {
+            self.resources().add_weight();
+        }
+    }
+
     pub fn is_open(&self) -> bool {
         self.0.queue.lock().is_some()
     }
@@ -165,7 +173,9 @@ impl Outbox {
 
 /// Returns when the session is to end.
 pub(crate) async fn write<E: Runtime>(
-    guardian: &Guardian<E>,
+    context: &E,
+    (seat, monitor): (&Seat, &Monitor),
+    metrics: &Metrics,
     replies: Replies,
     mut sender: Sender<SinkOf<E>>,
 ) {
@@ -183,23 +193,23 @@ pub(crate) async fn write<E: Runtime>(
         // Beforehand: a reply can be many times its question, and an overdraft would hold up others.
         drop(replies.0.resources.frames.pay(price::MESSAGE + price::bytes(bytes)).await);
 
-        let (since, queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Reply));
-        let frames: Vec<_> = guardian.metrics.charge(Stage::Reply, || {
+        let (since, queued) = (context.current(), metrics.enqueue(Stage::Reply));
+        let frames: Vec<_> = metrics.charge(Stage::Reply, || {
             let bulletin =
-                (!statements.is_empty()).then(|| guardian.attest(statements).into_bulletin());
+                (!statements.is_empty()).then(|| seat.attest(monitor.mark(), statements));
             let notices = (!notices.is_empty()).then_some(Reply::Notices(notices));
             bulletin.map(Reply::Bulletin).iter().chain(&notices).map(encode).collect()
         });
         if sender.send_many(frames).await.is_err() {
             return;
         }
-        guardian.metrics.observe(Stage::Reply, since, guardian.context.current());
+        metrics.observe(Stage::Reply, since, context.current());
         drop((queued, place));
 
         // Each bulletin costs a signature here, and a check to the gateway and to its members.
         if replies.0.queue.lock().as_ref().is_some_and(|queue| queue.bytes < BULLETIN_BYTES_TARGET)
         {
-            guardian.context.sleep(BULLETIN_GAP).await;
+            context.sleep(BULLETIN_GAP).await;
         }
     }
 }

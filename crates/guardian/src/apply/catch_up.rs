@@ -15,15 +15,15 @@ use harbormint_store::{
 };
 use tokio::sync::Mutex as AsyncMutex;
 
-use super::{Certified, Checkpoint, certifier::Desk, store::CheckpointStore};
+use super::applier::Applier;
 use crate::{
     Error, Phase, Runtime,
-    guardian::Guardian,
+    checkpoint::{Certified, Checkpoint, certifier::Desk, store::CheckpointStore},
     limits::{FETCH_OFFER_TIMEOUTS, NEWS_INTERVAL, OFFER_TIMEOUT, SUPERSEDED_TIMEOUT},
 };
 
 pub(crate) struct CatchUp<E: Runtime, S: Sender> {
-    pub guardian: Arc<Guardian<E>>,
+    pub applier: Arc<Applier<E>>,
     pub desk: Desk,
     pub checkpoints: Arc<AsyncMutex<CheckpointStore<E>>>,
     pub fetcher: Fetcher<E, S>,
@@ -34,7 +34,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     pub async fn restore(&self) -> Result<Checkpoint, Error> {
         let own = {
             let checkpoints = self.checkpoints.lock().await;
-            checkpoints.show(&self.guardian);
+            checkpoints.show();
             let height = checkpoints.ordering.first_height();
             checkpoints
                 .kept
@@ -42,13 +42,13 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                 .rfind(|kept| kept.checkpoint.frontier.height() == height)
                 .cloned()
         };
-        let Some(own) = own else { return Ok(Checkpoint::genesis(&self.guardian.federation)) };
+        let Some(own) = own else { return Ok(Checkpoint::genesis(&self.applier.seat.federation)) };
         if self.install(&own.checkpoint).await? {
             return Ok(own.checkpoint);
         }
         // The peers that can mend it may have moved.
         if let Some(newest) = self.checkpoints.lock().await.kept.back() {
-            self.guardian.show_amendments(newest.checkpoint.books.amendments());
+            self.applier.show_amendments(newest.checkpoint.books.amendments());
         }
         let mut offer_timeout = OFFER_TIMEOUT;
         // Every later checkpoint needs these too, so none is a reason to give up our own for them.
@@ -89,7 +89,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                     Some(target) => target,
                     None => select! {
                         certified = self.desk.download(endorsement) => certified?,
-                        () = self.guardian.context.sleep(offer_timeout) => return Ok(None),
+                        () = self.applier.context.sleep(offer_timeout) => return Ok(None),
                     },
                 };
                 // The store checks this too, but only against a state that it could load.
@@ -117,10 +117,10 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         };
         let checkpoint = certified.checkpoint.clone();
         if unloaded_epoch.is_some_and(|epoch| epoch < checkpoint.epoch) {
-            checkpoints.set_aside(&self.guardian.context, &checkpoint).await?;
+            checkpoints.set_aside(&self.applier.context, &checkpoint).await?;
         }
         // The checkpoint store first: once ordering has jumped, no restart may begin from an older frontier.
-        checkpoints.keep(&self.guardian, certified).await?;
+        checkpoints.keep(certified).await?;
         checkpoints.ordering.jump(checkpoint.frontier.clone());
         tracing::info!(epoch = checkpoint.epoch, position = %checkpoint.books.mark().position, "caught up to a checkpoint");
         Ok(Some(checkpoint))
@@ -130,7 +130,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     /// lacks anything that our ledger holds, which takes more than f lost disks.
     async fn install(&self, checkpoint: &Checkpoint) -> Result<bool, Error> {
         checkpoint.books.check()?;
-        let mut state = self.guardian.state.write().await;
+        let mut state = self.applier.state.write().await;
         match state.store.advance(&checkpoint.manifest).await {
             Ok(()) => {}
             Err(harbormint_store::Error::Damaged(files)) => {
@@ -143,13 +143,13 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             Err(error) => return Err(error.into()),
         }
         state.books = checkpoint.books.clone();
-        self.guardian.show_books(&state.books);
+        self.applier.show_books(&state.books);
         Ok(true)
     }
 
     /// Returns false if the files stop coming. The blocks may then still lead there.
     async fn fetch(&self, checkpoint: &Checkpoint, offer_timeout: Duration) -> Result<bool, Error> {
-        let context = &self.guardian.context;
+        let context = &self.applier.context;
         let mut fetch = self.fetcher.fetch(&checkpoint.manifest.files());
         let (progress, since) = (fetch.progress(), context.current());
         let mut logged = SystemTime::UNIX_EPOCH;
@@ -162,7 +162,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                 return Ok(false);
             }
             let phase = phase(*progress.borrow(), now.duration_since(since).unwrap_or_default());
-            self.guardian.monitor.update(|status| status.phase = phase);
+            self.applier.monitor.update(|status| status.phase = phase);
             if now > logged + Duration::from_secs(2) {
                 tracing::info!(epoch = checkpoint.epoch, "{phase}");
                 logged = now;
@@ -175,7 +175,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         let (progress, elapsed) = (*progress.borrow(), context.current().duration_since(since));
         let elapsed = elapsed.unwrap_or_default();
         tracing::info!(epoch = checkpoint.epoch, bytes = progress.total_bytes, ?elapsed, "fetched");
-        self.guardian.monitor.update(|status| status.phase = phase(progress, elapsed));
+        self.applier.monitor.update(|status| status.phase = phase(progress, elapsed));
         Ok(true)
     }
 
@@ -186,9 +186,9 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     /// over forgets which donors have failed, so each try must be allowed longer than the last.
     async fn superseded(&self, epoch: u64, patience: Duration) {
         while self.desk.newest().is_none_or(|newest| newest.heading.epoch <= epoch) {
-            self.guardian.context.sleep(NEWS_INTERVAL).await;
+            self.applier.context.sleep(NEWS_INTERVAL).await;
         }
-        self.guardian.context.sleep(patience).await;
+        self.applier.context.sleep(patience).await;
     }
 }
 

@@ -1,5 +1,5 @@
-//! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
-//! The roll calls of the freshness check and of the dashboard, and the news of eras, go the same way.
+//! All that guardians ask each other about recovery, on one channel: receipts that are ahead and
+//! proofs of lost history, the roll calls of the freshness check and of the dashboard, and eras.
 //!
 //! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
 
@@ -9,25 +9,25 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
-use commonware_utils::NZU32;
+use commonware_utils::{NZU32, sync::Mutex};
 use harbormint_protocol::{Nonce, Position, ShownReceipt, decode, encode};
 use harbormint_recovery::inquiry::Inquiry;
 use harbormint_transport::{keys::PeerKey, policer::Tariff};
 use rand_core::Rng;
 
-use super::roll_call::RollCall;
+use super::lost_history::{LostHistory, roll_call::RollCall};
 use crate::{
-    Error, Runtime,
-    guardian::Guardian,
+    Error, Monitor, Runtime,
     limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
     recovery_io::{
         era::gossip::{EraNews, Gossip, Part},
         freshness::roll_call as freshness,
     },
+    seat::Seat,
 };
 
 /// What a peer may send on the channel. An honest one sends at most six messages in each interval.
-pub const TARIFF: Tariff = Tariff {
+pub(crate) const TARIFF: Tariff = Tariff {
     quota: Quota::per_second(NZU32!(24)).allow_burst(NZU32!(8)),
     message_bytes_max: SHOWN_BYTES_MAX,
     queue_bytes_max: 8 * SHOWN_BYTES_MAX,
@@ -50,48 +50,38 @@ enum Message {
     Present(freshness::Answer),
 }
 
-struct Inquirer<E: Runtime, S> {
-    guardian: Arc<Guardian<E>>,
-    gossip: Gossip<E>,
-    roll_call: Arc<freshness::RollCall<E>>,
-    roster: Vec<PeerKey>,
-    sender: S,
+pub(crate) struct Inquirer<E: Runtime, S> {
+    pub seat: Arc<Seat>,
+    pub monitor: Monitor,
+    pub lost_history: Arc<LostHistory<E>>,
+    pub gossip: Gossip<E>,
+    pub roll_call: Arc<freshness::RollCall<E>>,
+    /// The dashboard's, for as long as it is here.
+    pub position_call: Arc<Mutex<Option<RollCall>>>,
+    pub roster: Vec<PeerKey>,
+    pub sender: S,
     /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
-    inquiry: Option<(Arc<ShownReceipt>, Inquiry)>,
-    is_saved: bool,
+    pub inquiry: Option<(Arc<ShownReceipt>, Inquiry)>,
 }
 
 pub(crate) async fn run<E: Runtime>(
-    rng: E,
-    gossip: Gossip<E>,
-    roll_call: Arc<freshness::RollCall<E>>,
-    roster: Vec<PeerKey>,
-    (sender, receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
-) -> Result<Infallible, Error> {
-    let guardian = gossip.guardian.clone();
-    let is_saved = guardian.lost_history.proof().is_some();
-    let inquirer =
-        Inquirer { guardian, gossip, roll_call, roster, sender, inquiry: None, is_saved };
-    converse(inquirer, rng, receiver).await
-}
-
-async fn converse<E: Runtime>(
     mut inquirer: Inquirer<E, impl Sender<PublicKey = PeerKey>>,
-    mut rng: E,
+    context: E,
     mut receiver: impl Receiver<PublicKey = PeerKey>,
 ) -> Result<Infallible, Error> {
-    let guardian = inquirer.guardian.clone();
-    let mut tick = pin!(guardian.context.sleep(NEWS_INTERVAL));
+    let (lost_history, mut rng) = (inquirer.lost_history.clone(), context.child("nonces"));
+    let mut is_saved = lost_history.proof().is_some();
+    let mut tick = pin!(context.sleep(NEWS_INTERVAL));
     loop {
         select! {
             () = &mut tick => {
-                match guardian.lost_history.proof() {
+                match lost_history.proof() {
                     Some(proof) => inquirer.send(Recipients::All, &Message::Proof(proof)),
                     None => inquirer.inquire(&mut rng).await,
                 }
                 inquirer.call_the_roll();
                 inquirer.tell_era();
-                tick.set(guardian.context.sleep(NEWS_INTERVAL));
+                tick.set(context.sleep(NEWS_INTERVAL));
             },
             received = receiver.recv() => {
                 let (peer, bytes) = received.map_err(|_| Error::Stopped)?;
@@ -100,22 +90,22 @@ async fn converse<E: Runtime>(
                 }
             },
         }
-        if let Some(proof) = guardian.lost_history.proof().filter(|_| !inquirer.is_saved) {
-            guardian.save_halt(&proof).await?;
-            inquirer.is_saved = true;
+        if let Some(proof) = lost_history.proof().filter(|_| !is_saved) {
+            lost_history.save_halt(&proof).await?;
+            is_saved = true;
         }
     }
 }
 
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     async fn inquire(&mut self, rng: &mut impl Rng) {
-        let position = self.guardian.position();
+        let position = self.lost_history.position();
         if let Some((reached, _)) = self.inquiry.take_if(|(shown, _)| shown.position() <= position)
         {
-            self.guardian.consider(reached).await;
+            self.lost_history.consider(reached).await;
         }
         if self.inquiry.is_none() {
-            let Some(shown) = self.guardian.lost_history.known.lock().ahead.take() else { return };
+            let Some(shown) = self.lost_history.take_ahead() else { return };
             let mut nonce = Nonce([0; 32]);
             rng.fill_bytes(&mut nonce.0);
             self.inquiry = Some((shown.clone(), Inquiry::new(shown.position(), nonce)));
@@ -126,7 +116,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     }
 
     fn call_the_roll(&mut self) {
-        let nonce = self.guardian.monitor.roll_call.lock().as_mut().and_then(RollCall::tick);
+        let nonce = self.position_call.lock().as_mut().and_then(RollCall::tick);
         if let Some(nonce) = nonce {
             self.ask(nonce);
         }
@@ -149,7 +139,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     fn ask(&mut self, nonce: Nonce) {
         self.send(Recipients::All, &Message::Ask(nonce));
         if let Some(position) = self.testimony() {
-            self.count(self.guardian.me.index(), nonce, position);
+            self.count(self.seat.me.index(), nonce, position);
         }
     }
 
@@ -177,27 +167,27 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
             }
             Message::Era(news) => self.gossip.hear(news, Part::Last).await,
             Message::EarlierEras(news) => self.gossip.hear(news, Part::Earlier).await,
-            Message::Proof(_) if self.guardian.lost_history.proof().is_some() => {}
-            Message::Proof(shown) => _ = self.guardian.consider(shown).await,
+            Message::Proof(_) if self.lost_history.proof().is_some() => {}
+            Message::Proof(shown) => _ = self.lost_history.consider(shown).await,
         }
     }
 
     fn count(&mut self, guardian: usize, nonce: Nonce, position: Position) {
-        if let Some(call) = &mut *self.guardian.monitor.roll_call.lock() {
+        if let Some(call) = &mut *self.position_call.lock() {
             call.hear(guardian, nonce, position);
         }
-        let t = self.guardian.federation.t();
+        let t = self.seat.federation.t();
         let proven = self.inquiry.take_if(|(_, inquiry)| {
             inquiry.hear(guardian, nonce, position);
             inquiry.proves_loss(t)
         });
         if let Some((proof, _)) = proven {
-            self.guardian.halt(proof);
+            self.lost_history.halt_for(proof);
         }
     }
 
     fn testimony(&self) -> Option<Position> {
-        self.guardian.monitor.lifecycle().may_testify().then(|| self.guardian.position())
+        self.monitor.lifecycle().may_testify().then(|| self.lost_history.position())
     }
 
     fn send(&mut self, to: Recipients<PeerKey>, message: &Message) {

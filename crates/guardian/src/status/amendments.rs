@@ -8,7 +8,7 @@ use tokio::sync::{Notify, futures::Notified};
 
 /// Not a `watch`, which wakes its receivers in random order: a simulated run could not be replayed.
 #[derive(Default)]
-pub struct Shown {
+pub(crate) struct Shown {
     amendments: Mutex<Arc<Amendments>>,
     changed: Notify,
 }
@@ -22,7 +22,7 @@ impl Shown {
         Arc::ptr_eq(&self.amendments.lock(), amendments)
     }
 
-    pub fn set(&self, amendments: &Arc<Amendments>) {
+    pub(super) fn set(&self, amendments: &Arc<Amendments>) {
         *self.amendments.lock() = amendments.clone();
         self.wake();
     }

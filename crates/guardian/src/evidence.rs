@@ -5,29 +5,30 @@
 use std::{convert::Infallible, sync::Arc};
 
 use harbormint_disk::{Partition, Quarantine, whole};
-use harbormint_protocol::{GuardianId, Proof, decode, encode};
+use harbormint_protocol::{Federation, Proof, decode, encode};
 use tokio::sync::mpsc;
 
-use crate::{Error, Misconduct, Runtime, guardian::Guardian, metrics::Stage};
+use crate::{
+    Conviction, Error, Misconduct, Runtime,
+    cpu_pool::CpuPool,
+    metrics::{Metrics, Stage},
+    status::Publisher,
+};
 
 const PARTITION: Partition = Partition::PROOFS;
 
-/// A proof that has been checked.
-#[derive(Clone, Debug)]
-pub struct Conviction {
-    /// Who cheated.
-    pub guardian: GuardianId,
-    /// What shows it.
-    pub misconduct: Arc<Misconduct>,
+/// Takes accusations from every stage.
+pub(crate) struct EvidencePool<E> {
+    pub context: E,
+    pub federation: Arc<Federation>,
+    pub pool: Arc<CpuPool<E>>,
+    pub monitor: Publisher,
+    pub metrics: Arc<Metrics>,
+    /// Bounded by there being one conviction for each culprit and offence.
+    pub unsaved: mpsc::UnboundedSender<Conviction>,
 }
 
-impl Conviction {
-    pub(crate) fn charge(&self) -> (GuardianId, &'static str) {
-        (self.guardian, self.misconduct.offence())
-    }
-}
-
-impl<E: Runtime> Guardian<E> {
+impl<E: Runtime> EvidencePool<E> {
     /// Considers a client's accusation.
     pub(crate) async fn hear(&self, proof: Proof) {
         if !self.monitor.has_convicted((proof.lie().attestation.guardian(), proof.offence())) {
@@ -37,8 +38,14 @@ impl<E: Runtime> Guardian<E> {
 
     pub(crate) async fn try_case(&self, misconduct: Misconduct) {
         if let Some(conviction) = self.convict(misconduct).await {
-            let _ = self.evidence_pool.send(conviction);
+            let _ = self.unsaved.send(conviction);
         }
+    }
+
+    /// Tries the case in a task of its own.
+    pub(crate) fn accuse(self: &Arc<Self>, misconduct: Misconduct) {
+        let this = self.clone();
+        self.context.child("case").spawn(async move |_| this.try_case(misconduct).await);
     }
 
     /// Returns the conviction if the proof holds and is news.
@@ -58,19 +65,19 @@ impl<E: Runtime> Guardian<E> {
 
 /// Loads the proofs on disk, then writes each new one.
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    evidence: Arc<EvidencePool<E>>,
     quarantine: Quarantine,
     mut convictions: mpsc::UnboundedReceiver<Conviction>,
 ) -> Result<Infallible, Error> {
-    for (name, bytes) in whole::read_all(&guardian.context, &quarantine, PARTITION).await? {
+    for (name, bytes) in whole::read_all(&evidence.context, &quarantine, PARTITION).await? {
         let misconduct = decode(&bytes).map_err(|_| Error::ForeignFile(PARTITION.path(&name)))?;
-        guardian.convict(misconduct).await;
+        evidence.convict(misconduct).await;
     }
     while let Some(conviction) = convictions.recv().await {
         let (culprit, offence) = conviction.charge();
         let name = format!("{culprit}-{offence}");
         let proof = encode(&conviction.misconduct);
-        whole::write(&guardian.context, PARTITION, name.as_bytes(), &proof).await?;
+        whole::write(&evidence.context, PARTITION, name.as_bytes(), &proof).await?;
     }
     Err(Error::Stopped)
 }

@@ -1,12 +1,14 @@
 //! Every kind of proof against a guardian. Its encoding is a proof file.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_ceremony::rotation::FalseDealing;
+use harbormint_checkpoint::FalseCheckpoint;
 use harbormint_ordering::{Evidence, Verdict, roster};
-use harbormint_protocol::{Federation, GuardianId, Proof};
+use harbormint_protocol::{Entry, Federation, GuardianId, Proof, Rejection, decode};
+use harbormint_worker::verify_entries;
 use rand_core::CryptoRng;
-
-use crate::{checkpoint::FalseCheckpoint, lane::entries::is_invalid};
 
 /// Signed bytes that no honest guardian would have signed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,4 +74,26 @@ impl Misconduct {
             Self::Dealing(_) => "dealt false key shares",
         }
     }
+}
+
+/// A proof that has been checked.
+#[derive(Clone, Debug)]
+pub struct Conviction {
+    /// Who cheated.
+    pub guardian: GuardianId,
+    /// What shows it.
+    pub misconduct: Arc<Misconduct>,
+}
+
+impl Conviction {
+    pub(crate) fn charge(&self) -> (GuardianId, &'static str) {
+        (self.guardian, self.misconduct.offence())
+    }
+}
+
+/// Judges a batch on this thread, as a worker would. Its author may know a keyset that we do not.
+fn is_invalid(federation: &Federation, payload: &[u8], rng: &mut impl CryptoRng) -> bool {
+    let Ok(entries) = decode::<Vec<Entry>>(payload) else { return true };
+    let verdicts = verify_entries(federation, entries.iter(), rng).into_iter();
+    verdicts.filter_map(Result::err).any(|it| it != Rejection::UnknownKeyset)
 }

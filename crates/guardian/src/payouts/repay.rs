@@ -11,39 +11,35 @@ use harbormint_ledger::redemption_in;
 use harbormint_protocol::{Acceptance, AdoptionStep, Digest, Finding};
 use harbormint_reserve::{Reserve, Subject};
 
+use super::Payer;
 use crate::{
     Error, Runtime,
-    guardian::Guardian,
     lane::spread::Admitted,
     limits::{
         CURSOR_CHECK_INTERVAL, DELIVERY_PAYOUTS_MIN, ENTRY_ORDERING_TIMEOUT, PAYOUT_INTERVAL,
         REPAY_INQUIRY_PAYOUTS,
     },
-    payouts,
 };
 
 pub(crate) async fn run<E: Runtime>(
-    guardian: Arc<Guardian<E>>,
+    payer: Arc<Payer<E>>,
     reserve: impl Reserve,
 ) -> Result<Infallible, Error> {
     loop {
-        let Some(generation) = due_other_than(&guardian, None).await else { continue };
+        let Some(generation) = due_other_than(&payer, None).await else { continue };
         select! {
-            _ = due_other_than(&guardian, Some(generation)) => {},
-            ended = repay(&guardian, &reserve, generation) => ended?,
+            _ = due_other_than(&payer, Some(generation)) => {},
+            ended = repay(&payer, &reserve, generation) => ended?,
         }
     }
 }
 
 /// Waits until the generation for which repayment is due differs from `known`.
-async fn due_other_than<E: Runtime>(
-    guardian: &Guardian<E>,
-    known: Option<Digest>,
-) -> Option<Digest> {
+async fn due_other_than<E: Runtime>(payer: &Payer<E>, known: Option<Digest>) -> Option<Digest> {
     loop {
-        guardian.context.sleep(CURSOR_CHECK_INTERVAL).await;
-        let due = guardian.state.read().await.books.pinned().repayment_due_from(guardian.me);
-        let due = due.filter(|_| guardian.may_order() && !guardian.is_paused());
+        payer.context.sleep(CURSOR_CHECK_INTERVAL).await;
+        let due = payer.ledger.read().await.books.pinned().repayment_due_from(payer.seat.me);
+        let due = due.filter(|_| payer.cursor.may_order() && !payer.cursor.is_paused());
         if due != known {
             return due;
         }
@@ -52,70 +48,70 @@ async fn due_other_than<E: Runtime>(
 
 /// Returns only if a damaged segment stops it, to be tried again after the repair.
 async fn repay<E: Runtime>(
-    guardian: &Guardian<E>,
+    payer: &Payer<E>,
     reserve: &impl Reserve,
     generation: Digest,
 ) -> Result<(), Error> {
-    let Some(mut lost) = find_lost(guardian, reserve).await else { return Ok(()) };
+    let Some(mut lost) = find_lost(payer, reserve).await else { return Ok(()) };
     tracing::warn!(payouts = lost.len(), "delivering the payouts that the adopted reserve lacks");
     // Oldest first, so that t guardians come to deliver the same ones at the same time.
     lost.sort_unstable_by_key(|redemption| redemption.position);
     for part in lost.chunks(DELIVERY_PAYOUTS_MIN) {
-        while pay(guardian, reserve, part).await != Some(part.len()) {
-            guardian.context.sleep(PAYOUT_INTERVAL).await;
+        while pay(payer, reserve, part).await != Some(part.len()) {
+            payer.context.sleep(PAYOUT_INTERVAL).await;
         }
     }
     while let Some(entry) =
-        Admitted::adoption(AdoptionStep::Repaid(generation), &guardian.federation)
+        Admitted::adoption(AdoptionStep::Repaid(generation), &payer.seat.federation)
     {
-        guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
-        guardian.context.sleep(ENTRY_ORDERING_TIMEOUT).await;
+        payer.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+        payer.context.sleep(ENTRY_ORDERING_TIMEOUT).await;
     }
     Ok(())
 }
 
 /// The redemptions in the ledger whose payouts the reserve cursor does not cover.
 async fn find_lost<E: Runtime>(
-    guardian: &Guardian<E>,
+    payer: &Payer<E>,
     reserve: &impl Reserve,
 ) -> Option<Vec<Acceptance>> {
-    let pieces = guardian.state.read().await.store.scan(redemption_in);
+    let pieces = payer.ledger.read().await.store.scan(redemption_in);
     let (mut pieces, mut unasked, mut lost) = (pin!(pieces), Vec::new(), Vec::new());
     while let Some(piece) = pieces.next().await {
         unasked.extend(piece.ok()?);
         while let Some(rest) = unasked.len().checked_sub(REPAY_INQUIRY_PAYOUTS) {
-            lost.extend(unpaid(guardian, reserve, unasked.split_off(rest)).await);
+            lost.extend(unpaid(payer, reserve, unasked.split_off(rest)).await);
         }
     }
-    lost.extend(unpaid(guardian, reserve, unasked).await);
+    lost.extend(unpaid(payer, reserve, unasked).await);
     Some(lost)
 }
 
 async fn unpaid<E: Runtime>(
-    guardian: &Guardian<E>,
+    payer: &Payer<E>,
     reserve: &impl Reserve,
     mut redemptions: Vec<Acceptance>,
 ) -> Vec<Acceptance> {
     loop {
         let subject = Subject::Redemptions(redemptions.iter().map(|it| it.id).collect());
-        let finding = guardian.excerpt(reserve, subject).await.map(|it| it.finding);
+        let finding = payer.cursor.excerpt(reserve, subject).await.map(|it| it.finding);
         if let Some(Finding::Unpaid(ids)) = finding {
             redemptions.retain(|redemption| ids.contains(&redemption.id));
             return redemptions;
         }
-        guardian.context.sleep(CURSOR_CHECK_INTERVAL).await;
+        payer.context.sleep(CURSOR_CHECK_INTERVAL).await;
     }
 }
 
 /// Delivers `part`, and returns how many of its payouts the reserve cursor then covers.
 async fn pay<E: Runtime>(
-    guardian: &Guardian<E>,
+    payer: &Payer<E>,
     reserve: &impl Reserve,
     part: &[Acceptance],
 ) -> Option<usize> {
-    guardian.may_order().then_some(())?;
-    let paid = payouts::deliver(guardian, reserve, part).await?;
-    match guardian.pinned_excerpt(reserve, Subject::Paid(paid)).await?.finding {
+    payer.cursor.may_order().then_some(())?;
+    let paid = super::deliver(payer, reserve, part).await?;
+    match payer.cursor.pinned_excerpt(reserve, Subject::Paid(paid)).await?.finding {
         Finding::Paid(pinned) => Some(pinned.len()),
         _ => None,
     }

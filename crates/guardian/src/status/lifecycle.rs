@@ -10,7 +10,7 @@ use crate::Phase;
 
 /// What a guardian may do, and what operators are told about why.
 #[derive(Clone, Copy, Debug)]
-pub struct Lifecycle {
+pub(crate) struct Lifecycle {
     pub permissions: Permissions,
     /// What its peers have shown it of its own votes.
     pub role: Role,
