@@ -42,6 +42,7 @@ pub fn prepare(tethered: bool) {
         .finish()
         .with(Repeats::default())
         .init();
+    trace_steps();
 
     // A broken invariant stops the process. Without this, a debug build would lose one task and
     // limp on, and tests would not see what a release build does.
@@ -72,6 +73,18 @@ fn log_filter(setting: &str) -> EnvFilter {
         parts.insert(0, LOG_DEFAULT);
     }
     EnvFilter::new(parts.join(","))
+}
+
+/// Only the benchmark asks for this.
+fn trace_steps() {
+    let variable = harbormint_steps::VARIABLE;
+    let Some(setting) = env::var(variable).ok().filter(|it| !it.trim().is_empty()) else { return };
+    match harbormint_steps::start(&setting) {
+        Ok(()) => {
+            tracing::info!("{variable} is set, so ids of requests are saved with their times")
+        }
+        Err(error) => tracing::warn!("{variable} is ignored: {error}"),
+    }
 }
 
 /// Says why the process is about to end.

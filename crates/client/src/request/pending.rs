@@ -10,6 +10,7 @@ use harbormint_protocol::{
     Federation, GuardianId, Notice, Outcome, Query, Rejection, Request, RequestId, Statement,
     Summary,
 };
+use harbormint_steps::{self as steps, Step};
 
 use super::{submission::Submission, tally::Tally};
 use crate::{
@@ -114,6 +115,7 @@ impl PendingRequest {
     }
 
     pub fn add_submission(&mut self, submission: Submission) {
+        steps::requests(Step::Submitted, [self.id]);
         self.had_twins |= !self.submissions.is_empty();
         self.submissions.push(submission);
     }
@@ -231,6 +233,7 @@ impl PendingRequest {
         let offers = self.tally.offers.len();
         self.tally.record(said, &self.summary, &shared.federation, evidence, sessions);
         if self.tally.offers.len() > offers {
+            steps::requests(Step::Heard(guardian), [self.id]);
             self.unchecked_since.get_or_insert(now);
             shared
                 .signers
@@ -476,6 +479,7 @@ impl PendingRequest {
     fn answer(&mut self, answer: Result<Answer, Error>, now: SystemTime) {
         let mut callers = mem::take(&mut self.collectors);
         callers.extend(self.submissions.drain(..).map(|submission| submission.caller));
+        steps::requests(Step::Answered, [self.id]);
         tell_all(callers, answer);
         self.stage = Stage::Answered(now);
     }

@@ -6,6 +6,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_ledger::Decision;
 use harbormint_ordering::Batch;
 use harbormint_protocol::{GuardianId, Notice, Statement, price};
+use harbormint_steps::{self as steps, Step};
 use harbormint_transport::fair::Rewarded;
 use tokio::sync::mpsc;
 
@@ -38,6 +39,7 @@ pub(crate) async fn run<E: Runtime>(
     mut decided: mpsc::Receiver<Decided>,
 ) -> Result<Infallible, Error> {
     while let Some(Decided { height, decisions, batches }) = decided.recv().await {
+        steps::requests(Step::Decided(height), decisions.iter().map(Decision::id));
         let mut drafts = Drafts::default();
         batches.into_iter().filter_map(|it| it.checked).for_each(|it| drafts.take_over(&it.drafts));
         let awaited = announce(&announcer, decisions, &drafts);

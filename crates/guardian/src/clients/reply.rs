@@ -14,6 +14,7 @@ use harbormint_protocol::{
     Acceptance, Notice, Reply, RequestId, ShareForm, Statement, Topic, encode,
     limits::BULLETIN_STATEMENTS_MAX,
 };
+use harbormint_steps::{self as steps, Step};
 use harbormint_transport::{Permit, fair::Rewarded, price, session::Sender};
 use tokio::sync::Notify;
 
@@ -193,6 +194,11 @@ pub(crate) async fn write<E: Runtime>(
         // Beforehand: a reply can be many times its question, and an overdraft would hold up others.
         drop(replies.0.resources.frames.pay(price::MESSAGE + price::bytes(bytes)).await);
 
+        let accepted = statements.iter().filter_map(|it| match it {
+            Statement::Accepted(acceptance) => Some(acceptance.id),
+            _ => None,
+        });
+        steps::requests(Step::Sent, accepted);
         let (since, queued) = (context.current(), metrics.enqueue(Stage::Reply));
         let frames: Vec<_> = metrics.charge(Stage::Reply, || {
             let bulletin =

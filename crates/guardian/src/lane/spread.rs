@@ -7,6 +7,7 @@ use harbormint_ordering::{AppendError, Handle};
 use harbormint_protocol::{
     AdoptionStep, AmendmentStep, Entry, Excerpt, Federation, GuardianId, VerifiedEntry, encode,
 };
+use harbormint_steps::{self as steps, Step};
 use harbormint_transport::{Source, batches::batches};
 use harbormint_worker::{Pool, Sound};
 use tokio::sync::mpsc;
@@ -101,6 +102,8 @@ pub(crate) async fn run<E: Runtime>(
         if bare_until > Some(now) {
             batch.iter_mut().for_each(Admitted::drop_hints);
         }
+        let ids = batch.iter().filter_map(|it| Some(it.verified.entry.request()?.id()));
+        steps::requests(Step::Batched, ids);
         spreader.metrics.count("admitted", batch.len());
         let (entries, verified, places): (Vec<_>, _, Vec<_>) =
             batch.into_iter().map(|a| (a.entry, a.verified, a.place)).collect();

@@ -22,6 +22,7 @@ use commonware_macros::select;
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use harbormint_ordering::{Attesters, limits::LANE_CROWDED_BYTES};
 use harbormint_protocol::{Entry, Federation, decode};
+use harbormint_steps::{self as steps, Step};
 use harbormint_worker::{Begun, Class, JOB_NOTES_TARGET, Pool, Sound, pieces, vouched, weigh};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
@@ -169,6 +170,7 @@ impl<E: Runtime> Validation<E> {
         attesters: &Attesters,
         begun: &Begun,
     ) -> Option<Vec<Sound>> {
+        let came = self.context.current();
         let turn = attesters.turn(&self.context, ATTESTER_TIMEOUT);
         let is_spare = match role {
             Role::Verifier => false,
@@ -196,6 +198,9 @@ impl<E: Runtime> Validation<E> {
         let verdicts = quota.run(entries.to_vec(), bytes, self.workers.cores(), verify).await;
         let batch: Vec<_> = verdicts.into_iter().collect::<Result<_, _>>().ok()?;
         self.metrics.count("verified", batch.len());
+        let took = self.context.current().duration_since(came).unwrap_or_default();
+        let ids = batch.iter().filter_map(|it| Some(it.entry.request()?.id()));
+        steps::requests(Step::Verified(took), ids);
         Some(batch)
     }
 }

@@ -17,6 +17,7 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use futures::{FutureExt, StreamExt, stream};
 use harbormint_protocol::{Entry, Inputs, Notice, Rejection, Request, RequestId, Topic, price};
+use harbormint_steps::{self as steps, Step};
 use harbormint_transport::{Permit, fair::Reservation};
 use harbormint_worker::{Begun, Class, Pool, Sound};
 use tokio::sync::{Notify, mpsc};
@@ -90,6 +91,7 @@ impl Queue {
         if admission.watches.lock().is_admitted(id, since) {
             return;
         }
+        steps::requests(Step::Offered, [id]);
         let needs_reserve =
             request.terms.payout.is_some() || matches!(request.inputs, Inputs::Deposit(_));
         if needs_reserve && admission.cursor.is_paused() {

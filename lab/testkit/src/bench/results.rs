@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::GuardianId;
+use harbormint_steps::Step;
 use harbormint_wan::Counts;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,7 @@ pub struct ServerResults {
     pub is_loss_external: bool,
     pub packets: Option<Counts>,
     pub rejoins: Vec<Rejoin>,
+    pub passages: Vec<Passage>,
     pub failures: Vec<String>,
 }
 
@@ -141,6 +143,16 @@ pub struct Rejoin {
     pub restarted_s: f64,
     /// `None` if it never got there.
     pub rejoined_s: Option<f64>,
+}
+
+/// A traced request or block has passed a step.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Passage {
+    pub at_s: f64,
+    /// Where, unless at a gateway.
+    pub guardian: Option<GuardianId>,
+    pub step: Step,
+    pub subject: u64,
 }
 
 impl Results {
@@ -266,6 +278,7 @@ impl ServerResults {
         }
         self.is_loss_external |= other.is_loss_external;
         self.rejoins.extend(other.rejoins);
+        self.passages.extend(other.passages);
         self.failures.extend(other.failures);
         for (number, theirs) in other.faults {
             // Each machine finds the leader for itself. If they differ, it was another workload.

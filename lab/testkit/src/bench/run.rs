@@ -172,7 +172,7 @@ impl Run {
             for generator in playing {
                 clients.merge(generator.join().unwrap_or_else(|panic| resume_unwind(panic))?);
             }
-            Ok((clients, servers.results()))
+            Ok((clients, servers.results(clock)))
         })
     }
 }

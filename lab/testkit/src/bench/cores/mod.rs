@@ -139,5 +139,5 @@ fn play(
         is_drained.store(true, Relaxed);
         tallies
     })?;
-    Ok(CoreReport::new(&setup.workload, tallies, servers.results()))
+    Ok(CoreReport::new(&setup.workload, tallies, servers.results(clock)))
 }

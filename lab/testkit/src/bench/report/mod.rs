@@ -4,6 +4,7 @@ mod burst;
 mod cost;
 mod html;
 mod rejoin;
+mod steps;
 mod table;
 mod verdict;
 
@@ -13,7 +14,7 @@ use harbormint_protocol::GuardianId;
 use harbormint_wan::Counts;
 use serde::Serialize;
 
-use self::{burst::Burst, cost::Cost};
+use self::{burst::Burst, cost::Cost, steps::Steps};
 use super::{
     Part, Results,
     load::{Count, Waits},
@@ -61,6 +62,7 @@ pub struct Report {
     pub gateway_cpu_us_per_request: Option<f64>,
     #[serde(flatten)]
     cost: Cost,
+    steps: Option<Steps>,
     packets: Option<Counts>,
     pub gateway_open_files: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
@@ -162,6 +164,7 @@ impl Report {
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),
             cost: Cost::of(results),
+            steps: Steps::of(results),
             packets: servers.packets,
             gateway_open_files: gateways().map(|usage| usage.open_files as f64).reduce(f64::min),
             generator_lag_p99_ms: quantile_ms(&tally.lag, 0.99),

@@ -75,6 +75,7 @@ impl fmt::Display for Report {
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
         writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
         write!(f, "{}", self.cost)?;
+        self.steps.iter().try_for_each(|steps| write!(f, "{steps}"))?;
 
         writeln!(f, "\n  {:<14}{:>12}{:>12}{:>12}", "", "sent", "answered", "try later")?;
         for (kind, count) in &self.kinds {

@@ -11,6 +11,7 @@ mod processes;
 mod rot;
 mod slow_machines;
 mod throttle;
+mod trace;
 mod workers;
 
 use std::{
@@ -159,6 +160,7 @@ impl<'a> Servers<'a> {
                 let flag = format!("--memory-mb={mb}");
                 servers.processes.local.command_line(node).push(flag.into());
             }
+            servers.prepare_trace(node);
             if !matches!(node, Node::Guardian(id) if setup.workload.missed_by(id).is_some()) {
                 servers.processes.start(node)?;
             }
@@ -261,7 +263,7 @@ impl<'a> Servers<'a> {
         }
     }
 
-    pub fn results(&mut self) -> ServerResults {
+    pub fn results(&mut self, clock: Clock) -> ServerResults {
         self.note_crashes();
         for guardian in self.processes.local.federation().guardian_ids() {
             let deeds = self.processes.local.deeds(guardian);
@@ -272,7 +274,8 @@ impl<'a> Servers<'a> {
         let counts = self.processes.packets.as_ref().map(Packets::counts).transpose();
         let noted = counts.map(|counts| self.seen.packets = counts);
         self.fail_on(noted);
-        ServerResults { usage: self.processes.usage(), ..self.seen.clone() }
+        let passages = self.passages(clock);
+        ServerResults { usage: self.processes.usage(), passages, ..self.seen.clone() }
     }
 
     /// Returns whether every guardian that was restarted is back.
