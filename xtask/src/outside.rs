@@ -17,7 +17,7 @@ pub fn prepare() -> Outcome {
 }
 
 pub fn lint() -> Outcome {
-    let folders = ". ../memory ../models";
+    let folders = ". ../memory ../models ../../xtask";
     let ruff = |verb| python(&format!("-m ruff {verb} --no-cache --config ruff.toml {folders}"));
     quiet_step("Python format", &mut ruff("format --check"))?;
     quiet_step("Python lints", &mut ruff("check"))?;

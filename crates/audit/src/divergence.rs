@@ -1,8 +1,8 @@
 //! A journal that does not extend the ledger's pin, and the adoption that would let the mint go on.
 
-use harbormint_protocol::{Adoption, Digest, JournalHead};
+use harbormint_protocol::Adoption;
 
-use crate::{Findings, credits::Credits, guardians::Answer, journal::Journal};
+use crate::{Findings, chain::Chain, credits::Credits, guardians::Answer, journal::Journal};
 
 /// More than f guardians have pinned movements that the reserve's journal lacks.
 #[derive(Clone, Debug)]
@@ -13,10 +13,6 @@ pub struct Divergence {
     /// The number and amount of each movement that backs notes: credited deposits, and top-ups.
     backing: Vec<(u64, u128)>,
 }
-
-/// The hash after each movement.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Chain(Vec<Digest>);
 
 /// Why an operator must not approve an adoption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,21 +79,5 @@ impl Findings {
                     <= self.current.held - self.current.owed()
         };
         Ok(proposed.iter().copied().find(is_sound).unwrap_or(own))
-    }
-}
-
-impl Chain {
-    pub fn push(&mut self, movement: &impl borsh::BorshSerialize) {
-        self.0.push(self.head().then(movement).hash);
-    }
-
-    fn head(&self) -> JournalHead {
-        let length = self.0.len() as u64;
-        self.0.last().map_or(JournalHead::EMPTY, |&hash| JournalHead { length, hash })
-    }
-
-    fn passes(&self, head: JournalHead) -> bool {
-        let index = usize::try_from(head.length).ok().and_then(|length| length.checked_sub(1));
-        head == JournalHead::EMPTY || index.and_then(|index| self.0.get(index)) == Some(&head.hash)
     }
 }

@@ -8,7 +8,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
-use crate::{Error, divergence::Chain};
+use crate::{Error, chain::Chain};
 
 /// All that has gone in and out. Each amount is below 2^64, so no sum of them overflows.
 #[derive(Default)]

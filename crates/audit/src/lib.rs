@@ -3,6 +3,7 @@
 //! It has no secret, and believes no gateway. It must not know any note: the notes outstanding are
 //! a total that it takes from the guardians. The arithmetic is all in `reckoning.rs`.
 
+mod chain;
 mod credits;
 mod divergence;
 mod guardians;

@@ -4,8 +4,6 @@ use std::fmt::Display;
 
 use commonware_runtime::Error as RuntimeError;
 
-use crate::Size;
-
 /// Why a file could not be used. Each `file` is a path inside the data folder.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -53,4 +51,13 @@ impl Error {
     pub(crate) fn failed(file: impl Into<String>, cause: impl Display) -> Self {
         Self::Failed { file: file.into(), cause: cause.to_string() }
     }
+}
+
+/// An amount of files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    /// How many there are.
+    pub files: u64,
+    /// Their lengths together.
+    pub bytes: u64,
 }

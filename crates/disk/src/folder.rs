@@ -10,7 +10,7 @@ use std::{
 use commonware_cryptography::Crc32;
 use commonware_runtime::Storage;
 
-use crate::{Error, Partition, Quarantine};
+use crate::{Error, Partition};
 
 /// What the runtime puts before the contents of each file.
 const HEADER_BYTES: u64 = 4096;
@@ -47,11 +47,6 @@ impl Folder {
     /// Where it lies, unless it is simulated.
     pub fn path(&self) -> Option<&Path> {
         self.root.as_deref()
-    }
-
-    /// Its quarantine.
-    pub fn quarantine(&self) -> Quarantine {
-        Quarantine::of(self.clone())
     }
 
     /// Fails if any file is of another version. Call it before anything is written or repaired, so

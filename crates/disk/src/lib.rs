@@ -20,8 +20,8 @@ mod register;
 pub mod whole;
 
 pub use anchoring::Anchoring;
-pub use error::Error;
+pub use error::{Error, Size};
 pub use folder::{Folder, SECTOR_BYTES};
 pub use partition::Partition;
-pub use quarantine::{Entry, Quarantine, Size};
+pub use quarantine::{Entry, Quarantine};
 pub use register::Register;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use commonware_runtime::{Blob, BlobVersion, Error as RuntimeError, ReadOptions, Storage};
 
-use crate::{Error, register};
+use crate::Error;
 
 /// One kind of file. On a real disk it is a folder, in which each file's name is written in hex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,9 +85,9 @@ impl Partition<'_> {
             Partition::PROOFS => str::from_utf8(name).is_ok_and(is_charge),
             Partition::HALT => name == b"receipt",
             Partition::WATERMARK => matches!(name, b"end" | b"votes"),
-            Partition::STANDING => register::is_copy(name) || matches!(name, b"left" | b"right"),
+            Partition::STANDING => is_register(name) || matches!(name, b"left" | b"right"),
             Partition::PEERS => matches!(name, b"a" | b"b"),
-            Partition::STATE => register::is_copy(name),
+            Partition::STATE => is_register(name),
             _ => true,
         }
     }
@@ -186,4 +186,9 @@ impl Partition<'_> {
 fn is_charge(name: &str) -> bool {
     name.split_once('-')
         .is_some_and(|(guardian, offence)| guardian.parse::<u8>().is_ok() && !offence.is_empty())
+}
+
+/// Whether a register can have a file of this name.
+fn is_register(name: &[u8]) -> bool {
+    matches!(name, [.., b'.', b'0' | b'1'])
 }

@@ -9,7 +9,7 @@ use std::{fmt, fs, io, path::Path};
 
 use commonware_runtime::{Blob, Storage, WriteOptions};
 
-use crate::{Error, Folder, Partition};
+use crate::{Error, Folder, Partition, Size};
 
 /// A quarantine that holds this much takes no more, and the guardian stops instead.
 ///
@@ -41,20 +41,14 @@ pub struct Entry {
     suffix: [u8; SUFFIX_BYTES],
 }
 
-/// An amount of files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Size {
-    /// How many there are.
-    pub files: u64,
-    /// Their lengths together.
-    pub bytes: u64,
+impl Folder {
+    /// Its quarantine.
+    pub fn quarantine(&self) -> Quarantine {
+        Quarantine { folder: self.clone(), bound: BOUND }
+    }
 }
 
 impl Quarantine {
-    pub(crate) fn of(folder: Folder) -> Self {
-        Self { folder, bound: BOUND }
-    }
-
     /// The same with another bound.
     pub fn with_bound(self, bound: Size) -> Self {
         Self { bound, ..self }

@@ -138,11 +138,6 @@ impl File {
     }
 }
 
-/// Whether a register can have a file of this name.
-pub(crate) fn is_copy(name: &[u8]) -> bool {
-    matches!(name, [.., b'.', b'0' | b'1'])
-}
-
 fn decode<T: BorshDeserialize>(file: &[u8]) -> Option<(u64, T)> {
     let (hash, body) = file.split_first_chunk::<32>()?;
     (blake3::hash(body) == *hash).then(|| borsh::from_slice(body).ok())?

@@ -80,5 +80,12 @@ pub fn follow_amendments(federation: &Federation, reserve_url: Option<&str>) -> 
 }
 
 pub fn say(line: &str) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{}", crate::status::harmless(line))?)
+    Ok(writeln!(io::stdout(), "{}", harmless(line))?)
+}
+
+/// Others chose the names, and must not get to move the cursor or turn a line round.
+pub fn harmless(line: &str) -> String {
+    let steers =
+        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    line.replace(steers, "\u{fffd}")
 }

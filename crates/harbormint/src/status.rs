@@ -21,6 +21,7 @@ use reqwest::Url;
 
 use crate::{
     files,
+    operator::harmless,
     pages::{self, Refused},
     setup::roster::NAME_CHARS_MAX,
 };
@@ -268,13 +269,6 @@ fn name(overview: &Overview, id: GuardianId) -> String {
 
 fn short(name: &str) -> String {
     name.chars().take(NAME_CHARS_MAX).collect()
-}
-
-/// Others chose the names, and must not get to move the cursor or turn a line round.
-pub fn harmless(line: &str) -> String {
-    let steers =
-        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    line.replace(steers, "\u{fffd}")
 }
 
 #[cfg(test)]

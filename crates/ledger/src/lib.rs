@@ -9,8 +9,7 @@
 
 mod accepted;
 mod amendments;
-mod apply;
-mod block_keys;
+
 mod books;
 mod list;
 mod read_set;
@@ -22,8 +21,8 @@ mod unpaid;
 
 pub use accepted::Accepted;
 pub use amendments::Amendments;
-pub use apply::{Applied, Decision, Ordered, keys};
-pub use block_keys::{BlockKeys, block_key};
+pub use books::apply::{Applied, Decision, Ordered, keys};
+pub use books::block_keys::{BlockKeys, block_key};
 pub use books::{Books, Imbalance, version_0::BooksV0};
 pub use list::{Credit, Credited, Item, List, RestoreNotices};
 pub use read_set::{ReadSet, RequestStatus, receipt_key, redemption_in};

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use harbormint_protocol::{Era, FederationId};
 
-use crate::{SignedHeader, simplex};
+use crate::{SignedHeader, votes::double_voter};
 
 /// Signed messages that no honest guardian produces.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,12 +63,10 @@ impl Evidence {
                 let signed = pair.iter().all(|signed| signed.is_authentic(namespace, roster));
                 (forked && signed).then_some(Verdict::Guilty(a.author))
             }
-            Self::DoubleVote(votes) => {
-                simplex::double_voter(namespace, roster, votes).map(Verdict::Guilty)
-            }
+            Self::DoubleVote(votes) => double_voter(namespace, roster, votes).map(Verdict::Guilty),
             Self::LaterDoubleVote(era, votes) => {
                 let namespace = era.namespace(FederationId(*namespace));
-                simplex::double_voter(&namespace, roster, votes).map(Verdict::Guilty)
+                double_voter(&namespace, roster, votes).map(Verdict::Guilty)
             }
             Self::InvalidBatch { header, payload } => {
                 // Honest guardians sign empty batches, which no validator is ever shown.

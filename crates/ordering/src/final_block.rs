@@ -3,15 +3,30 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::Encode as _;
+use bytes::Bytes;
+use commonware_codec::{Decode as _, Encode as _};
+use commonware_consensus::{
+    simplex::{scheme::ed25519::Scheme, types},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{
+    blake3,
+    certificate::Verifier as _,
+    ed25519::{PrivateKey, PublicKey},
+};
+use commonware_parallel::Sequential;
+use commonware_utils::{non_empty, ordered::Set};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Era, Federation};
 use harbormint_transport::keys::{self, PeerKey};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng as _;
 
 use crate::{
     BlockRef, Cut, Frontier,
+    block::hash,
     limits::{GUARDIANS_MAX, certificate_bytes_max},
-    simplex::{finalization_of, sign_finalization},
+    votes::{Finalization, vote_domain},
 };
 
 /// Shows anyone who has the federation file that a block is final, and with it all its ancestors.
@@ -75,4 +90,38 @@ fn read_finalization(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
     }
     let mut bytes = vec![0; len];
     reader.read_exact(&mut bytes).map(|()| bytes)
+}
+
+/// The finalization in `block`, if a quorum has signed it for that very block.
+pub(crate) fn finalization_of(
+    block: &FinalBlock,
+    namespace: &[u8; 32],
+    roster: &[PublicKey],
+) -> Option<Finalization> {
+    let scheme = Scheme::verifier(&vote_domain(namespace), Set::try_from(roster.to_vec()).ok()?);
+    let bytes = Bytes::copy_from_slice(&block.finalization);
+    let finalization = Finalization::decode_cfg(bytes, &scheme.certificate_codec_config()).ok()?;
+    // The weights of the batch check follow from all that it checks, so no forger can know them first.
+    let rng = &mut ChaCha20Rng::from_seed(hash("harbormint ordering weights", &(namespace, block)));
+    let is_its_own = finalization.proposal.payload.0 == block.cut.digest();
+    (is_its_own && finalization.verify(rng, &scheme, &Sequential)).then_some(finalization)
+}
+
+/// What `signers` would make of `cut` in the view of its height. `None` unless they are a quorum.
+fn sign_finalization(
+    cut: &Cut,
+    namespace: &[u8; 32],
+    roster: &[PublicKey],
+    signers: impl Iterator<Item = PrivateKey>,
+) -> Option<Finalization> {
+    let (domain, roster) = (vote_domain(namespace), Set::try_from(roster.to_vec()).ok()?);
+    let round = Round::new(Epoch::zero(), View::new(cut.height));
+    let parent = View::new(cut.height.checked_sub(1)?);
+    let proposal = types::Proposal::new(round, parent, blake3::Digest(cut.digest()));
+    let schemes = signers.filter_map(|key| Scheme::signer(&domain, roster.clone(), key));
+    let votes =
+        Vec::from_iter(schemes.filter_map(|it| types::Finalize::sign(&it, proposal.clone())));
+    votes.first()?;
+    let scheme = Scheme::verifier(&domain, roster.clone());
+    Finalization::from_owned_finalizes(&scheme, non_empty![@votes.into_iter()], &Sequential).ok()
 }

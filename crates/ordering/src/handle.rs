@@ -1,13 +1,16 @@
 //! What a guardian sees of ordering while it runs: a handle to call and a stream of events.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::{Arc, OnceLock},
+    time::SystemTime,
+};
 
 use bytes::Bytes;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 
 use crate::{
     AppendError, Digest, Error, Evidence, FinalBlock, FinalizeVote, Frontier, LastVotes,
-    limits::PAYLOAD_BYTES_MAX, replica::Undelivered, simplex::VoteHook,
+    limits::PAYLOAD_BYTES_MAX,
 };
 
 /// Feeds and steers ordering. `C` is the validator's [`Checked`](crate::Validator::Checked).
@@ -300,3 +303,9 @@ pub(crate) struct Wishes {
     pub is_new: bool,
     pub reach: Option<Arc<FinalBlock>>,
 }
+
+/// An event, and the room that its batches take until the guardian has it.
+pub(crate) type Undelivered<C> = (Event<C>, Option<OwnedSemaphorePermit>);
+
+/// See [`Handle::before_each_vote`](crate::Handle::before_each_vote).
+pub(crate) type VoteHook = Arc<OnceLock<Box<dyn Fn(LastVotes) -> bool + Send + Sync>>>;

@@ -6,8 +6,7 @@ use commonware_cryptography::{
     Signer as _, Verifier as _,
     ed25519::{PrivateKey, PublicKey, Signature},
 };
-
-use crate::wire::encode;
+use harbormint_protocol::encode;
 
 /// Says that the signer's disk holds every block up to `height`, or a checkpoint in their place.
 ///

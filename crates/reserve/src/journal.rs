@@ -7,7 +7,7 @@ use harbormint_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Adjustment, Direction, Refusal, SignedTransfer, wire::hex_borsh};
+use crate::{Adjustment, Direction, Refusal, SignedTransfer, hex_borsh};
 
 /// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
 pub type MovementId = [u8; 32];

@@ -5,8 +5,6 @@ use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, Amount, Nonce, TransferId, hash};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::Statement;
-
 /// The terms on which the reserve takes transfers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
@@ -54,9 +52,4 @@ impl Adjustment {
     pub fn id(&self, reserve: &PublicKey) -> TransferId {
         TransferId(hash("harbormint/1/reserve/adjusted", &(reserve, self)).0)
     }
-}
-
-/// The keeper orders it with the reserve's own key.
-impl Statement for Adjustment {
-    const DOMAIN: &str = "harbormint/1/reserve/adjustment";
 }

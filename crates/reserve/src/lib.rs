@@ -11,6 +11,7 @@ mod client;
 mod cursor;
 mod error;
 mod excerpts;
+mod hex_borsh;
 mod holdings;
 mod journal;
 mod keeper;

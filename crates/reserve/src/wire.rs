@@ -7,7 +7,7 @@ use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
 use harbormint_protocol::{Account, Amount, Deposit, FederationId, TransferId, hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Holdings, Page, Refusal, Rejection, Transfer};
+use crate::{Adjustment, Holdings, Page, Refusal, Rejection, Transfer, hex_borsh};
 
 /// Something that the reserve puts its name to.
 pub trait Statement: BorshSerialize {
@@ -125,22 +125,9 @@ impl<S: Statement> Signed<S> {
     }
 }
 
-/// Carries a value of the mint's protocol inside JSON, as the hex of its bytes.
-pub mod hex_borsh {
-    use borsh::{BorshDeserialize, BorshSerialize};
-    use harbormint_protocol::{decode, encode};
-    use serde::{Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(value: &impl BorshSerialize, to: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(encode(value), to)
-    }
-
-    pub fn deserialize<'de, T: BorshDeserialize, D: Deserializer<'de>>(
-        from: D,
-    ) -> Result<T, D::Error> {
-        let bytes: Vec<u8> = hex::deserialize(from)?;
-        decode(&bytes).map_err(D::Error::custom)
-    }
+/// The keeper orders it with the reserve's own key.
+impl Statement for Adjustment {
+    const DOMAIN: &str = "harbormint/1/reserve/adjustment";
 }
 
 #[cfg(test)]

@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, ReadOptions};
-use harbormint_disk::{SECTOR_BYTES, flipped_bit};
+use harbormint_disk::SECTOR_BYTES;
 
-use crate::limits::{CHUNK_BYTES, PAGE_BYTES};
-use crate::{Error, Files, Hash, Runtime, segment};
+use crate::limits::CHUNK_BYTES;
+use crate::{Hash, segment};
 
 pub(crate) enum Chunk {
     Sound(Bytes),
@@ -87,31 +87,4 @@ pub(crate) fn outvoted(own: &[u8], others: &[Bytes]) -> Bytes {
 /// Each bit as at least two of the copies have it.
 pub(crate) fn majority([a, b, c]: [&[u8]; 3]) -> Bytes {
     a.iter().zip(b).zip(c).map(|((a, b), c)| a & b | a & c | b & c).collect()
-}
-
-/// The chunk with this hash, if `rotten` differs from it in one bit. It takes seconds of one core,
-/// a page at a time, so that it can be dropped.
-pub(crate) async fn undo_flip<E: Runtime>(
-    files: &Files<E>,
-    rotten: &[u8],
-    hash: Hash,
-) -> Result<Option<Bytes>, Error> {
-    let pages = rotten.chunks(PAGE_BYTES);
-    let page_hashes: Vec<Hash> = pages.map(|page| blake3::hash(page).into()).collect();
-    for number in 0..page_hashes.len() {
-        let (mut bytes, page_hashes) = (rotten.to_vec(), page_hashes.clone());
-        let is_right = move |page_hash: blake3::Hash| {
-            let mut tried = page_hashes.clone();
-            tried[number] = page_hash.into();
-            segment::join_pages(&tried) == hash
-        };
-        let search = |_| async move {
-            let page = bytes.chunks_mut(PAGE_BYTES).nth(number).expect("it has a hash");
-            Ok(flipped_bit::undo(page, is_right).then(|| bytes.into()))
-        };
-        if let Some(sound) = files.offload(search).await? {
-            return Ok(Some(sound));
-        }
-    }
-    Ok(None)
 }

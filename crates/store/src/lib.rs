@@ -12,12 +12,12 @@
 //! by [`transfer`].
 
 mod chunk;
-mod descriptor;
+
 mod files;
 mod frozen;
 mod index;
 pub mod limits;
-mod outline;
+
 mod page;
 mod remnant;
 mod scrub;
@@ -33,7 +33,7 @@ use harbormint_refs::manifest;
 
 pub use files::{Files, PARTITION};
 pub use manifest::{Manifest, SegmentRef};
-pub use outline::entries_of;
+pub use segment::outline::entries_of;
 pub use store::{SegmentCount, Store};
 
 /// A key. It should be a hash, but nothing here relies on keys being evenly spread.

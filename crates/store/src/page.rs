@@ -100,7 +100,7 @@ mod fuzz {
     use harbormint_fuzz::Target;
 
     use super::*;
-    use crate::outline::Outline;
+    use crate::segment::outline::Outline;
 
     #[test]
     fn pages() {

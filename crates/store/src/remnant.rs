@@ -8,8 +8,8 @@ use std::sync::Arc;
 use commonware_runtime::ReadOptions;
 
 use crate::chunk::Chunk;
-use crate::descriptor::Descriptor;
 use crate::limits::CHUNK_BYTES;
+use crate::segment::descriptor::Descriptor;
 use crate::{Hash, Runtime};
 
 pub(crate) struct Remnant<E: Runtime> {

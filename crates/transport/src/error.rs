@@ -23,7 +23,7 @@ pub enum Error {
     Handshake(#[from] sake::Error),
     /// The other side says that it speaks another version.
     #[error(transparent)]
-    Version(#[from] crate::version::Mismatch),
+    Version(#[from] Mismatch),
     /// The other side took too long.
     #[error("the other side did not answer in time")]
     Timeout,
@@ -38,3 +38,8 @@ impl Error {
         matches!(self, Self::Stream(cups::Error::RecvTooLarge(_)))
     }
 }
+
+/// The other side speaks the first of these versions, and this side the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it speaks protocol version {0}, and this program version {1}: upgrade the older one")]
+pub struct Mismatch(pub u32, pub u32);

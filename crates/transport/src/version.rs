@@ -12,6 +12,7 @@ use commonware_runtime::{Error as IoError, IoBufs, Sink, Stream};
 use commonware_utils::sync::Mutex;
 use tracing::warn;
 
+pub use crate::error::Mismatch;
 use crate::keys::PeerKey;
 use crate::limits::MISMATCH_REPORT_INTERVAL;
 
@@ -22,11 +23,6 @@ pub const VERSION: u32 = 1;
 /// The version that guardians speak among themselves. It also goes up with any change to the
 /// ledger's state, since guardians that differ in that cannot certify a checkpoint together.
 pub const PEER_VERSION: u32 = 4;
-
-/// The other side speaks the first of these versions, and this side the second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("it speaks protocol version {0}, and this program version {1}: upgrade the older one")]
-pub struct Mismatch(pub u32, pub u32);
 
 /// A stream that fails unless it begins with our own greeting.
 pub(crate) struct Greeted<I> {

@@ -1,5 +1,7 @@
 //! The small part of the state: totals, unpaid payouts and the head of the history.
 
+pub(crate) mod apply;
+pub(crate) mod block_keys;
 pub mod version_0;
 
 use std::{io, sync::Arc};

@@ -16,12 +16,10 @@ use super::archive::Archive;
 use crate::{
     Batch, Block, Error, Event, Evidence, Frontier,
     batch::weight,
+    handle::Undelivered,
     limits::EVENTS_MAX,
     log::{Location, Log, Reader},
 };
-
-/// An event, and the room that its batches take until the guardian has it.
-pub(crate) type Undelivered<C> = (Event<C>, Option<OwnedSemaphorePermit>);
 
 pub(super) struct Delivery<C> {
     jobs: mpsc::Sender<Job<C>>,

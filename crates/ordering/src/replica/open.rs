@@ -12,19 +12,12 @@ use rand_core::SeedableRng as _;
 use tokio::sync::mpsc;
 
 use super::{
-    Origin, Replica,
-    archive::Archive,
-    chain::Chain,
-    deliver::{Delivery, Undelivered},
-    fetch::Fetcher,
-    lane::Lane,
-    lane::Logged,
-    own_lane::OwnLane,
-    peers::Peers,
-    salvager, serve,
+    Origin, Replica, archive::Archive, chain::Chain, deliver::Delivery, fetch::Fetcher, lane::Lane,
+    lane::Logged, own_lane::OwnLane, peers::Peers, salvager, serve,
 };
 use crate::{
     Config, Cut, Error, FinalBlock, Frontier, Runtime, Tip, Validator,
+    handle::Undelivered,
     limits::PEER_REQUESTS_MAX,
     log::{Commit, Location, Log, Opened, Record},
     metrics::Metrics,

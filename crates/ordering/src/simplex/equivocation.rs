@@ -12,11 +12,13 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Message, Receiver};
 use commonware_utils::sync::Mutex;
 
-use super::{
-    recovery::last_signed::LastSigned,
+use super::recovery::last_signed::LastSigned;
+use crate::{
+    Digest, Evidence,
+    limits::LOOSE_BLOCKS_MAX,
+    network::Roster,
     votes::{Vote, leader_of, term_of},
 };
-use crate::{Digest, Evidence, limits::LOOSE_BLOCKS_MAX, network::Roster};
 
 #[derive(Clone)]
 pub(super) struct EquivocationDetector {

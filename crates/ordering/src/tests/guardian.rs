@@ -171,8 +171,8 @@ impl Guardian {
         let (handle, mut events) = started.unwrap();
         // Whatever a crash has cut off the log, it can prove every block that it still has.
         let proof = handle.status().borrow().proof.clone();
-        let proof =
-            proof.filter(|it| crate::simplex::finalization_of(it, &namespace, &roster).is_some());
+        let proof = proof
+            .filter(|it| crate::final_block::finalization_of(it, &namespace, &roster).is_some());
         assert!(
             handle.recalled_height() <= proof.map_or(0, |it| it.height()).max(frontier.height())
         );

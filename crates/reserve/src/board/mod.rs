@@ -13,10 +13,7 @@ use harbormint_protocol::{
 use harbormint_recovery::approvals::first_number;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Error,
-    wire::{Statement, hex_borsh},
-};
+use crate::{Error, hex_borsh, wire::Statement};
 
 /// Keeps one federation's board. Every call is safe to repeat or to drop.
 pub trait Board: Clone + Send + Sync + 'static {

@@ -14,10 +14,7 @@ use harbormint_protocol::{Era, Federation, FederationId, GuardianId, Nonce, hash
 use harbormint_recovery::recording::{ROWS_NAMED_MAX, RecordId, Tip};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    CursorReport, Error,
-    wire::{Statement, hex_borsh},
-};
+use crate::{CursorReport, Error, hex_borsh, wire::Statement};
 
 /// Keeps one federation's rows. Every call is safe to repeat or to drop.
 pub trait TipKeeper: Clone + Send + Sync + 'static {

@@ -19,11 +19,11 @@ use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::chunk::{self, Chunk};
-use crate::descriptor::{Descriptor, OpenFiles};
 use crate::frozen::Frozen;
 use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
-use crate::outline::{self, Outline};
 use crate::remnant::Remnant;
+use crate::segment::descriptor::{Descriptor, OpenFiles};
+use crate::segment::outline::{self, Outline};
 use crate::segment::{self, ReadError, Segment};
 use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
 

@@ -3,8 +3,8 @@
 //! Every page is still verified when it is read. Rot in the others is found by the scrub.
 
 use super::{Disk, File, Files};
-use crate::outline::{self, Outline};
 use crate::segment::Segment;
+use crate::segment::outline::{self, Outline};
 use crate::{Error, Runtime};
 
 impl<E: Runtime> Files<E> {

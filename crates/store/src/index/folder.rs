@@ -6,7 +6,7 @@ use std::sync::Arc;
 use commonware_utils::sync::Mutex;
 use harbormint_disk::Partition;
 
-use crate::descriptor::{Descriptor, OpenFiles};
+use crate::segment::descriptor::{Descriptor, OpenFiles};
 use crate::{Error, Files, Hash, Runtime};
 
 const PARTITION: Partition = Partition::INDEX;

@@ -9,8 +9,8 @@ use super::entry::segment_of;
 use super::filter::Builder;
 use super::run::{Label, Run};
 use super::table::{PAGE_ENTRIES, Source, Table, WRITE_ENTRIES, Writer};
-use crate::descriptor::Descriptor;
 use crate::limits::{MERGE_READ_PAGES, MERGE_READ_PAGES_MIN};
+use crate::segment::descriptor::Descriptor;
 use crate::{Error, Runtime};
 
 /// What a merge is to make.

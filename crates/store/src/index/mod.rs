@@ -27,10 +27,10 @@ use commonware_utils::sync::Mutex;
 use rand_core::Rng;
 use tokio::sync::Mutex as AsyncMutex;
 
-use crate::descriptor::Descriptor;
 use crate::files::File;
 use crate::limits::{INDEX_SHARDS, LOAD_BYTES_MAX, LOADS_MAX, PROBED_KEYS_MAX};
-use crate::outline::Outline;
+use crate::segment::descriptor::Descriptor;
+use crate::segment::outline::Outline;
 use crate::{Error, Files, Key, Runtime, SegmentRef};
 use budget::Budget;
 use entry::Salt;

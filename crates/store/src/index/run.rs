@@ -15,8 +15,8 @@ use commonware_runtime::{Blob, ReadOptions, WriteOptions};
 use super::entry::Salt;
 use super::filter::{Filter, planes_of};
 use super::table::{Pages, Source, Table, Writer};
-use crate::descriptor::Descriptor;
 use crate::limits::{INDEX_PAGE_BYTES, SCAN_BYTES, SEGMENTS_MAX};
+use crate::segment::descriptor::Descriptor;
 use crate::{Error, Hash, Runtime};
 
 const TRAILER_BYTES: usize = 8 + size_of::<Hash>();

@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions};
 
 use super::entry::{in_any_segment, segment_of};
-use crate::descriptor::Descriptor;
 use crate::limits::{CHUNK_BYTES, INDEX_PAGE_BYTES, UNSYNCED_CHUNKS_MAX};
 use crate::segment::ReadError;
+use crate::segment::descriptor::Descriptor;
 use crate::{Error, Hash, Runtime};
 
 pub(super) const PAGE_ENTRIES: usize = INDEX_PAGE_BYTES / 8 - 1;

@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_macros::select;
+use harbormint_disk::flipped_bit;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::donors::CorruptCopy;
+use crate::limits::PAGE_BYTES;
 use crate::splice::splice;
 use crate::{Error, Files, Hash, Runtime, chunk, segment};
 
@@ -101,7 +103,7 @@ impl<E: Runtime> Repairing<'_, E> {
             let name = blake3::hash(bytes);
             if !self.searched.contains(&name) {
                 let _turn = self.searches.acquire().await.expect("it is never closed");
-                if let Some(sound) = chunk::undo_flip(self.files, bytes, self.hash).await? {
+                if let Some(sound) = undo_flip(self.files, bytes, self.hash).await? {
                     return Ok(Some(sound));
                 }
                 self.searched.insert(name);
@@ -123,6 +125,33 @@ impl<E: Runtime> Repairing<'_, E> {
         };
         self.files.offload(search).await
     }
+}
+
+/// The chunk with this hash, if `rotten` differs from it in one bit. It takes seconds of one core,
+/// a page at a time, so that it can be dropped.
+async fn undo_flip<E: Runtime>(
+    files: &Files<E>,
+    rotten: &[u8],
+    hash: Hash,
+) -> Result<Option<Bytes>, Error> {
+    let pages = rotten.chunks(PAGE_BYTES);
+    let page_hashes: Vec<Hash> = pages.map(|page| blake3::hash(page).into()).collect();
+    for number in 0..page_hashes.len() {
+        let (mut bytes, page_hashes) = (rotten.to_vec(), page_hashes.clone());
+        let is_right = move |page_hash: blake3::Hash| {
+            let mut tried = page_hashes.clone();
+            tried[number] = page_hash.into();
+            segment::join_pages(&tried) == hash
+        };
+        let search = |_| async move {
+            let page = bytes.chunks_mut(PAGE_BYTES).nth(number).expect("it has a hash");
+            Ok(flipped_bit::undo(page, is_right).then(|| bytes.into()))
+        };
+        if let Some(sound) = files.offload(search).await? {
+            return Ok(Some(sound));
+        }
+    }
+    Ok(None)
 }
 
 /// Bug 871. Time is simulated, and each step of a search takes at least a millisecond of it.

@@ -11,10 +11,8 @@ use super::Driver;
 use crate::{
     Digest, Role, Runtime, Validator,
     limits::{QUIET_REPORT_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY},
-    simplex::{
-        pacemaker::complaints::{ComplaintTimeout, Complaints},
-        votes::term_of,
-    },
+    simplex::pacemaker::complaints::{ComplaintTimeout, Complaints},
+    votes::term_of,
 };
 
 impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S> {

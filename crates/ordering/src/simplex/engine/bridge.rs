@@ -21,7 +21,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::{
     Digest, Evidence,
-    simplex::votes::{Finalization, Vote, term_of},
+    votes::{Finalization, Vote, term_of},
 };
 
 /// What the engine wants to know. It drops its end of `reply` when it no longer does.

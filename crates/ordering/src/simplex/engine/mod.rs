@@ -46,8 +46,8 @@ use crate::{
     simplex::{
         equivocation::Inspected,
         vote_log::journal::{BUFFER_BYTES, page_cache},
-        votes::{Finalization, Vote},
     },
+    votes::{Finalization, Vote},
 };
 
 pub(super) struct Engine<S> {

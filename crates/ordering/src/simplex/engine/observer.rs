@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use super::bridge::Progress;
 use crate::{
     limits::{ENGINE_LAG_VIEWS_MAX, OPTIMISTIC_VIEWS},
-    simplex::votes::Finalization,
+    votes::Finalization,
 };
 
 pub(super) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";

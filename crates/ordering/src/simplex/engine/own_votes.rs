@@ -1,9 +1,6 @@
 //! Shows each of this guardian's votes to its caller, after the journal has it and before it leaves.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::SystemTime,
-};
+use std::time::SystemTime;
 
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::DecodeExt as _;
@@ -14,12 +11,9 @@ use tokio::sync::watch;
 
 use super::bridge::Progress;
 use crate::{
-    LastVotes,
-    simplex::votes::{Vote, last_votes},
+    handle::VoteHook,
+    votes::{Vote, last_votes},
 };
-
-/// See [`Handle::before_each_vote`](crate::Handle::before_each_vote).
-pub(crate) type VoteHook = Arc<OnceLock<Box<dyn Fn(LastVotes) -> bool + Send + Sync>>>;
 
 /// The sending end of the vote channel.
 #[derive(Clone)]

@@ -14,11 +14,8 @@ use crate::{
     Digest, Timing, Validator,
     limits::VIEWS_UNDER_WAY,
     replica::{Awaited, Replica},
-    simplex::{
-        GENESIS,
-        pacemaker::lag::Lag,
-        votes::{leader_of, term_of},
-    },
+    simplex::{GENESIS, pacemaker::lag::Lag},
+    votes::{leader_of, term_of},
 };
 
 /// The engine asks for one proposal and one verdict at a time.

@@ -10,7 +10,7 @@ use commonware_codec::Encode as _;
 use commonware_consensus::simplex::types::Certificate;
 use commonware_p2p::{Recipients, Sender};
 
-use crate::simplex::votes::Finalization;
+use crate::votes::Finalization;
 
 pub(crate) struct Reminder<S> {
     /// The engine's channel, where a known certificate costs nothing and a false one mutes.

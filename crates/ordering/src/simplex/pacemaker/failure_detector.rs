@@ -19,10 +19,8 @@ use crate::{
     limits::VIEW_TIMEOUTS,
     network::Roster,
     replica::Peers,
-    simplex::{
-        engine::bridge::Progress,
-        votes::{leader_of, term_of},
-    },
+    simplex::engine::bridge::Progress,
+    votes::{leader_of, term_of},
 };
 
 #[derive(Default)]

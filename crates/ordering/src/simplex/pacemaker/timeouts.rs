@@ -11,7 +11,7 @@ use std::{
 use crate::{
     elapsed,
     limits::{MAILBOX_MESSAGES_MAX, TIMEOUT_DOUBLINGS_MAX, VIEW_TIMEOUTS},
-    simplex::votes::term_of,
+    votes::term_of,
 };
 
 /// Timeouts double after this many have passed with no finalization: enough for two dead leaders.

@@ -22,7 +22,8 @@ use crate::{
     Digest, Validator,
     limits::{OPTIMISTIC_VIEWS, TERM_VIEWS},
     replica::Replica,
-    simplex::{engine::bridge::Progress, votes::term_of},
+    simplex::engine::bridge::Progress,
+    votes::term_of,
 };
 
 /// One finalization in so many views is remembered, and at most so many in all.

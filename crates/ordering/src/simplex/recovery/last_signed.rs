@@ -13,7 +13,7 @@ use commonware_runtime::{Blob, Clock, Storage, WriteOptions};
 use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::watch;
 
-use crate::{Digest, Error, Milestone, Timing, block::hash, simplex::votes::Vote, wire::encode};
+use crate::{Digest, Error, Milestone, Timing, block::hash, votes::Vote, wire::encode};
 
 const PARTITION: Partition = Partition::PEERS;
 

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Error, Runtime,
     limits::{JOURNAL_PAGE_BYTES, JOURNAL_PAGE_FOOTER_BYTES},
-    simplex::votes::{Finalization, Vote, voter},
+    votes::{Finalization, Vote, voter},
 };
 
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);

@@ -12,7 +12,7 @@ use commonware_consensus::{Viewable as _, simplex::scheme::ed25519::Scheme};
 use commonware_runtime::{Blob, Storage};
 use harbormint_disk::{Partition, Quarantine};
 
-use crate::{Error, Runtime, simplex::votes::Finalization};
+use crate::{Error, Runtime, votes::Finalization};
 use journal::Journal;
 use vote_watermark::{Lengths, VoteWatermark};
 

@@ -7,7 +7,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_disk::Partition;
 
 use super::mirror::{Mirrored, mirrored};
-use crate::{Runtime, limits::JOURNAL_SECTIONS_AHEAD, simplex::votes::term_of};
+use crate::{Runtime, limits::JOURNAL_SECTIONS_AHEAD, votes::term_of};
 
 const PARTITION: Partition = Partition::VOTES;
 

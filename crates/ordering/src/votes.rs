@@ -1,26 +1,19 @@
 //! How votes are signed, and which pairs of them contradict each other.
 
 use bytes::Bytes;
-use commonware_codec::{Decode as _, DecodeExt as _};
+use commonware_codec::DecodeExt as _;
+use commonware_consensus::Viewable as _;
 use commonware_consensus::simplex::{
     scheme::ed25519::Scheme,
     types::{self, Attributable as _},
 };
-use commonware_consensus::{
-    Viewable as _,
-    types::{Epoch, Round, View},
-};
-use commonware_cryptography::{
-    blake3,
-    certificate::Verifier as _,
-    ed25519::{PrivateKey, PublicKey},
-};
+use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_parallel::Sequential;
-use commonware_utils::{non_empty, ordered::Set};
+use commonware_utils::ordered::Set;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
 
-use crate::{Cut, FinalBlock, LastVotes, block::hash, limits::TERM_VIEWS};
+use crate::{LastVotes, limits::TERM_VIEWS};
 
 /// A vote as it travels on the first channel.
 pub type Vote = types::Vote<Scheme, blake3::Digest>;
@@ -33,12 +26,12 @@ pub fn vote_domain(namespace: &[u8; 32]) -> Vec<u8> {
 }
 
 /// Terms and views count from 1.
-pub(super) fn term_of(view: u64) -> u64 {
+pub(crate) fn term_of(view: u64) -> u64 {
     view.div_ceil(TERM_VIEWS.into())
 }
 
 /// The engine's round robin.
-pub(super) fn leader_of(term: u64, guardians: usize) -> u8 {
+pub(crate) fn leader_of(term: u64, guardians: usize) -> u8 {
     (term % guardians as u64) as u8
 }
 
@@ -75,42 +68,8 @@ pub(crate) fn double_voter(
     (contradict && self::voter(&scheme, &b) == Some(voter)).then_some(voter)
 }
 
-/// The finalization in `block`, if a quorum has signed it for that very block.
-pub(crate) fn finalization_of(
-    block: &FinalBlock,
-    namespace: &[u8; 32],
-    roster: &[PublicKey],
-) -> Option<Finalization> {
-    let scheme = Scheme::verifier(&vote_domain(namespace), Set::try_from(roster.to_vec()).ok()?);
-    let bytes = Bytes::copy_from_slice(&block.finalization);
-    let finalization = Finalization::decode_cfg(bytes, &scheme.certificate_codec_config()).ok()?;
-    // The weights of the batch check follow from all that it checks, so no forger can know them first.
-    let rng = &mut ChaCha20Rng::from_seed(hash("harbormint ordering weights", &(namespace, block)));
-    let is_its_own = finalization.proposal.payload.0 == block.cut.digest();
-    (is_its_own && finalization.verify(rng, &scheme, &Sequential)).then_some(finalization)
-}
-
-/// What `signers` would make of `cut` in the view of its height. `None` unless they are a quorum.
-pub(crate) fn sign_finalization(
-    cut: &Cut,
-    namespace: &[u8; 32],
-    roster: &[PublicKey],
-    signers: impl Iterator<Item = PrivateKey>,
-) -> Option<Finalization> {
-    let (domain, roster) = (vote_domain(namespace), Set::try_from(roster.to_vec()).ok()?);
-    let round = Round::new(Epoch::zero(), View::new(cut.height));
-    let parent = View::new(cut.height.checked_sub(1)?);
-    let proposal = types::Proposal::new(round, parent, blake3::Digest(cut.digest()));
-    let schemes = signers.filter_map(|key| Scheme::signer(&domain, roster.clone(), key));
-    let votes =
-        Vec::from_iter(schemes.filter_map(|it| types::Finalize::sign(&it, proposal.clone())));
-    votes.first()?;
-    let scheme = Scheme::verifier(&domain, roster.clone());
-    Finalization::from_owned_finalizes(&scheme, non_empty![@votes.into_iter()], &Sequential).ok()
-}
-
 /// The guardian that signed a vote, if one did.
-pub(super) fn voter(scheme: &Scheme, vote: &Vote) -> Option<u8> {
+pub(crate) fn voter(scheme: &Scheme, vote: &Vote) -> Option<u8> {
     // Checking one Ed25519 signature draws no randomness, but the interface asks for a source.
     let rng = &mut ChaCha20Rng::seed_from_u64(0);
     let (signer, signed) = match vote {
@@ -126,7 +85,8 @@ pub(super) fn voter(scheme: &Scheme, vote: &Vote) -> Option<u8> {
 #[cfg(test)]
 mod tests {
     use commonware_codec::Encode as _;
-    use commonware_cryptography::Signer as _;
+    use commonware_consensus::types::{Epoch, Round, View};
+    use commonware_cryptography::{Signer as _, ed25519::PrivateKey};
     use harbormint_protocol::{Era, FederationId};
 
     use super::*;

@@ -9,14 +9,17 @@
 //! On disk the pages are followed by the chunk hashes, by which a [remnant](crate::remnant) is
 //! known. The page hashes are in its [outline](crate::outline).
 
+pub(crate) mod descriptor;
+pub(crate) mod outline;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions};
 
-use crate::descriptor::Descriptor;
 use crate::limits::{CHUNK_BYTES, PAGE_BYTES, UNSYNCED_CHUNKS_MAX};
-use crate::outline::Outline;
+use crate::segment::descriptor::Descriptor;
+use crate::segment::outline::Outline;
 use crate::{Error, Hash, Key, Runtime, SegmentRef, page};
 
 const CHUNK_CONTEXT: &str = "harbormint 2027-01 segment chunk";
