@@ -80,6 +80,11 @@ The first whole run of the merged redesigns failed 7 of 2,172 tests. Four were o
 | `a_slow_reserve_is_waited_for_again…` | It delayed rows by 480 ms on a stranger's clock, and simulated clocks differ by up to a fifth. On 10 seeds of 24 that was over the guardian's timeout of 500. We first searched the row logic for a race. | The delay is by the guardian's own clock. |
 | `every_server_is_killed…` | Guardians may stop between their votes and the block, and a restart then rightly asks for `--accept-risk`. | The test's operators give it on that objection alone, as the guide says. |
 
+Then CI refused the whole merge, after two clean runs had passed. In the browser's "with the mint closed…", an alert came that was not the expected one.
+The log did not have its text, and twelve quiet repeats passed. With the store slowed down, four of four showed "Another tab is using the wallet".
+The test moves the page's clock by 10 s at a time, and the store's new deadline of 10 s was one plain timer. So a jump during any transaction fired it.
+A phone that falls asleep does the same, so the product was mended: the store's deadlines count ticks while the tab runs. "a phone that sleeps…" fails without that.
+
 ## Building
 
 Our own crates and their tests take 2,780 s of processor time, and the dependencies about 1,400. The longest chain is `syn`, the derive macros, commonware, `guardian` (277 s of processor time),

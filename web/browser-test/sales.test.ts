@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { describe, test } from "node:test";
 import { RequestText } from "../core/index.ts";
-import { photograph } from "./phone.ts";
+import { photograph, type Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";
 
 describe("a stall's sales", () => {
@@ -157,18 +157,40 @@ describe("a stall's sales", () => {
 
   test("a tab that is paused in a write is named, and holds up the others no longer than it lasts", async () => {
     const ada = await town.member("5,000");
-    const other = await ada.newTab();
-    const holding = await other.page.evaluateHandle(async () => {
-      const opening = indexedDB.open("harbormint");
-      await new Promise((resolve) => (opening.onsuccess = resolve));
-      const table = opening.result.transaction("wallet", "readwrite").objectStore("wallet");
-      const state = { isPaused: true };
-      const hold = () => state.isPaused && (table.getKey("purse").onsuccess = hold);
-      hold();
-      return state;
-    });
+    const release = await holdStore(await ada.newTab());
     await ada.sees(/^Another tab is using the wallet/);
-    await holding.evaluate((state) => (state.isPaused = false));
+    await release();
     await ada.holds("5,000");
   });
+
+  test("a phone that sleeps while it waits for its store blames no other tab", async () => {
+    const ada = await town.member("5,000");
+    const { clock } = ada.page;
+    await clock.install();
+    await ada.askToRedeem("300");
+    await ada.page.getByRole("button", { name: "Redeem it", disabled: false }).waitFor();
+    await clock.pauseAt(await ada.page.evaluate(() => Date.now() + 60_000));
+    const release = await holdStore(ada);
+    await ada.press("Redeem it");
+    await clock.runFor(100);
+    await clock.fastForward(60_000);
+    await release();
+    await clock.resume();
+    assert.doesNotMatch(await ada.outcome(), /Another tab/);
+    await ada.sees("Done");
+  });
 });
+
+/** Keeps the turn to write, until the result is called. */
+async function holdStore({ page }: Phone): Promise<() => Promise<unknown>> {
+  const holding = await page.evaluateHandle(async () => {
+    const opening = indexedDB.open("harbormint");
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const table = opening.result.transaction("wallet", "readwrite").objectStore("wallet");
+    const state = { isPaused: true };
+    const hold = () => state.isPaused && (table.getKey("purse").onsuccess = hold);
+    hold();
+    return state;
+  });
+  return () => holding.evaluate((state) => (state.isPaused = false));
+}

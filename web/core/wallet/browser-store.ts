@@ -136,13 +136,11 @@ function openDatabase(name: string): Promise<IDBDatabase> {
     opening.onupgradeneeded = ({ oldVersion }) => {
       if (oldVersion === 0) opening.result.createObjectStore(TABLE);
     };
-    const timer = setTimeout(() => {
+    const cancel = afterRunning(STORAGE_OPEN_MS_MAX, () => {
       opening.onsuccess = () => opening.result.close();
       reject(unwritable());
-    }, STORAGE_OPEN_MS_MAX);
-    resultOf(opening)
-      .then(resolve, reject)
-      .finally(() => clearTimeout(timer));
+    });
+    resultOf(opening).then(resolve, reject).finally(cancel);
   });
 }
 
@@ -185,10 +183,22 @@ function commit(database: IDBDatabase, edit: (get: Get) => Changes) {
 
 /** A tab that is paused in a write keeps its turn, and the browser lets the others wait for a minute. */
 function rejectUnlessServed(transaction: IDBTransaction, reject: (error: unknown) => void): void {
-  const timer = setTimeout(() => (reject(busy()), transaction.abort()), STORAGE_TURN_MS_MAX);
-  transaction.objectStore(TABLE).getKey(HEAD).onsuccess = () => clearTimeout(timer);
-  transaction.onabort = () => (clearTimeout(timer), reject(transaction.error));
+  const cancel = afterRunning(STORAGE_TURN_MS_MAX, () => (reject(busy()), transaction.abort()));
+  transaction.objectStore(TABLE).getKey(HEAD).onsuccess = cancel;
+  transaction.onabort = () => (cancel(), reject(transaction.error));
 }
+
+/**
+ * Like `setTimeout`, but it counts only the time for which this tab runs. A plain timer fires as soon as
+ * a sleeping phone wakes, before the browser has had a moment to answer. Returns what cancels it.
+ */
+function afterRunning(ms: number, expire: () => void): () => void {
+  const cancel = () => clearInterval(timer);
+  const timer = setInterval(() => (ms -= TICK_MS) > 0 || (cancel(), expire()), TICK_MS);
+  return cancel;
+}
+
+const TICK_MS = 100;
 
 type Outcome<T> = { result: T } | { error: unknown };
 
