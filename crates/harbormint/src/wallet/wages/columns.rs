@@ -1,11 +1,13 @@
 //! Which columns of a wage file hold the payee, the amount and the memo.
 
+use std::collections::BTreeMap;
+
 use clap::Args;
 use harbormint_protocol::Unit;
 
 use super::{
     currencies::{self, words},
-    has_address,
+    has_address, recipient,
     sheet::Row,
 };
 
@@ -21,7 +23,11 @@ const AMOUNT: [&str; 6] = ["amount", "net amount", "net pay", "betrag", "montant
 const OTHER_AMOUNT: [&str; 7] =
     ["amount", "net", "netto", "payable", "betrag", "montant", "importe"];
 
+/// The first of these that the file has is the memo.
 const MEMO: [&str; 2] = ["memo", "name"];
+/// Free text may stand under these too.
+const NAME: [&str; 4] = ["payee", "first name", "last name", "employee"];
+const ROW_NUMBER: [&str; 7] = ["id", "#", "no", "no.", "nr", "nr.", "number"];
 
 /// The headings that the member has named.
 #[derive(Args, Default)]
@@ -35,6 +41,9 @@ pub struct Headings {
     /// The heading of the column that says what each payment is for [default: `memo` or `name`]
     #[arg(long, value_name = "HEADING")]
     pub memo_column: Option<String>,
+    /// A column that does not bear on which rows are paid. Give this once for each
+    #[arg(long = "ignore-column", value_name = "HEADING")]
+    pub ignored_columns: Vec<String>,
 }
 
 /// Places in a row, from 0.
@@ -43,6 +52,8 @@ pub struct Columns {
     pub amount: usize,
     pub memo: Option<usize>,
     pub currencies: Vec<usize>,
+    /// Those with a name or a memo, which is free text.
+    pub texts: Vec<usize>,
 }
 
 impl Headings {
@@ -63,7 +74,45 @@ impl Headings {
             ![payee, amount].contains(at) && currencies::is_column(&header.cells[*at], *at, rows)
         };
         let currencies = (0..header.cells.len()).filter(is_currency).collect();
-        Ok(Columns { payee, amount, memo, currencies })
+        let names = MEMO.into_iter().chain(NAME).flat_map(|name| named(header, name));
+        let texts = names.chain(memo).filter(|at| ![payee, amount].contains(at)).collect();
+        Ok(Columns { payee, amount, memo, currencies, texts })
+    }
+
+    /// Fails if a row that is to be `paid` has anything that the program does not understand.
+    ///
+    /// Any word, mark, date or zero there may be how the file's author says not to pay it.
+    pub fn refuse_unread(
+        &self,
+        (header, columns): (&Row, &Columns),
+        paid: &[&Row],
+    ) -> Result<(), String> {
+        let mut read =
+            [&[columns.payee, columns.amount][..], &columns.currencies, &columns.texts].concat();
+        read.extend(self.ignored_columns.iter().flat_map(|name| named(header, name)));
+        let (mut example, mut options) = (None, Vec::new());
+        for (at, heading) in header.cells.iter().enumerate().filter(|(at, _)| !read.contains(at)) {
+            let counts_rows = ROW_NUMBER.contains(&plain(heading).as_str());
+            let is_clear = |cell: &str| {
+                cell.is_empty() || is_address(cell) || counts_rows && is_row_number(cell)
+            };
+            let cells = paid.iter().map(|row| (row.line, &row.cells[at]));
+            let unread = Vec::from_iter(cells.filter(|(_, cell)| !is_clear(cell)));
+            let mut counts = BTreeMap::new();
+            unread.iter().for_each(|(_, cell)| *counts.entry(cell).or_insert(0) += 1);
+            // The rarest entry is the likeliest to matter.
+            if let Some((line, cell)) = unread.iter().rev().min_by_key(|(_, cell)| counts[cell]) {
+                example.get_or_insert(format!("line {line}: it says {cell:?} under {heading:?}"));
+                options.push(format!("--ignore-column {heading:?}"));
+            }
+        }
+        example.map_or(Ok(()), |example| {
+            Err(format!(
+                "{example}, which may mean that it is not to be paid. Remove each row that is not. \
+                 To pay all rows whatever such columns say, add {}",
+                options.join(" ")
+            ))
+        })
     }
 
     /// A bank's file has the account to debit in each row too, and a name may stand under `Payee`.
@@ -125,6 +174,14 @@ impl Headings {
             None => places(row, |it| AMOUNT.iter().any(|name| begins_with(it, name))),
         }
     }
+}
+
+fn is_row_number(cell: &str) -> bool {
+    cell.strip_prefix('#').unwrap_or(cell).bytes().all(|it| it.is_ascii_digit()) && cell != "#"
+}
+
+fn is_address(cell: &str) -> bool {
+    recipient(cell).is_ok()
 }
 
 /// The one column that is found for this `role`.

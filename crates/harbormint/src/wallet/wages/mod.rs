@@ -16,9 +16,9 @@ use super::sheet::{self, Row};
 /// The largest file, which has room for 100,000 rows.
 pub const FILE_BYTES_MAX: u64 = 32 << 20;
 
-/// People take a row out of a list by putting one of these before it,
+/// A row that begins with one of these, and has no address and no amount, is a comment.
 const COMMENT_MARKS: [&str; 9] = ["#", "//", "/*", "--", ";", "*", "%", "!", "~"];
-/// or one of these in a cell of its own.
+/// A memo is free text, and an ignored column is the member's affair. These words are in doubt even there.
 const STRIKING_WORDS: [&str; 12] = [
     "cancelled",
     "canceled",
@@ -33,6 +33,9 @@ const STRIKING_WORDS: [&str; 12] = [
     "on hold",
     "do not pay",
 ];
+
+/// The characters that draw a line through the one before.
+const OVERLAYS: [char; 4] = ['\u{335}', '\u{336}', '\u{337}', '\u{338}'];
 
 /// A list of payments. Each row is as long as the header, and one whose amount is zero has no payment.
 pub struct WageFile {
@@ -101,6 +104,8 @@ impl WageFile {
         if rows.iter().all(|(_, payment)| payment.is_none()) {
             return refuse("it has no payment");
         }
+        let paid = Vec::from_iter(rows.iter().filter(|it| it.1.is_some()).map(|(row, _)| row));
+        headings.refuse_unread((&header, &layout.columns), &paid).map_err(Error::BadList)?;
         Ok(Self { delimiter, header: header.cells, amount_column: layout.columns.amount, rows })
     }
 
@@ -146,11 +151,17 @@ impl Layout<'_> {
 
     fn refuse_if_struck_out(&self, row: &Row) -> Result<(), String> {
         let is_striking = |cell: &&String| {
-            STRIKING_WORDS.contains(&columns::plain(cell).as_str()) || cell.contains('\u{336}')
+            STRIKING_WORDS.contains(&columns::plain(cell).as_str()) || cell.contains(OVERLAYS)
         };
+        let first = row.cells.iter().position(|cell| !cell.is_empty());
+        let is_marked = is_marked(row)
+            || first.is_some_and(|at| {
+                self.columns.texts.contains(&at)
+                    && !row.cells[at].starts_with(char::is_alphanumeric)
+            });
         let mark = match row.cells.iter().find(is_striking) {
             Some(cell) => format!("says {cell:?}"),
-            None if is_marked(row) && !self.is_numbered => "begins like a comment".into(),
+            None if is_marked && !self.is_numbered => "begins like a comment".into(),
             None => return Ok(()),
         };
         Err(format!("it {mark}. Remove the row, or remove that if it is to be paid"))

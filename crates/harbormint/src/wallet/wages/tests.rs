@@ -139,10 +139,19 @@ fn a_row_that_is_struck_out_is_never_paid() {
 
 #[test]
 fn a_row_is_not_paid_whatever_word_in_another_cell_strikes_it_out() {
-    let read = read("payee,amount,status\n@,1,ok\n&,2,storniert", |it| it.into());
-    harbormint_known_bug::fails(893, "the row is paid", || {
-        assert!(read.is_err(), "the row is paid");
-    });
+    assert_refused(&[
+        ("payee,amount,status\n@,1,ok\n&,2,storniert\n@,3,ok", "line 3: it says \"storniert\""),
+        ("payee,amount,status\n&,2,取消", "--ignore-column \"status\""),
+        ("payee;amount;active\n@;1;1\n&;2;0", "line 3: it says \"0\""),
+        ("payee;amount;left on;team\n&;2;2027-01-31;Sales", "\"left on\" --ignore-column \"team\""),
+        (",payee,amount\n,@,1\nx,&,2", "line 3: it says \"x\""),
+        ("id,payee,amount\n1,@,1\n2x,&,2", "line 3: it says \"2x\""),
+        ("name,payee,amount\nAl,@,1\n✗ Bo,&,2", "line 3: it begins like a comment"),
+        ("name,payee,amount\nAl,@,1\n(Bo),&,2", "line 3: it begins like a comment"),
+    ]);
+    let headings = Headings { ignored_columns: vec!["Team".into()], ..Headings::default() };
+    let text = "No.;Name;Memo;payee;amount;team;note\n1;Al;May;@;5;Sales;\n2;Bo;May;&;0;;left";
+    assert_eq!(paid(text, &headings), [(address(7), 500)]);
 }
 
 #[test]
@@ -166,6 +175,7 @@ fn a_column_is_paid_only_if_no_other_could_be_meant() {
         payee_column: Some("an wen".into()),
         amount_column: Some("Lohn (Mai)".into()),
         memo_column: Some("Zweck".into()),
+        ignored_columns: vec!["amount".into()],
     };
     let text = "Account;An  wen;Amount;Lohn (Mai);Zweck\n&;@;9;5;Mai";
     assert_eq!(paid(text, &headings), [(address(7), 500)]);
