@@ -29,7 +29,7 @@ impl IdempotencyKey {
 
     /// The id of what a call pays. It needs the header, or a lost answer would make it pay twice.
     ///
-    /// The wallet pays once for each id, so even books that have forgotten the call do not repeat it.
+    /// The ledger takes one payment for each id, so even a shop that has forgotten the call does not repeat it.
     pub fn payment_id(&self, prefix: &str) -> Result<String, Error> {
         let why = "this call pays money, so it needs an Idempotency-Key header";
         let key = self.0.as_ref().ok_or(Error::BadCall(why.into()))?;

@@ -183,14 +183,12 @@ fn open_wallet(
     Ok(wallet)
 }
 
-/// A wallet that was restored since the last start has forgotten its payments, and the books may
-/// be older than they look.
+/// If the wallet was restored since the last start, the books may be older than they look.
 fn catch_up_with_wallet(shop: &Shop, books: &Connection) -> Result<(), Error> {
     let payee = shop.wallet.payee()?.to_string();
     let is_new = write(books, "UPDATE shop SET payee = ?1 WHERE payee IS NOT ?1", [payee])? > 0;
     if is_new && shop.wallet.last_number()? > 0 {
         skip_numbers(books)?;
-        transfers::doubt_pending(shop, books)?;
     }
     Ok(())
 }

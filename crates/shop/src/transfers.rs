@@ -50,8 +50,8 @@ pub enum Outcome {
     Done(Operation, Option<AnyToken>),
     Failed(Operation, Failure),
     NotBegun(wallet::Error),
-    /// The wallet has been restored since, and so has forgotten whether it has paid.
-    Unknown,
+    /// Another copy of the shop has paid so much of it, and may yet pay the rest.
+    Unknown(Amount),
 }
 
 impl Transfer {
@@ -136,10 +136,10 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     let status = match outcome {
         Outcome::Done(..) => "done",
         Outcome::Failed(..) | Outcome::NotBegun(_) => "failed",
-        Outcome::Unknown => "unknown",
+        Outcome::Unknown(_) => "unknown",
     };
     let (paid, operation, token, error) = match outcome {
-        Outcome::Unknown => (Amount::ZERO, None, None, None),
+        Outcome::Unknown(paid) => (paid, None, None, None),
         Outcome::Done(done, token) => {
             (done.amount, Some(done), token.map(|it| it.to_string()), None)
         }
@@ -161,16 +161,6 @@ pub fn end(shop: &Shop, books: &Connection, id: &str, outcome: Outcome) -> Resul
     let kind = if ended.order.is_some() { "refund" } else { "payout" };
     let data = json!({ kind: Transfer { token: None, link: None, ..ended } });
     events::add(shop, books, (&format!("{kind}.{status}"), id), &data)
-}
-
-/// After a restore of the wallet: ends the pending transfers that its earlier files may have made.
-pub fn doubt_pending(shop: &Shop, books: &Connection) -> Result<(), Error> {
-    for payment in pending(books)? {
-        if shop.wallet.paid_before(&payment)?.is_none() {
-            end(shop, books, &payment.label.key, Outcome::Unknown)?;
-        }
-    }
-    Ok(())
 }
 
 /// What is `asked`, or else all that is left of the order.

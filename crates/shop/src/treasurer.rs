@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use harbormint_protocol::{Amount, Conflict};
-use harbormint_wallet::{self as wallet, Progress};
+use harbormint_wallet::{self as wallet, Doubt, Progress};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -39,6 +39,9 @@ pub async fn make_transfers(shop: Arc<Shop>) -> Result<(), Error> {
                     Err(why.to_string())
                 }
                 Ok(Progress::Failed(failed, why)) => Ok(Outcome::Failed(failed, why)),
+                Ok(Progress::InDoubt { why: Doubt::BegunElsewhere(paid), .. }) => {
+                    Ok(Outcome::Unknown(paid))
+                }
                 Ok(unfinished) => Err(unfinished.to_string()),
                 Err(error) if may_pass(&error) || is_outdated(error.code()) => {
                     Err(error.to_string())

@@ -145,6 +145,7 @@ impl Wallet {
         notes.sort_unstable_by_key(|note| note.serial);
         let pointer = match (operation.kind, place) {
             (Kind::Lock(payee), Place::Series(_)) => Some(Pointer::to_payee(&payee)),
+            (kind, Place::Fixed) if kind.is_payment() => self.key_memo(operation)?,
             _ => inputs.memo().and_then(|memo| self.keys.read_memo(memo)),
         };
         let mut is_restoring = matches!(operation.kind, Kind::Restore(_));
@@ -165,6 +166,7 @@ impl Wallet {
     fn tag_key(&self, operation: &Operation, place: Place) -> Result<SigningKey, Error> {
         Ok(match (place, operation.kind) {
             (Place::Series(counter), _) => self.keys.tag(counter),
+            (Place::Fixed, _) if let Some(key) = self.key_tag(operation)? => key,
             (Place::Fixed, Kind::Lock(payee)) => self.keys.root(&payee).tag_key(),
             (Place::Fixed, _) => {
                 self.store.claim(operation.number)?.ok_or_else(foreign)?.root.root.tag_key()

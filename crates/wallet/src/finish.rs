@@ -271,8 +271,14 @@ impl Wallet {
         }
         match operation.kind {
             Kind::Redeem(to, _) if operation.paid_out() < operation.amount => {
-                let Place::Series(counter) = place else { return Err(foreign()) };
-                self.draft_part_after(operation, to, counter, id)?;
+                self.draft_part_after(operation, to, place, id)?;
+            }
+            Kind::Send => {
+                self.hand_out(
+                    operation.number,
+                    &self.store.notes_of(operation.number, State::Held)?,
+                )?;
+                operation.status = Status::Unclaimed;
             }
             Kind::Redeem(to, _) => operation.kind = Kind::Redeem(to, RedeemStep::Delivering),
             Kind::Deposit(..) | Kind::Change => operation.status = Status::Done,

@@ -46,6 +46,7 @@ impl Wallet {
         request: Option<&PaymentRequest>,
     ) -> Result<Vec<Note>, Error> {
         self.get_ready_to_pay(network).await?;
+        self.check_outlasts_fees(amount, 1)?;
         if let Some(fresh) = self.renewed_notes(network, amount, None).await? {
             return Ok(fresh);
         }
@@ -85,7 +86,7 @@ impl Wallet {
                 swept => _ = swept?,
             }
         }
-        while self.rehearse_renewal(amount)?.is_some()
+        while self.rehearse_reissue(amount)?.is_some()
             && let Some(plan) = renew(self.spendable(amount)?, amount, self.fee())?
         {
             let is_last = makes_short_token(&plan.outputs, amount);
@@ -104,6 +105,11 @@ impl Wallet {
     /// The fees for reissuing a token's notes, if the wallet can have that done.
     pub(crate) fn rehearse_renewal(&self, amount: Amount) -> Result<Option<Amount>, Error> {
         self.check_outlasts_fees(amount, 1)?;
+        self.rehearse_reissue(amount)
+    }
+
+    /// The same for notes that may be worth less than a fee, as those of a redemption.
+    pub(crate) fn rehearse_reissue(&self, amount: Amount) -> Result<Option<Amount>, Error> {
         let mut held = self.spendable(amount)?;
         let (total, is_closed) = (worth(&held)?, self.has_met_closed_keyset()?);
         while !is_closed && let Some(plan) = renew(held.clone(), amount, self.fee())? {

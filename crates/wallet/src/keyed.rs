@@ -1,16 +1,21 @@
 //! Payments that are safe to repeat, because the caller has given each a key.
+//!
+//! Each hands in its exact notes under a [tag that the key fixes](crate::key_tags). If that leaves anything
+//! for a restore to find, a pointer to the tag is filed first.
 
 use std::str::FromStr;
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Address, Amount, Pasted, Payee, PaymentRequest, TextKind, is_plain_line,
+    Address, Amount, Inputs, Note, NoteFee, Pasted, Payee, PaymentRequest, Salt, TextKind,
+    is_plain_line, limits::INPUTS_MAX,
 };
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    AnyToken, Destination, Error, Kind, Network, Operation, Progress, RedeemStep, Status, Wallet,
-    limits::LABEL_BYTES_MAX,
+    AnyToken, Destination, Error, Failure, Kind, Network, Operation, Pointer, Progress, RedeemStep,
+    Status, Wallet, change::select, draft::Wanted, limits::LABEL_BYTES_MAX, operation::Place,
+    pay::closed, store::State,
 };
 
 /// A payment that is made once, however often it is asked for.
@@ -24,10 +29,10 @@ pub struct Payment {
     pub amount: Amount,
 }
 
-/// The caller's words for a payment. They stay in the wallet's files, and no restore brings them back.
+/// The caller's words for a payment. The ledger has neither, so a restore does not bring them back.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Label {
-    /// No other payment of the wallet has it.
+    /// No other payment from these words has it, on any device.
     pub key: String,
     /// What it is for.
     pub memo: String,
@@ -49,50 +54,144 @@ pub enum Recipient {
 pub(crate) enum Purpose<'a> {
     None,
     Request(&'a PaymentRequest),
-    Label(&'a Label),
 }
 
 impl Wallet {
     /// Makes `payment`, unless one with its key stands: then it carries that one on, and reports it.
     ///
-    /// So it may be repeated after any outcome, and after a crash. A payment stands unless it has
-    /// failed with nothing paid, or all of it was taken back. Calls take turns.
+    /// So it may be repeated after any outcome, after a crash, and on any device with these words.
+    /// A payment stands unless it has failed with nothing paid, or all of it was taken back. Calls take turns.
     pub async fn pay_once(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         payment: &Payment,
     ) -> Result<Progress, Error> {
         let _turn = self.spending.lock().await;
-        if let Some(first) = self.paid_before(payment)? {
-            return Ok(self.carry(network, first).await);
-        }
-        self.finish_change(network).await?;
-        let (amount, purpose) = (payment.amount, Purpose::Label(&payment.label));
-        match payment.to {
-            Recipient::Payee(payee) => self.lock_for(network, amount, payee, purpose).await,
-            Recipient::Reserve(to) => self.redeem_for(network, amount, to, purpose).await,
-            Recipient::Bearer => {
-                let notes = self.fresh_notes(network, amount, None).await?;
-                let sent = self.put_in_token(&notes, purpose)?.saved();
-                Ok(sent.map_or_else(|doubt| *doubt, |(payment, _)| Progress::Done(payment)))
+        loop {
+            self.recall_payments(network, &[&payment.label]).await?;
+            let progress = match self.paid_before(payment)? {
+                Some(first) => self.carry(network, first).await,
+                None => self.pay_anew(network, payment).await?,
+            };
+            // Otherwise another device was quicker, and the next round finds its payment.
+            if !matches!(&progress, Progress::Failed(it, Failure::PaidBefore) if !it.stands()) {
+                return Ok(progress);
             }
         }
     }
 
-    /// The operation that has made `payment`, or may yet. It is an error if another has its key.
-    pub fn paid_before(&self, payment: &Payment) -> Result<Option<Operation>, Error> {
-        let Label { key, memo } = &payment.label;
-        if key.is_empty() || ![key, memo].iter().all(|it| is_plain_line(it, LABEL_BYTES_MAX)) {
-            return Err(Error::BadLabel);
+    /// What [`Self::pay_once`] would pay the mint for a new payment.
+    pub fn quote_once(&self, to: Recipient, amount: Amount) -> Result<Amount, Error> {
+        match to {
+            Recipient::Reserve(to) => match self.quote_pointer(to, amount)? {
+                Some(fees) => Ok(fees),
+                None => self.notes_at_hand(amount).map(|_| Amount::ZERO),
+            },
+            _ => self.quote_fixed_lock(amount),
         }
-        match self.store.labelled(key)?.filter(Operation::stands) {
+    }
+
+    /// The operation in the history that has made `payment`, or may yet. It is an error if another has its key.
+    pub fn paid_before(&self, payment: &Payment) -> Result<Option<Operation>, Error> {
+        let is_for = |to| {
+            to == payment.to
+                || (to, payment.to)
+                    == (self.standing_account(), Recipient::Reserve(Destination::Own))
+        };
+        match self.standing(&payment.label)? {
             Some(first)
-                if (first.recipient(), first.amount) != (Some(payment.to), payment.amount) =>
+                if first.amount != payment.amount || !first.recipient().is_some_and(is_for) =>
             {
-                Err(Error::KeyReused(key.clone()))
+                Err(Error::KeyReused(payment.label.key.clone()))
             }
             first => Ok(first),
         }
+    }
+
+    /// The payment that stands under the key of this label.
+    pub(crate) fn standing(&self, Label { key, memo }: &Label) -> Result<Option<Operation>, Error> {
+        if key.is_empty() || ![key, memo].iter().all(|it| is_plain_line(it, LABEL_BYTES_MAX)) {
+            return Err(Error::BadLabel);
+        }
+        Ok(self.store.labelled(key)?.filter(Operation::stands))
+    }
+
+    async fn pay_anew(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payment: &Payment,
+    ) -> Result<Progress, Error> {
+        self.finish_change(network).await?;
+        self.get_ready_to_pay(network).await?;
+        let (&Payment { mut to, amount, ref label }, fee) = (payment, self.fee());
+        let (cost, key) = (self.cost_of(payment)?, self.free_key(&label.key)?);
+        self.quote_once(to, amount)?;
+        let renewed = match to {
+            Recipient::Reserve(to) if self.quote_pointer(to, amount)?.is_none() => None,
+            _ => self.renewed_notes(network, cost, Some(Pointer::to_tag(key.tag))).await?,
+        };
+        let notes = match (renewed, to) {
+            (Some(notes), Recipient::Reserve(_)) => notes,
+            (Some(notes), _) if self.fee() == fee => notes,
+            (Some(_), _) => return Err(Error::Preparing(Failure::FeeChanged)),
+            (None, Recipient::Reserve(destination)) => {
+                // With no pointer, a restore would not find a fresh account.
+                if destination == Destination::Own {
+                    to = self.standing_account();
+                }
+                let notes = self.notes_at_hand(amount)?;
+                if notes.len() > INPUTS_MAX {
+                    self.check_unspent(network, &notes).await?;
+                }
+                notes
+            }
+            (None, _) => return Err(closed()),
+        };
+        let written = self.begin(to.kind(), amount, |op| self.draft_keyed(op, label, notes))?;
+        Ok(self.run(network, written).await)
+    }
+
+    /// Sets the exact `notes` of `payment` aside, and drafts its request under the tag of its key.
+    pub(crate) fn draft_keyed(
+        &self,
+        payment: &mut Operation,
+        label: &Label,
+        notes: Vec<Note>,
+    ) -> Result<(), Error> {
+        self.store.add_label(payment.number, label, self.free_key(&label.key)?.index, false)?;
+        for note in &notes {
+            self.store.move_note(note.serial, State::Pending, payment.number)?;
+        }
+        payment.status = Status::Pending;
+        let place = (Place::Fixed, Salt(self.store.host.random()));
+        match payment.kind {
+            Kind::Redeem(to, _) => self.draft_part(payment, to, place),
+            _ => {
+                let wanted = Wanted::notes(payment.amount.denominations().collect());
+                self.draft_as(payment, place, Inputs::Notes(notes), wanted)
+            }
+        }
+    }
+
+    /// The fees for the change that points to a redemption, unless it is impossible or a waste of fees.
+    fn quote_pointer(&self, to: Destination, amount: Amount) -> Result<Option<Amount>, Error> {
+        let is_waste = to != Destination::Own
+            && self.fee() != NoteFee::default()
+            && self.notes_at_hand(amount).is_ok();
+        if is_waste { Ok(None) } else { self.rehearse_reissue(amount) }
+    }
+
+    /// Held notes that are worth exactly `amount`.
+    fn notes_at_hand(&self, amount: Amount) -> Result<Vec<Note>, Error> {
+        match select(self.spendable(amount)?, amount) {
+            exact if exact.missing == Amount::ZERO => Ok(exact.taken),
+            _ if self.has_met_closed_keyset()? => Err(closed()),
+            _ => Err(Error::NoneLeftForFee(self.fee().times(amount.denominations().count())?)),
+        }
+    }
+
+    fn standing_account(&self) -> Recipient {
+        Recipient::Reserve(Destination::Account(self.address().0))
     }
 
     /// The payments that stand, and whose keys begin with `prefix`, oldest first.
@@ -119,7 +218,6 @@ impl Wallet {
         match purpose {
             Purpose::None => {}
             Purpose::Request(request) => self.store.answer(operation, request)?,
-            Purpose::Label(label) => self.store.add_label(operation, label)?,
         }
         Ok(())
     }

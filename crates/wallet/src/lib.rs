@@ -33,6 +33,7 @@ mod held;
 mod host;
 mod join;
 mod json;
+mod key_tags;
 mod keyed;
 mod keysets;
 mod leaps;

@@ -50,16 +50,6 @@ impl Wallet {
         amount: Amount,
         payee: Payee,
     ) -> Result<Progress, Error> {
-        self.lock_for(network, amount, payee, Purpose::None).await
-    }
-
-    pub(crate) async fn lock_for(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        amount: Amount,
-        payee: Payee,
-        purpose: Purpose<'_>,
-    ) -> Result<Progress, Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
@@ -67,10 +57,7 @@ impl Wallet {
         self.quote_lock(amount)?;
         let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
         let wanted = Wanted::notes(amount.denominations().collect());
-        let written = self.begin(Kind::Lock(payee), amount, |operation| {
-            self.record(operation.number, purpose)?;
-            self.spend(operation, &exact, wanted)
-        })?;
+        let written = self.begin(Kind::Lock(payee), amount, |op| self.spend(op, &exact, wanted))?;
         Ok(self.run(network, written).await)
     }
 

@@ -132,6 +132,7 @@ pub enum Status {
     Elsewhere,
     /// Another device with these words has taken the token, as its lock or its tag shows. A copy of
     /// the files may have finished this very operation, or the payer may have paid with it before.
+    /// Of a redemption with a key: another device has paid a part, and may yet pay the rest.
     Unknown,
 }
 
@@ -148,7 +149,7 @@ pub enum Cause {
     GivenUp,
     /// The same for a later keyset.
     ClosedLater(Conflict, KeysetId),
-    /// The tag that its request fixes holds another payment. The notes are not spent.
+    /// The tag that its request or its key fixes holds another payment. The notes are not spent.
     PaidBefore,
 }
 
@@ -164,7 +165,7 @@ pub(crate) struct InFlight {
 pub(crate) enum Place {
     /// Under the tag of this counter.
     Series(u64),
-    /// Under the tag that a payment request fixes: see `pointers.rs`.
+    /// Under the tag that a payment request or a key fixes: see `pointers.rs` and `key_tags.rs`.
     Fixed,
 }
 
@@ -258,7 +259,7 @@ impl Kind {
 
     /// Whether its requests pay someone, so that a member who hears "failed" will pay again.
     pub(crate) fn is_payment(self) -> bool {
-        matches!(self, Self::Redeem(..) | Self::Lock(_))
+        matches!(self, Self::Redeem(..) | Self::Lock(_) | Self::Send)
     }
 
     /// Whether someone else may hold the keys of its inputs, and so can have it refused at will.

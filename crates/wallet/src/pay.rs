@@ -242,6 +242,6 @@ impl Wallet {
     }
 }
 
-fn closed() -> Error {
+pub(crate) fn closed() -> Error {
     Error::Preparing(Failure::Closed(Conflict::KeysetClosed))
 }

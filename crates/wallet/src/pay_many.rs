@@ -1,22 +1,24 @@
 //! Making many payments at once, as for wages.
 //!
-//! The wallet first makes the exact notes of them all. Then no payment waits for another's change.
+//! The wallet first makes the exact notes of them all, so that no payment waits for another's change.
+//! It then files their pointers, and then makes the payments.
 
 use std::collections::BTreeSet;
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Inputs, KeysetId, Note, Rejection, Salt, TrySum};
+use harbormint_protocol::{Amount, KeysetId, Rejection, Salt, Tag, TrySum};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Destination, Error, Network, Operation, Payment, Recipient, Status, Wallet,
+    Destination, Error, Failure, Kind, Label, Network, Operation, Payment, Pointer, Recipient,
+    Status, Wallet,
     breakdown::{Exchange, breakdown},
     change::price,
     counters::{Counters, Series},
     draft::Wanted,
+    key_tags::FreeKey,
     limits::GROUP_PAYMENTS,
     operation::Place,
-    store::State,
     tally::Tally,
     wallet::check_amount,
 };
@@ -36,8 +38,17 @@ struct Plan<'a> {
     quote: Quote,
     keysets: Vec<KeysetId>,
     change: Vec<Vec<Exchange>>,
+    pointers: Vec<Pointing<'a>>,
     /// Each with the notes that it takes.
     unpaid: Vec<(&'a Payment, Tally)>,
+}
+
+/// The change that points to a payment's tag. It buys the smallest of that payment's notes.
+struct Pointing<'a> {
+    key: &'a str,
+    index: u32,
+    tag: Tag,
+    exchange: Exchange,
 }
 
 impl Wallet {
@@ -50,38 +61,51 @@ impl Wallet {
     ///
     /// Unlike other calls, this one **may have paid some when it fails**. [`Self::paid_before`] tells
     /// which, and to repeat the call pays only the others.
-    ///
-    /// A token for the bearer is made of notes that the mint says are unspent. Unlike those of
-    /// [`Self::send_fresh`] they are not reissued, so an image of the wallet can still spend them.
     pub async fn pay_many(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         payments: &[Payment],
     ) -> Result<(), Error> {
         let _turn = self.spending.lock().await;
+        loop {
+            match self.pay_missing(network, payments).await {
+                // Another device was quicker with some, and the next round finds those.
+                Err(Error::Preparing(Failure::PaidBefore)) => {}
+                ended => return ended,
+            }
+        }
+    }
+
+    async fn pay_missing(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payments: &[Payment],
+    ) -> Result<(), Error> {
+        let labels = Vec::from_iter(payments.iter().map(|payment| &payment.label));
         self.finish_change(network).await?;
+        self.recall_payments(network, &labels).await?;
         self.get_ready_to_pay(network).await?;
         let mut begun = Vec::new();
         for payment in payments {
             begun.extend(self.paid_before(payment)?.filter(|it| it.status == Status::Pending));
         }
         self.plan(payments)?;
-        self.finish_together(network, begun).await?;
-        let Plan { keysets, change, unpaid, .. } = self.plan(payments)?;
-        if !unpaid.is_empty() {
-            network.ping().await?;
+        let ended = self.finish_together(network, begun).await?;
+        if ended.iter().any(|it| it.failure() == Some(Failure::PaidBefore)) {
+            return Err(Error::Preparing(Failure::PaidBefore));
         }
+        let Plan { keysets, change, pointers, unpaid, .. } = self.plan(payments)?;
         for round in &change {
             self.exchange_all(network, &keysets, round).await?;
         }
-        let requests = unpaid.iter().filter(|(payment, _)| payment.to != Recipient::Bearer).count();
-        if requests < unpaid.len() {
-            let wanted = unpaid.iter().flat_map(|(_, notes)| notes.denominations()).collect();
-            self.check_unspent(network, &self.exact(&keysets, wanted)?).await?;
-        }
-        let series = self.series_for(network, requests).await?;
-        let add = |it: &(&Payment, Tally), series| {
-            self.add_payment(it.0, self.exact(&keysets, it.1)?, series)
+        let series = self.series_for(network, unpaid.len()).await?;
+        let point = |it: &Pointing, series| self.add_pointer(it, &keysets, series);
+        self.in_groups(network, &series, (&pointers, GROUP_PAYMENTS), point).await?;
+        let add = |(payment, notes): &(&Payment, Tally), _| {
+            let notes = self.exact(&keysets, *notes)?;
+            self.add(payment.to.kind(), payment.amount, |op| {
+                self.draft_keyed(op, &payment.label, notes)
+            })
         };
         self.in_groups(network, &series, (&unpaid, GROUP_PAYMENTS), add).await
     }
@@ -97,8 +121,7 @@ impl Wallet {
                 Err(Rejection::BadPayout.into())
             }
             Recipient::Reserve(_) => Ok(amount),
-            Recipient::Bearer => self.check_outlasts_fees(amount, 1).map(|()| amount),
-            Recipient::Payee(_) => {
+            Recipient::Bearer | Recipient::Payee(_) => {
                 self.check_outlasts_fees(amount, 1)?;
                 Ok(price(amount, self.fee())?)
             }
@@ -106,20 +129,27 @@ impl Wallet {
     }
 
     fn plan<'a>(&self, payments: &'a [Payment]) -> Result<Plan<'a>, Error> {
-        let (mut keys, mut unpaid) = (BTreeSet::new(), Vec::<(_, Tally)>::new());
+        let (mut keys, mut unpaid, mut pointers) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let mut wanted = Tally::EMPTY;
         for payment in payments {
             if !keys.insert(&payment.label.key) {
                 return Err(Error::KeyReused(payment.label.key.clone()));
             }
             if self.paid_before(payment)?.is_none() {
-                unpaid.push((payment, self.cost_of(payment)?.denominations().collect()));
+                let notes: Tally = self.cost_of(payment)?.denominations().collect();
+                wanted.extend(notes.denominations());
+                if let Some(pointing) = self.pointing_for(payment, notes)? {
+                    wanted = wanted.beyond(&pointing.exchange.outputs);
+                    wanted.extend(pointing.exchange.inputs.denominations());
+                    pointers.push(pointing);
+                }
+                unpaid.push((payment, notes));
             }
         }
         if !unpaid.is_empty() {
             self.may_pay()?;
         }
         let total = unpaid.iter().map(|(payment, _)| payment.amount).try_sum()?;
-        let wanted: Tally = unpaid.iter().flat_map(|(_, notes)| notes.denominations()).collect();
         let keysets = self.keysets_for(total)?;
         let (held, mut fees) = (self.store.tally_held(&keysets)?, wanted.worth()?.try_sub(total)?);
         let least = fees.try_add(self.fee().times(wanted.beyond(&held).count())?)?;
@@ -127,35 +157,55 @@ impl Wallet {
         for Exchange { inputs, outputs } in change.iter().flatten() {
             fees = fees.try_add(inputs.worth()?.try_sub(outputs.worth()?)?)?;
         }
-        Ok(Plan { quote: Quote { count: unpaid.len(), total, fees }, keysets, change, unpaid })
+        Ok(Plan {
+            quote: Quote { count: unpaid.len(), total, fees },
+            keysets,
+            change,
+            pointers,
+            unpaid,
+        })
     }
 
-    fn add_payment(
+    /// The pointer for a `payment` with these `notes`, unless it has one or leaves nothing to find.
+    fn pointing_for<'a>(
         &self,
-        payment: &Payment,
-        exact: Vec<Note>,
+        payment: &'a Payment,
+        notes: Tally,
+    ) -> Result<Option<Pointing<'a>>, Error> {
+        if matches!(payment.to, Recipient::Reserve(Destination::Account(_))) {
+            return Ok(None);
+        }
+        let FreeKey { index, tag, last } = self.free_key(&payment.label.key)?;
+        if let Some(Operation { kind: Kind::Change, receipts, .. }) = last
+            && let Some(receipt) = receipts.first()
+            && !self.is_before_loss(receipt)?
+        {
+            return Ok(None);
+        }
+        let outputs: Tally = notes.denominations().take(1).collect();
+        let inputs = price(outputs.worth()?, self.fee())?.denominations().collect();
+        Ok(Some(Pointing {
+            key: &payment.label.key,
+            index,
+            tag,
+            exchange: Exchange { inputs, outputs },
+        }))
+    }
+
+    fn add_pointer(
+        &self,
+        &Pointing { key, index, tag, exchange: Exchange { inputs, outputs } }: &Pointing,
+        keysets: &[KeysetId],
         series: Series,
     ) -> Result<Operation, Error> {
-        let amount = payment.amount;
-        self.add(payment.to.kind(), amount, |op| {
-            self.store.add_label(op.number, &payment.label)?;
-            let wanted = match payment.to {
-                Recipient::Bearer => return self.hand_out(op.number, &exact),
-                Recipient::Payee(_) => Wanted::notes(amount.denominations().collect()),
-                Recipient::Reserve(to) => {
-                    Wanted { notes: Vec::new(), payout: Some((to, amount)), keyset: None }
-                }
-            };
-            for note in &exact {
-                self.store.move_note(note.serial, State::Pending, op.number)?;
-            }
-            let counter = self.store.count_in(series, Counters::take_own)?;
-            self.draft_as(
-                op,
-                (Place::Series(counter), Salt(self.store.host.random())),
-                Inputs::Notes(exact),
-                wanted,
-            )
+        let notes = self.exact(keysets, inputs)?;
+        self.add(Kind::Change, inputs.worth()?, |change| {
+            let label = Label { key: key.into(), memo: String::new() };
+            self.store.add_label(change.number, &label, index, false)?;
+            let place = Place::Series(self.store.count_in(series, Counters::take_own)?);
+            let inputs = self.set_aside(change, &notes, Some(Pointer::to_tag(tag)))?;
+            let wanted = Wanted::notes(outputs.denominations().collect());
+            self.draft_as(change, (place, Salt(self.store.host.random())), inputs, wanted)
         })
     }
 }

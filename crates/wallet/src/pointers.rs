@@ -1,20 +1,16 @@
 //! Filing and following the memos that lead a restore to requests outside the series.
 //!
-//! A payment request fixes the tag of its payment, and no counter gives that tag. So no request goes under
+//! A payment request or a key fixes the tag of its payment, and no counter gives that tag. So no request goes under
 //! a fixed tag until a pointer to it is in the ledger, in the series of whoever can rebuild its outputs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Denomination, Inputs, Note, OutputSecret, Position, Salt, Tag};
+use harbormint_protocol::{Amount, Denomination, Inputs, Note, Position, Salt, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Keys, Network, Pointer, Wallet,
-    change::fewest,
-    plan::Plan,
-    search::{Past, Source},
-    tally::Tally,
+    Error, Keys, Network, Pointer, Wallet, change::fewest, plan::Plan, search::Past, tally::Tally,
 };
 
 impl Wallet {
@@ -91,13 +87,12 @@ pub(crate) async fn follow_pointers(
     let pointers = pointers_of(network, keys, accepted).await?;
     let mut found = Vec::new();
     for ((tag, record), pointer) in records.into_iter().zip(pointers) {
-        if pointer.is_some_and(|it| it.key == tag) {
-            let secrets = keys.claimed(tag, record.inputs_digest, record.denominations.clone());
-            let serials = secrets.iter().map(OutputSecret::serial).collect();
-            found.push(Past { source: Source::Claim, tag, record, pointer: None, serials });
-        } else if let Some(&payee) = payees[&tag].first() {
-            found.push(Past::payment(payee, tag, record));
-        }
+        found.extend(match payees[&tag].first() {
+            Some(&payee) if pointer.is_none_or(|it| it.key != tag) => {
+                Some(Past::payment(payee, tag, record))
+            }
+            _ => Past::outside(network.federation(), keys, (tag, record), pointer),
+        });
     }
     Ok(found)
 }

@@ -61,7 +61,7 @@ pub enum Failure {
     DepositMissed(Amount),
     #[error("the mint lost its record of this redemption. A restore took back what was not spent")]
     GivenUp,
-    #[error("the request has been paid already, so these notes stay their owner's")]
+    #[error("the request or key has been paid already, so these notes stay their owner's")]
     PaidBefore,
 }
 
@@ -72,6 +72,8 @@ pub enum Doubt {
     ClaimedElsewhere,
     /// Another device with these words has taken the token.
     TakenElsewhere,
+    /// Another device with these words has paid so much of the redemption with this key, and may yet pay the rest.
+    BegunElsewhere(Amount),
     /// The files failed while it was being written down, and do not say whether it was.
     MaybeWritten(Error),
 }
@@ -84,7 +86,7 @@ impl Progress {
             Self::Failed(_, failure) => failure.code(),
             Self::Pending { .. } | Self::InDoubt { why: Doubt::MaybeWritten(_), .. } => 722,
             Self::InDoubt { why: Doubt::ClaimedElsewhere, .. } => Conflict::InputSpent.code(),
-            Self::InDoubt { why: Doubt::TakenElsewhere, .. } => 726,
+            Self::InDoubt { why: Doubt::TakenElsewhere | Doubt::BegunElsewhere(_), .. } => 726,
         })
     }
 
@@ -94,6 +96,9 @@ impl Progress {
         match (operation.failure(), operation.status) {
             (Some(failure), _) => Self::Failed(operation, failure),
             (None, Status::Elsewhere) => Self::InDoubt { number, why: Doubt::ClaimedElsewhere },
+            (None, Status::Unknown) if operation.kind.is_payment() => {
+                Self::InDoubt { number, why: Doubt::BegunElsewhere(operation.paid_out()) }
+            }
             (None, Status::Unknown) => Self::InDoubt { number, why: Doubt::TakenElsewhere },
             (None, _) => Self::Done(operation),
         }
@@ -166,6 +171,11 @@ impl fmt::Display for Progress {
                 f,
                 "it is not known whether operation {number} is a new payment: another device with \
                  your 12 words has taken this token. Look there before you ask the payer to pay again"
+            ),
+            Self::InDoubt { why: Doubt::BegunElsewhere(paid), .. } => write!(
+                f,
+                "another device with your 12 words had paid {paid} of this when the wallet looked, \
+                 and may pay the rest. Look there before you pay any more"
             ),
             Self::InDoubt { number, why: Doubt::MaybeWritten(cause) } => write!(
                 f,

@@ -20,7 +20,6 @@ use crate::{
     Destination, Error, Failure, Kind, Network, Operation, Progress, RedeemStep, Wallet, Written,
     change::{fewest, surplus},
     draft::Wanted,
-    keyed::Purpose,
     operation::Place,
     plan::{merge, restock, to_redeem},
     store::State,
@@ -39,16 +38,6 @@ impl Wallet {
         amount: Amount,
         to: Destination,
     ) -> Result<Progress, Error> {
-        self.redeem_for(network, amount, to, Purpose::None).await
-    }
-
-    pub(crate) async fn redeem_for(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        amount: Amount,
-        to: Destination,
-        purpose: Purpose<'_>,
-    ) -> Result<Progress, Error> {
         if to == Destination::Account(self.federation.account()) {
             return Err(Rejection::BadPayout.into());
         }
@@ -60,7 +49,6 @@ impl Wallet {
             if taken.len() <= INPUTS_MAX {
                 let wanted = Wanted { notes: change, payout: Some((to, amount)), keyset: None };
                 break self.begin(Kind::Redeem(to, RedeemStep::Spending), amount, |operation| {
-                    self.record(operation.number, purpose)?;
                     self.spend(operation, &taken, wanted)
                 })?;
             } else if may_merge {
@@ -82,7 +70,7 @@ impl Wallet {
             } else {
                 let spent = network.spent_of(taken.iter().map(|note| note.serial)).await?;
                 if spent.is_empty() {
-                    break self.begin_parts(to, amount, &taken, purpose)?;
+                    break self.begin_parts(to, amount, &taken)?;
                 }
                 let gone: Vec<_> =
                     taken.into_iter().filter(|it| spent.contains(&it.serial)).collect();
@@ -121,13 +109,11 @@ impl Wallet {
         to: Destination,
         amount: Amount,
         notes: &[Note],
-        purpose: Purpose,
     ) -> Result<Written, Error> {
         self.begin(Kind::Redeem(to, RedeemStep::Spending), amount, |operation| {
             for note in notes {
                 self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
-            self.record(operation.number, purpose)?;
             self.draft_first_part(operation, to)
         })
     }
@@ -144,27 +130,30 @@ impl Wallet {
             (1..notes.len().div_ceil(INPUTS_MAX)).fold(first, |last, _| counters.take_after(last));
             first
         })?;
-        self.draft_part(operation, to, (counter, Salt(self.store.host.random())))
+        self.draft_part(operation, to, (Place::Series(counter), Salt(self.store.host.random())))
     }
 
-    /// Drafts the part that follows the accepted one with this counter and id.
+    /// Drafts the part that follows the accepted one with this place and id.
     pub(crate) fn draft_part_after(
         &self,
         operation: &mut Operation,
         to: Destination,
-        counter: u64,
+        last: Place,
         RequestId(id): RequestId,
     ) -> Result<(), Error> {
-        let counter = self.store.count(|counters| counters.take_after(counter))?;
-        self.draft_part(operation, to, (counter, Salt(array::from_fn(|at| id[at]))))
+        let place = match last {
+            Place::Series(counter) => Place::Series(self.store.count(|it| it.take_after(counter))?),
+            Place::Fixed => Place::Fixed,
+        };
+        self.draft_part(operation, to, (place, Salt(array::from_fn(|at| id[at]))))
     }
 
     /// Drafts a part from the smallest notes that are left.
-    fn draft_part(
+    pub(crate) fn draft_part(
         &self,
         operation: &mut Operation,
         to: Destination,
-        (counter, salt): (u64, Salt),
+        (place, salt): (Place, Salt),
     ) -> Result<(), Error> {
         let mut notes = self.store.notes_of(operation.number, State::Pending)?;
         notes.sort_by_key(|note| note.denomination);
@@ -173,6 +162,6 @@ impl Wallet {
         let inputs = Inputs::Notes(notes);
         let notes = fewest(surplus(&inputs, amount, self.fee())?, self.fee());
         let wanted = Wanted { notes, payout: Some((to, amount)), keyset: None };
-        self.draft_as(operation, (Place::Series(counter), salt), inputs, wanted)
+        self.draft_as(operation, (place, salt), inputs, wanted)
     }
 }

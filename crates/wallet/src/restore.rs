@@ -313,6 +313,8 @@ impl Wallet {
                 }
             }
             Found::Locked(lock) => _ = self.add_lock(lock)?,
+            // To take it back would leave a repeat of its key unable to tell whether it was claimed.
+            Found::Keyed(token) => _ = self.add_keyed_token(token)?,
             Found::Untraced(amount) => return Ok(amount),
         }
         Ok(Amount::ZERO)

@@ -130,13 +130,32 @@ pub(crate) enum Source {
     Series(u64),
     /// It is under the tag of a payment to the member, and its memo says that these words made it.
     Claim,
-    /// It is under the tag of a request with this address, so it may be the member's payment.
+    /// It is under a key's tag, and is a token for the bearer or a redemption, of this amount.
+    Keyed(Amount),
+    /// It is under the tag of a request or a key, and may be the member's lock to this address.
     Payment(Payee),
 }
 
 impl Past {
     pub fn payment(payee: Payee, tag: Tag, record: Record) -> Self {
         Self { source: Source::Payment(payee), tag, record, pointer: None, serials: Vec::new() }
+    }
+
+    /// The request under a fixed tag, if its `memo` says what these words have made there.
+    pub fn outside(
+        federation: &Federation,
+        keys: &Keys,
+        (tag, record): (Tag, Record),
+        memo: Option<Pointer>,
+    ) -> Option<Self> {
+        let memo = memo?;
+        if memo.key != tag {
+            return Some(Self::payment(memo.payee(federation.id())?, tag, record));
+        }
+        let secrets = keys.claimed(tag, record.inputs_digest, record.denominations.clone());
+        let serials = secrets.iter().map(OutputSecret::serial).collect();
+        let source = memo.payment_amount().map_or(Source::Claim, Source::Keyed);
+        Some(Self { source, tag, record, pointer: None, serials })
     }
 
     pub fn counter(&self) -> Option<u64> {
@@ -177,6 +196,7 @@ impl Past {
 pub(crate) enum Found {
     Notes(Vec<OwnedNote>),
     Locked(FoundLock),
+    Keyed(FoundKeyed),
     /// So much was locked to a payee whose address is not known.
     Untraced(Amount),
 }
@@ -186,6 +206,16 @@ pub(crate) struct FoundLock {
     pub token: LockedToken,
     pub receipt: Receipt,
     pub is_claimed: bool,
+}
+
+/// A request under a key's tag that is no lock.
+pub(crate) struct FoundKeyed {
+    /// Of the whole payment.
+    pub amount: Amount,
+    pub fee: Amount,
+    /// What is left of a token.
+    pub notes: Vec<OwnedNote>,
+    pub receipt: Receipt,
 }
 
 /// What many calls share while they run at once.
@@ -238,8 +268,11 @@ impl Collecting<'_> {
         {
             return found(lock, is_claimed).await;
         }
-        if let Some(notes) = self.collect_notes(network, past, wanted).await? {
-            return Ok(Some(Found::Notes(notes)));
+        if let Some((notes, receipt)) = self.collect_notes(network, past, wanted).await? {
+            let Source::Keyed(amount) = past.source else { return Ok(Some(Found::Notes(notes))) };
+            let keyset = self.federation.keyset(past.record.keyset).ok_or_else(foreign)?;
+            let fee = keyset.note_fee().times(past.serials.len())?;
+            return Ok(Some(Found::Keyed(FoundKeyed { amount, fee, notes, receipt })));
         }
         // Others can file under a fixed tag too.
         if past.counter().is_none() {
@@ -258,20 +291,20 @@ impl Collecting<'_> {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         past: &Past,
         wanted: &BTreeSet<Serial>,
-    ) -> Result<Option<Vec<OwnedNote>>, Error> {
+    ) -> Result<Option<(Vec<OwnedNote>, Receipt)>, Error> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
         let secrets =
             self.keys.outputs_at((past.place(), past.tag), inputs_digest, denominations.clone());
         let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
         let (outputs, secrets) = aside(blind).await;
         let Some(summary) = past.summary(self.federation, outputs) else { return Ok(None) };
-        let mut signed: Vec<_> =
-            secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
+        let Issued { receipt, signatures, .. } = network.collect(&summary).await?;
+        let mut signed: Vec<_> = secrets.into_iter().zip(signatures).collect();
         signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
         let unblind =
             move || signed.iter().map(|(secret, it)| secret.unblind(keyset, it)).collect();
         let notes: Option<_> = aside(unblind).await;
-        notes.map(Some).ok_or_else(foreign)
+        Ok(Some((notes.ok_or_else(foreign)?, receipt)))
     }
 
     /// The request, if it has locked its notes to one of `payees`.

@@ -6,8 +6,8 @@ use bip39::Mnemonic;
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
 use harbormint_protocol::{
-    Denomination, Digest, FederationId, KeysetId, LockedSecret, Memo, Nonce, NoticeId, NoticeMac,
-    OutputSecret, Payee, Root, Salt, Tag, decode, encode,
+    Amount, Denomination, Digest, FederationId, KeysetId, LockedSecret, Memo, Nonce, NoticeId,
+    NoticeMac, OutputSecret, Payee, Root, Salt, Tag, decode, encode,
 };
 use rand::CryptoRng;
 use rayon::prelude::*;
@@ -47,6 +47,16 @@ impl Pointer {
     /// A payee's, before it has taken a token.
     pub const fn to_tag(key: Tag) -> Self {
         Self { salt: Salt([0; 16]), key }
+    }
+
+    /// What a token for the bearer, or a redemption, says under the `tag` of its key.
+    pub(crate) fn of_payment(amount: Amount, key: Tag) -> Self {
+        Self { salt: Salt(u128::from(amount.0).to_le_bytes()), key }
+    }
+
+    /// The amount of that payment, if this is such a memo. A stamp is far larger than any.
+    pub(crate) fn payment_amount(self) -> Option<Amount> {
+        u64::try_from(u128::from_le_bytes(self.salt.0)).ok().map(Amount)
     }
 
     /// The address, if it could be one.
@@ -154,6 +164,11 @@ impl Keys {
     /// Signs for the recovery tag of the request with this counter.
     pub fn tag(&self, counter: u64) -> SigningKey {
         SigningKey::from_seed(*self.derive("tag", counter))
+    }
+
+    /// Signs for the tag with this index, of those that a payment's `key` fixes.
+    pub fn key_tag(&self, key: &str, index: u32) -> SigningKey {
+        SigningKey::from_seed(*self.derive("key-tag", (key, index)))
     }
 
     /// The secrets of a request's outputs. Its record in the ledger holds the last two arguments.

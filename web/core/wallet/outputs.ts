@@ -13,13 +13,15 @@ import type { Payout } from "../protocol/statements.ts";
 import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 
-/** A tag that a payment request fixes. */
+/** A tag that a payment request fixes, or the key of one of the command line's payments. */
 export interface Fixed {
   tag: Hex;
   /** There is none if only a shop can sign for it. */
   secret?: Hex;
   /** What the outputs follow from if they are locked. Otherwise they are the payee's own notes. */
   lock?: { payee: Payee; root: Hex };
+  /** A key has fixed it, so other locks may have the same address and amount. */
+  isKeyed?: boolean;
 }
 
 /** A request's tag: either that of a counter, or a fixed one. */

@@ -142,9 +142,15 @@ export async function findPointed(
   const isClaim = ({ tag }: Recorded) => bodyIn(secrets, own.get(tag))?.key === tag;
   const claims = records.filter(isClaim).map((it) => ({ ...it, fixed: { tag: it.tag } }));
   const others = records.filter((it) => !isClaim(it) && places.has(it.tag));
+  const placeOf = ({ tag }: Recorded): Fixed | undefined => {
+    const [place, payee] = [places.get(tag), bodyIn(secrets, own.get(tag))];
+    // The pointer to a key's tag has no room for the address, so the lock's own memo has it.
+    if (!payee || place?.lock?.payee.salt !== NO_STAMP) return place;
+    return { tag, lock: { payee, root: secrets.root(payee) }, isKeyed: true };
+  };
   return [
     ...(await withSerials(context, claims)),
-    ...others.map((it) => ({ ...it, fixed: places.get(it.tag), serials: [] })),
+    ...others.map((it) => ({ ...it, fixed: placeOf(it), serials: [] })),
   ];
 }
 

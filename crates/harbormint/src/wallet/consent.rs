@@ -70,11 +70,12 @@ impl Proposal {
         let receiving = |token: AnyToken| {
             Ok::<_, Error>(getting(token.amount()?, wallet.quote_receive(&token)?))
         };
+        let keyed = action.keyed()?.map(|(_, to)| wallet.quote_once(to, amount)).transpose()?;
         Ok(match *action {
             Action::Redeem { ref to, .. } => {
                 let to = to.as_deref().map(str::parse::<Address>).transpose()?;
                 let to = to.map_or("a new account of your own".into(), |to| to.to_string());
-                let fee = wallet.quote_redeem(amount)?;
+                let fee = keyed.map_or_else(|| wallet.quote_redeem(amount), Ok)?;
                 Some(paying(format!("The reserve will pay {amount} to {to}."), amount, fee)?)
             }
             Action::Transfer { ref to, .. } => {
@@ -85,11 +86,11 @@ impl Proposal {
             Action::Lock { ref to, .. } => {
                 let to: Payee = to.parse()?;
                 let what = format!("This locks {amount} to {to}, and cannot be taken back.");
-                Some(paying(what, amount, wallet.quote_lock(amount)?)?)
+                Some(paying(what, amount, keyed.map_or_else(|| wallet.quote_lock(amount), Ok)?)?)
             }
-            Action::Send { offline: false, .. } if !pays_as_offline(amount) => {
+            Action::Send { offline: false, .. } if keyed.is_some() || !pays_as_offline(amount) => {
                 let what = format!("To send {amount}, the wallet first gets new notes.");
-                paying(what, amount, wallet.quote_fresh(amount, None)?)?.if_it_costs()
+                paying(what, amount, keyed.map_or_else(|| wallet.quote_fresh(amount, None), Ok)?)?.if_it_costs()
             }
             Action::Pay { ref request, offline } => {
                 let request: PaymentRequest = request.parse()?;

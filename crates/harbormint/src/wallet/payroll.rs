@@ -22,14 +22,18 @@ const DEFAULT_KEY: &str = "default";
 const DEFAULT_KEY_LIFE_S: u64 = 12 * 3600;
 
 impl Payroll {
-    fn read(&self, wallet: &Wallet) -> Result<WageFile, Error> {
-        let unit = wallet.federation().charter().unit.as_ref();
+    fn name(&self) -> Result<&str, Error> {
         let key = self.key.as_deref().map_or(DEFAULT_KEY, str::trim);
-        if key.is_empty() {
-            return Err(Error::BadLabel);
-        }
-        let mut file = WageFile::read(&self.contents, &self.headings, unit)?;
-        wages::keys::assign(wallet, key, &mut file)?;
+        if key.is_empty() { Err(Error::BadLabel) } else { Ok(key) }
+    }
+
+    fn read(&self, wallet: &Wallet) -> Result<WageFile, Error> {
+        WageFile::read(&self.contents, &self.headings, wallet.federation().charter().unit.as_ref())
+    }
+
+    /// Gives the rows of `file` their keys, and fails if any cannot be paid.
+    fn with_keys(&self, wallet: &Wallet, mut file: WageFile) -> Result<WageFile, Error> {
+        wages::keys::assign(wallet, self.name()?, &mut file)?;
         let is_old = |first: &Operation| first.began_at_s + DEFAULT_KEY_LIFE_S < now_s();
         let own = Some(wallet.address().to_string());
         for (row, payment) in file.payments() {
@@ -39,6 +43,12 @@ impl Payroll {
                      `--key {DEFAULT_KEY}` to finish that one",
                     ago(first.began_at_s)
                 ),
+                Ok(Some(first)) if self.key.is_none() && wallet.is_recalled(first.number)? => {
+                    format!(
+                        "a run with no key on another device has paid this payee. Give a new --key for \
+                     a new payroll, or `--key {DEFAULT_KEY}` to finish that one"
+                    )
+                }
                 // Today's fee says nothing about a row that is paid.
                 Ok(Some(_)) => continue,
                 Ok(None) if payment.to.address() == own && self.headings.payee_column.is_none() => {
@@ -67,6 +77,7 @@ impl Visit<'_> {
     ) -> Result<Report, Error> {
         let (wallet, label) = (&self.wallet, Label { key: key.trim().into(), memo: String::new() });
         let payment = Payment { label, to, amount: self.amount };
+        wallet.recall_payments(&self.network, &[&payment.label]).await?;
         let is_repeat = wallet.paid_before(&payment)?.is_some();
         if !is_repeat {
             self.audience.agree(proposal?).await?;
@@ -87,7 +98,9 @@ impl Visit<'_> {
     }
 
     pub async fn pay_many(&mut self, payroll: &Payroll) -> Result<Report, Error> {
-        let file = payroll.read(&self.wallet)?;
+        let (name, file) = (payroll.name()?, payroll.read(&self.wallet)?);
+        wages::keys::recall(&self.wallet, &self.network, name, &file).await?;
+        let file = payroll.with_keys(&self.wallet, file)?;
         let payments: Vec<_> = file.payments().map(|(_, payment)| payment.clone()).collect();
         let Quote { count, total, fees } = self.wallet.quote_many(&payments)?;
         let left = self.wallet.balance()?.spendable.try_sub(total)?.try_sub(fees)?;
@@ -120,7 +133,8 @@ impl Visit<'_> {
 
     /// For a `pay-many` that was interrupted.
     pub fn stopped_paying(&self, payroll: &Payroll) -> Result<Report, Error> {
-        Ok(self.standing(&payroll.read(&self.wallet)?, Err(Error::Stopped)))
+        let file = payroll.with_keys(&self.wallet, payroll.read(&self.wallet)?)?;
+        Ok(self.standing(&file, Err(Error::Stopped)))
     }
 
     /// Money may have moved, so this fails outright only if no row is paid or pending.
@@ -189,7 +203,7 @@ fn status(operation: Option<&Operation>) -> &'static str {
     match operation.map(|it| it.status) {
         None => "unpaid",
         Some(Status::Pending) => "pending",
-        Some(Status::Failed(_)) => "partly paid",
+        Some(Status::Failed(_) | Status::Unknown) => "partly paid",
         Some(_) => "paid",
     }
 }

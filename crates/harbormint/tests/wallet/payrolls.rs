@@ -98,3 +98,25 @@ fn columns_can_be_named_a_row_of_zero_is_skipped_and_the_payers_own_account_is_n
     assert_eq!([0, 1].map(|at| &paid["payments"][at]["status"]), ["paid", "skipped"]);
     assert_eq!(bob.succeeds("account")["amount"], 1250);
 }
+
+#[test]
+fn a_restored_office_finishes_a_payroll_and_prints_the_first_tokens() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, office, bob) = euros(folder.path());
+    let (payee, file) =
+        (bob.succeeds("address")["address"].take(), folder.path().join("wages.csv"));
+    let command = format!("pay-many {}", file.display());
+    fs::write(&file, format!("payee,amount\n{payee},1\n{payee},2\n{payee},3\n")).unwrap();
+    let first = office.succeeds(&command)["payments"].take();
+
+    let (heir, _) = office.restore(&local, "");
+    fs::write(&file, format!("payee,amount\n{payee},3\n")).unwrap();
+    // Nothing tells how long ago that run was, so this may be the next payroll.
+    assert_eq!(heir.exits(1, &command)["error"]["code"], 737);
+    let again = heir.succeeds(&format!("{command} --key default"));
+    assert_eq!(
+        (&again["plan"]["count"], &again["payments"][0]["token"]),
+        (&json!(0), &first[2]["token"])
+    );
+    assert_eq!(heir.succeeds("balance")["balance"]["spendable"], 100_000 - 600);
+}

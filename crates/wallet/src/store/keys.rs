@@ -7,8 +7,26 @@ use super::{Store, decoded};
 use crate::{Label, Operation};
 
 impl Store {
-    pub fn add_label(&self, operation: u64, Label { key, memo }: &Label) -> Result<()> {
-        self.write("INSERT INTO labels VALUES (?, ?, ?)", (operation, key, memo))
+    pub fn add_label(
+        &self,
+        operation: u64,
+        Label { key, memo }: &Label,
+        tag_index: u32,
+        is_recalled: bool,
+    ) -> Result<()> {
+        let values = (operation, key, memo, tag_index, is_recalled);
+        self.write("REPLACE INTO labels VALUES (?, ?, ?, ?, ?)", values)
+    }
+
+    /// The key of `operation`, and the index of its first tag.
+    pub fn key_of(&self, operation: u64) -> Result<Option<(String, u32)>> {
+        let query = "SELECT key, tag_index FROM labels WHERE operation = ?";
+        Ok(self.read(query, [operation], |row| Ok((row.get(0)?, row.get(1)?)))?.pop())
+    }
+
+    pub fn is_recalled(&self, operation: u64) -> Result<bool> {
+        let query = "SELECT is_recalled FROM labels WHERE operation = ?";
+        Ok(self.read(query, [operation.cast_signed()], |row| row.get(0))?.contains(&true))
     }
 
     pub fn label(&self, operation: u64) -> Result<Option<Label>> {
@@ -17,10 +35,11 @@ impl Store {
         Ok(self.read(query, [operation.cast_signed()], parse)?.pop())
     }
 
-    /// The newest operation with this key.
+    /// The operation that has come furthest with this key. A restore may have listed it before the others.
     pub fn labelled(&self, key: &str) -> Result<Option<Operation>> {
         let query = "SELECT operation FROM operations
-            WHERE number = (SELECT max(operation) FROM labels WHERE key = ?)";
+            WHERE number = (SELECT operation FROM labels WHERE key = ?
+                ORDER BY tag_index DESC, is_recalled DESC, operation DESC LIMIT 1)";
         Ok(self.read(query, [key], |row| decoded(row, 0))?.pop())
     }
 

@@ -92,8 +92,16 @@ CREATE TABLE locked_tokens (
 ) STRICT;
 CREATE INDEX locked_tokens_by_telltale ON locked_tokens (telltale);
 
--- A key is used again only after its payment has failed or come back.
-CREATE TABLE labels (operation INTEGER PRIMARY KEY, key TEXT NOT NULL, memo TEXT NOT NULL) STRICT;
+-- Of payments, and of the pointers before them. A key pays again only after its payment has failed or come back.
+CREATE TABLE labels (
+    operation INTEGER PRIMARY KEY,
+    key TEXT NOT NULL,
+    memo TEXT NOT NULL,
+    -- Which of the key's tags the payment begins with.
+    tag_index INTEGER NOT NULL,
+    -- Another device has made it.
+    is_recalled INTEGER NOT NULL
+) STRICT;
 CREATE INDEX labels_by_key ON labels (key);
 
 -- The tokens that an operation takes whole or not at all, less those that it has refused.

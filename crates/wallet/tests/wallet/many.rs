@@ -8,7 +8,7 @@ use harbormint_wallet::{
 
 use crate::{
     Member,
-    fake::{Call, Conduct, World},
+    fake::{Conduct, World},
     fees::holding,
     restores::restored,
     spendable, token,
@@ -19,7 +19,7 @@ fn offer(world: &World, key: u8, token: &Token) -> Offer {
     Offer { key: Digest([key; 32]), token }
 }
 
-fn payment(key: impl ToString, to: Recipient, amount: u64) -> Payment {
+pub fn payment(key: impl ToString, to: Recipient, amount: u64) -> Payment {
     Payment {
         label: Label { key: key.to_string(), memo: String::new() },
         to,
@@ -28,7 +28,7 @@ fn payment(key: impl ToString, to: Recipient, amount: u64) -> Payment {
 }
 
 /// Whether `call` came to its end within so many moments. If not, it is dropped, as in a crash.
-async fn survives(world: &World, moments: usize, call: impl Future) -> bool {
+pub async fn survives(world: &World, moments: usize, call: impl Future) -> bool {
     world.state().moments_left = Some(moments);
     let has_ended = tokio::select! {
         _ = call => true,
@@ -103,9 +103,8 @@ async fn a_key_pays_once_and_serves_no_other_payment() {
     for (key, to) in
         [Recipient::Bearer, bob, Recipient::Reserve(Destination::Own)].iter().enumerate()
     {
-        // A token's notes are reissued first, so through this route no token is made.
-        let unanswered = alice.pay_once(&lying, &payment(key, *to, 10)).await;
-        assert_eq!(unanswered.is_err(), *to == Recipient::Bearer);
+        // The pointer comes first, so through this route no payment begins.
+        alice.pay_once(&lying, &payment(key, *to, 10)).await.unwrap_err();
         for _ in 0..2 {
             let paid = alice.pay_once(&network, &payment(key, *to, 10)).await.unwrap();
             let Progress::Done(paid) = paid else { panic!("{paid}") };
@@ -174,10 +173,13 @@ async fn a_restore_finds_the_wages_of_every_series_although_most_were_never_orde
     assert!(sent > 200 && accepted < 50, "{sent} {accepted}");
 
     let found = restored(&world, office.seed(), None).await;
-    assert_eq!(found.holds().unclaimed, Amount(accepted as u64));
+    // Those are the pointers, each of which has bought its wage's note.
+    assert_eq!(found.holds(), spendable(accepted as u64));
     world.state().withheld.clear();
-    office.pay_many(&network, &wages).await.unwrap();
-    assert_eq!(office.holds().unclaimed, Amount(360));
+    office.resume(&network).await.unwrap();
+    office.read_notices(&network).await.unwrap();
+    office.pay_many(&network, &wages[..360 - accepted]).await.unwrap();
+    assert_eq!(office.holds().unclaimed.0 + found.holds().spendable.0, 360);
 }
 
 /// The backup names no payee of a finished wage, so a restore has only the memos in the ledger.
@@ -222,7 +224,7 @@ async fn payments_share_no_tag_although_a_token_comes_first_in_a_new_series() {
     let to = [Recipient::Bearer, Recipient::Payee(Member::new(&world).payee().unwrap())];
     let wages: Vec<_> = (0..360).map(|at| payment(at, to[at % 2], 1)).collect();
     office.pay_many(&world.honest(), &wages).await.unwrap();
-    assert_eq!(world.state().seen.len(), 180);
+    assert_eq!(world.state().seen.len(), 2 * 360);
     assert_eq!(office.holds().unclaimed, Amount(360));
 }
 
@@ -245,17 +247,15 @@ async fn no_wage_is_a_token_that_an_image_has_spent() {
 async fn an_image_puts_no_note_of_an_unclaimed_wage_in_another() {
     let world = World::new(1);
     let office = holding(&world, &[3]);
-    let (image, wages) = (office.copy(), [payment(0, Recipient::Bearer, 8)]);
-    let mut serials = Vec::new();
-    for payer in [office, image] {
+    let (image, mut serials) = (office.copy(), Vec::new());
+    for (key, payer) in [office, image].into_iter().enumerate() {
+        let wages = [payment(key, Recipient::Bearer, 8)];
         if payer.pay_many(&world.honest(), &wages).await.is_ok() {
             let paid = payer.paid_before(&wages[0]).unwrap().unwrap();
             serials.push(payer.token(paid.number).unwrap().notes[0].note.serial);
         }
     }
-    harbormint_known_bug::fails(891, "two wages share a note", || {
-        assert!(serials.get(1) != Some(&serials[0]), "two wages share a note");
-    });
+    assert!(serials.get(1) != Some(&serials[0]), "two wages share a note");
 }
 
 #[tokio::test(start_paused = true)]
@@ -267,22 +267,24 @@ async fn a_restored_wallet_pays_no_key_again() {
     let heir = restored(&world, shop.seed(), None).await;
     let _ = heir.pay_once(&world.honest(), &payout).await;
     let got = bob.at_reserve(&world).await;
-    harbormint_known_bug::fails(892, "it is paid 60", || assert_eq!(got, 30, "it is paid {got}"));
+    assert_eq!(got, 30, "it is paid {got}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     let world = World::new(1);
     let office = holding(&world, &[0; 150]);
-    let mut wages: Vec<_> = (0..150).map(|at| payment(at, Recipient::Bearer, 1)).collect();
-    wages[0].to = Recipient::Payee(Member::new(&world).payee().unwrap());
-    world.state().stuck.push(Call::Submit);
+    let to = Recipient::Reserve(Destination::Account(Member::new(&world).address().0));
+    let wages: Vec<_> = (0..150).map(|at| payment(at, to, 1)).collect();
+    let oldest =
+        office.file().query_row("SELECT serial FROM notes WHERE rowid = 1", (), |row| row.get(0));
+    world.state().withheld = [Serial(oldest.unwrap())].into();
     assert_eq!(office.pay_many(&world.honest(), &wages).await.unwrap_err().code(), 721);
     assert_eq!(office.quote_many(&wages).unwrap().count, 60);
 
-    world.state().stuck.clear();
+    world.state().withheld.clear();
     office.pay_many(&world.honest(), &wages).await.unwrap();
-    assert_eq!(office.holds().unclaimed, Amount(150));
+    assert_eq!(office.holds(), spendable(0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,10 +1,53 @@
 //! Telling which rows of a payroll an earlier run has paid, however the file was sorted or edited since.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+};
 
-use harbormint_wallet::{Error, Label, Operation, Wallet};
+use harbormint_reserve::HttpReserve;
+use harbormint_wallet::{Error, Label, Network, Operation, Payment, Route, Wallet};
 
 use super::{WageFile, at};
+
+/// Has the wallet learn what runs of this `payroll` on other devices have paid to the payees in `file`.
+///
+/// Rows may have been removed since, so it asks for more keys than a payee has rows, until one is free.
+pub async fn recall(
+    wallet: &Wallet,
+    network: &Network<Route, HttpReserve>,
+    payroll: &str,
+    file: &WageFile,
+) -> Result<(), Error> {
+    let mut memos = BTreeMap::<_, Vec<_>>::new();
+    for (_, payment) in file.payments() {
+        memos.entry(prefix(payroll, payment)).or_default().push(payment.label.memo.clone());
+    }
+    let label =
+        |prefix: &str, number: usize, memo| Label { key: format!("{prefix}{number}"), memo };
+    let (mut labels, mut lasts) = (Vec::new(), Vec::new());
+    for (prefix, memos) in memos {
+        lasts.push((prefix.clone(), memos.len() + 1));
+        let memos = memos.into_iter().chain([String::new()]);
+        labels.extend((1..).zip(memos).map(|(number, memo)| label(&prefix, number, memo)));
+    }
+    while !labels.is_empty() {
+        wallet.recall_payments(network, &Vec::from_iter(&labels)).await?;
+        labels.clear();
+        for (prefix, last) in mem::take(&mut lasts) {
+            let key = format!("{prefix}{last}");
+            if wallet.paid_under(&key)?.iter().any(|(it, _)| it.key == key) {
+                labels.push(label(&prefix, last + 1, String::new()));
+                lasts.push((prefix, last + 1));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn prefix(payroll: &str, payment: &Payment) -> String {
+    format!("{payroll}/{}/", payment.to.address().unwrap_or_default())
+}
 
 /// Gives each row the key of the payment that has paid it, or else a new one.
 ///
@@ -13,10 +56,9 @@ pub fn assign(wallet: &Wallet, payroll: &str, file: &mut WageFile) -> Result<(),
     let mut by_payee = BTreeMap::<_, Vec<_>>::new();
     for (row, payment) in &mut file.rows {
         let Some(payment) = payment else { continue };
-        by_payee.entry(payment.to.address().unwrap_or_default()).or_default().push((row, payment));
+        by_payee.entry(prefix(payroll, payment)).or_default().push((row, payment));
     }
-    for (address, mut rows) in by_payee {
-        let prefix = format!("{payroll}/{address}/");
+    for (prefix, mut rows) in by_payee {
         let mut paid = VecDeque::from(wallet.paid_under(&prefix)?);
         let taken = BTreeSet::from_iter(paid.iter().map(|(label, _)| label.key.clone()));
         for memo_counts in [true, false] {

@@ -123,9 +123,15 @@ fn a_transfer_that_a_lost_wallet_may_have_made_is_not_made_again() {
     assert_eq!(settled(|| ask(&shop.api))["status"], "done");
 
     lose_and_restore(&local, &mut shop, Some(&backup));
-    assert_eq!(settled(|| ask(&shop.api))["status"], "unknown");
+    assert_eq!(settled(|| ask(&shop.api))["status"], "done");
     assert_eq!(shop.api.get("/v1/orders/A").unwrap()["refunded"], 400);
-    assert_eq!((events(&shop.api, "refund.unknown"), spendable(&shop.api)), (1, json!(600)));
+    assert_eq!((events(&shop.api, "refund.done"), spendable(&shop.api)), (1, json!(600)));
+
+    // The backup lacks this one altogether.
+    let first = pay_out(&shop.api, "friday");
+    let left = spendable(&shop.api);
+    lose_and_restore(&local, &mut shop, Some(&backup));
+    assert_eq!((&pay_out(&shop.api, "friday")["to"], spendable(&shop.api)), (&first["to"], left));
 }
 
 #[test]
