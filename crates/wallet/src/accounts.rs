@@ -38,7 +38,7 @@ impl Wallet {
 
     /// Whether another device may have had payouts, to accounts that only [`Self::find_accounts`] or a restore finds.
     pub fn may_lack_accounts(&self) -> Result<bool, Error> {
-        Ok(self.store.other_device()?.is_some())
+        Ok(self.store.ownership()?.other_device.is_some())
     }
 
     /// Fills the standing account, at a reserve that has a faucet.

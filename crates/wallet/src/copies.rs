@@ -33,7 +33,7 @@ impl Wallet {
         if self.store.count_with(counter, |counters, counter| counters.is_unrecorded(counter))?
             && self.in_flight_under(counter)? == 1
         {
-            self.meet_other_device()?;
+            self.observe(Event::TagUsed)?;
         }
         Ok(self.store.count_with(counter, Counters::mark_recorded)?)
     }

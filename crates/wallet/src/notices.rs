@@ -11,7 +11,7 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     Error, Network, Operation, Status, Wallet,
-    ownership::{Event, Ownership, Suspicion},
+    ownership::{Event, OwnershipState, Suspicion},
     store::State,
     tally::Tally,
 };
@@ -41,7 +41,7 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let network = &network.for_questions();
         self.read_notices_again(network).await?;
-        let (read, before) = (self.store.notices_read()?, self.store.ownership()?);
+        let (read, before) = (self.store.notices_read()?, self.store.ownership()?.state);
         let in_flight = self.notices_in_flight()?;
         // A restore that is over cannot take notes that a new wallet is yet to get. Later it skips
         // none, since even an empty wallet must learn that another device may have had payouts.
@@ -66,8 +66,10 @@ impl Wallet {
         }
         let is_overtaken = match before {
             _ if !others.is_empty() => true,
-            Ownership::Unverified(Suspicion::IfSpent(it)) => network.check(&[it]).await? == [true],
-            Ownership::Unverified(_) | Ownership::Overtaken => true,
+            OwnershipState::Unverified(Suspicion::IfSpent(it)) => {
+                network.check(&[it]).await? == [true]
+            }
+            OwnershipState::Unverified(_) | OwnershipState::Overtaken => true,
             _ => false,
         };
         let (mut spent, mut claimed) = (BTreeSet::new(), BTreeSet::new());
@@ -77,7 +79,7 @@ impl Wallet {
         }
         // A late answer may bring notes that the restore has taken, so the notice is then read again.
         let now = unexplained.first().filter(|_| !in_flight.is_empty()).map_or(end, |it| it.0);
-        let is_unverified = matches!(before, Ownership::Unverified(_));
+        let is_unverified = matches!(before, OwnershipState::Unverified(_));
         if !is_overtaken && !is_unverified && now == read && !is_past_loss {
             return Ok(Vec::new());
         }
@@ -86,8 +88,11 @@ impl Wallet {
             if is_overtaken || is_unverified {
                 changed.splice(..0, self.drop_all(&(&spent - &claimed), Status::Overtaken)?);
             }
-            if is_overtaken && is_unverified && !in_flight.is_empty() {
-                self.store.set_ownership(self.store.ownership()?.max(before))?;
+            if is_overtaken
+                && !in_flight.is_empty()
+                && let OwnershipState::Unverified(suspicion) = before
+            {
+                self.observe(Event::Doubted(suspicion))?;
             }
             // A copy that has lost all it had is up to date. To restore it would empty the other device.
             if is_overtaken && in_flight.is_empty() && self.store.tally(State::Held)?.count() == 0 {
@@ -111,7 +116,7 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
-        if self.store.ownership()? != Ownership::Unverified(Suspicion::ReadNotice) {
+        if self.store.ownership()?.state != OwnershipState::Unverified(Suspicion::ReadNotice) {
             return Ok(());
         }
         let read = self.store.notices_read()?;
@@ -124,10 +129,7 @@ impl Wallet {
                     // Whose an unread one is, the usual reading decides.
                     _ if place >= read => {}
                     true => self.store.add_own_notice(id)?,
-                    false => {
-                        self.store.set_other_device(Some(id))?;
-                        self.store.set_may_lack_locks(true)?;
-                    }
+                    false => self.observe(Event::EarlierNoticeRead(id))?,
                 }
             }
             self.observe(Event::Checked)

@@ -10,10 +10,23 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{Error, Failure, Network, Operation, Status, Wallet, store::State};
 
-/// What the wallet knows of other devices. Each state is graver than the one before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Ownership {
+/// All that the wallet knows of other devices. Only [`Self::after`] changes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ownership {
+    /// Under an earlier release it met another device or took over from one, whose payments no request's tag shows.
+    pub may_lack_locks: bool,
+    /// Another device has been at work since this one's last search: its last notice, or [`NO_NOTICE`].
+    pub other_device: Option<NoticeId>,
+    pub state: OwnershipState,
+}
+
+/// Whether the wallet may pay with its notes. Each state is graver than the one before.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) enum OwnershipState {
     /// No other device is known to have its notes.
+    #[default]
     Sole,
     /// An earlier release has left a question open, which the next reading of the notices settles.
     Unverified(Suspicion),
@@ -48,6 +61,16 @@ pub(crate) enum Event {
     Checked,
     /// A restore has begun, so every note is reissued before it is used.
     Restored,
+    /// A restore has read all that these words have done.
+    Searched,
+    /// Another device has taken one of this one's tags.
+    TagUsed,
+    /// What an earlier release has left open is still open.
+    Doubted(Suspicion),
+    /// An earlier release has read this notice of another device.
+    EarlierNoticeRead(NoticeId),
+    /// The locks of the devices before this one are in the history.
+    LocksListed,
 }
 
 /// Stands for another device that has filed no notice.
@@ -55,14 +78,28 @@ pub(crate) const NO_NOTICE: NoticeId = NoticeId([0; 16]);
 
 impl Ownership {
     pub fn after(self, event: Event) -> Self {
-        match event {
-            Event::Refused => self.max(Self::Contested),
-            Event::NoticeRead(_) => self.max(Self::Overtaken),
-            Event::FoundCopy => Self::Copy,
-            Event::Checked if self != Self::Copy => Self::Sole,
-            Event::Restored if self == Self::Copy => Self::Sole,
-            Event::Checked | Event::Restored => self,
-        }
+        use OwnershipState::*;
+        let state = match event {
+            Event::Doubted(suspicion) => self.state.max(Unverified(suspicion)),
+            Event::Refused => self.state.max(Contested),
+            Event::NoticeRead(_) => self.state.max(Overtaken),
+            Event::FoundCopy => Copy,
+            Event::Checked | Event::Searched if self.state != Copy => Sole,
+            Event::Restored if self.state == Copy => Sole,
+            _ => self.state,
+        };
+        let other_device = match event {
+            Event::NoticeRead(id) | Event::EarlierNoticeRead(id) => Some(id),
+            Event::Refused | Event::TagUsed => self.other_device.or(Some(NO_NOTICE)),
+            Event::Searched => None,
+            _ => self.other_device,
+        };
+        let may_lack_locks = match event {
+            Event::EarlierNoticeRead(_) => true,
+            Event::Searched | Event::LocksListed => false,
+            _ => self.may_lack_locks,
+        };
+        Self { may_lack_locks, other_device, state }
     }
 }
 
@@ -70,7 +107,7 @@ impl Wallet {
     /// Whether these files are known to be a copy. Their notes may have been paid away since, so the
     /// wallet pays nobody until [`Self::restore`] has reissued them.
     pub fn is_copy(&self) -> Result<bool, Error> {
-        Ok(self.ownership()? == Ownership::Copy)
+        Ok(self.ownership()?.state == OwnershipState::Copy)
     }
 
     /// Fails if they are.
@@ -80,10 +117,12 @@ impl Wallet {
 
     /// Fails unless the wallet may hand its notes over without asking the mint first.
     pub fn may_pay(&self) -> Result<(), Error> {
-        match self.ownership()? {
-            Ownership::Sole | Ownership::Unverified(_) => Ok(()),
-            Ownership::Contested | Ownership::Overtaken => Err(Error::Unchecked),
-            Ownership::Copy => Err(self.store.original()?.map_or(Error::StaleCopy, Error::CopyOf)),
+        match self.ownership()?.state {
+            OwnershipState::Sole | OwnershipState::Unverified(_) => Ok(()),
+            OwnershipState::Contested | OwnershipState::Overtaken => Err(Error::Unchecked),
+            OwnershipState::Copy => {
+                Err(self.store.original()?.map_or(Error::StaleCopy, Error::CopyOf))
+            }
         }
     }
 
@@ -92,9 +131,9 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
-        match self.ownership()? {
-            Ownership::Overtaken => self.follow_notices(network).await,
-            Ownership::Contested => {
+        match self.ownership()?.state {
+            OwnershipState::Overtaken => self.follow_notices(network).await,
+            OwnershipState::Contested => {
                 let held = self.store.notes(State::Held)?;
                 let spent =
                     network.for_questions().spent_of(held.iter().map(|it| it.serial)).await?;
@@ -122,23 +161,13 @@ impl Wallet {
     }
 
     pub(crate) fn ownership(&self) -> Result<Ownership, Error> {
-        Ok(if self.store.is_anchored()? { self.store.ownership()? } else { Ownership::Copy })
+        let stored = self.store.ownership()?;
+        Ok(if self.store.is_anchored()? { stored } else { stored.after(Event::FoundCopy) })
     }
 
     pub(crate) fn observe(&self, event: Event) -> Result<(), Error> {
-        self.store.transact(|| {
-            match event {
-                Event::NoticeRead(id) => self.store.set_other_device(Some(id))?,
-                Event::Refused => self.meet_other_device()?,
-                _ => {}
-            }
-            Ok(self.store.set_ownership(self.store.ownership()?.after(event))?)
-        })
-    }
-
-    /// Remembers until the next restore that another device may have had payouts.
-    pub(crate) fn meet_other_device(&self) -> Result<(), Error> {
-        Ok(self.store.set_other_device(self.store.other_device()?.or(Some(NO_NOTICE)))?)
+        self.store
+            .transact(|| Ok(self.store.set_ownership(self.store.ownership()?.after(event))?))
     }
 }
 
@@ -152,11 +181,11 @@ mod tests {
         let mut spec: serde_json::Value = serde_json::from_str(spec).unwrap();
         let rows: Vec<[String; 3]> = serde_json::from_value(spec["ownership"].take()).unwrap();
         let state = |name: &str| match name {
-            "sole" => Ownership::Sole,
-            "unverified" => Ownership::Unverified(Suspicion::AnyNote),
-            "contested" => Ownership::Contested,
-            "overtaken" => Ownership::Overtaken,
-            "copy" => Ownership::Copy,
+            "sole" => OwnershipState::Sole,
+            "unverified" => OwnershipState::Unverified(Suspicion::AnyNote),
+            "contested" => OwnershipState::Contested,
+            "overtaken" => OwnershipState::Overtaken,
+            "copy" => OwnershipState::Copy,
             _ => panic!("no such state: {name}"),
         };
         assert_eq!(rows.len(), 5 * 5);
@@ -169,7 +198,8 @@ mod tests {
                 "restored" => Event::Restored,
                 _ => panic!("no such event: {name}"),
             };
-            assert_eq!(state(&before).after(event), state(&after), "{before} {name}");
+            let ownership = Ownership { state: state(&before), ..Ownership::default() };
+            assert_eq!(ownership.after(event).state, state(&after), "{before} {name}");
         }
     }
 }

@@ -54,7 +54,7 @@ impl Wallet {
         let PaymentTerms { payee, amount, .. } = *request.terms();
         self.check_payable(request, &Proxy::default())?;
         self.refuse_paid(network, request).await?;
-        if self.store.may_lack_locks()? {
+        if self.store.ownership()?.may_lack_locks {
             self.list_earlier_locks(network).await?;
             self.check_payable(request, &Proxy::default())?;
         }

@@ -52,7 +52,7 @@ impl Wallet {
         Ok(Waiting {
             request: Some(self.sign_request(order, None)?),
             after: self.last_number()?,
-            others_notice: self.store.other_device()?,
+            others_notice: self.store.ownership()?.other_device,
         })
     }
 
@@ -78,7 +78,7 @@ impl Wallet {
         self.check_payee(&token.payee)?;
         let is_overtaken = self.since(waiting.after)?.iter().any(|op| op.kind == Kind::Overtaken)
             || ![None, Some(NO_NOTICE), waiting.others_notice]
-                .contains(&self.store.other_device()?);
+                .contains(&self.store.ownership()?.other_device);
         let request =
             waiting.request().filter(|it| it.terms().payee == token.payee && !is_overtaken);
         let written =

@@ -16,7 +16,7 @@ use crate::{
     accounts::account_of,
     counters::{Counters, series_of},
     network::at_once,
-    ownership::{Event, Ownership},
+    ownership::{Event, OwnershipState},
     resume::Round,
     search::{Collecting, Found, FoundLock, Past, Source, look_up, look_up_outside},
     store::State,
@@ -89,7 +89,7 @@ impl Wallet {
     fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
         self.outdate_backups()?;
         // A known copy has drawn an address of its own, and may have been paid to it.
-        match self.store.ownership()? == Ownership::Copy {
+        match self.store.ownership()?.state == OwnershipState::Copy {
             true => self.retire_address()?,
             false => self.draw_address()?,
         }
@@ -186,9 +186,7 @@ impl Wallet {
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
-            self.observe(Event::Checked)?;
-            self.store.set_other_device(None)?;
-            self.store.set_may_lack_locks(false)?;
+            self.observe(Event::Searched)?;
             // After a loss the notices are read again, and those of these requests are then no news.
             past.iter().try_for_each(|it| self.store.add_own_notice(it.tag.notice_id()))?;
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
@@ -328,7 +326,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
         // That device may go on paying in its series.
-        if self.store.other_device()?.is_some() {
+        if self.store.ownership()?.other_device.is_some() {
             return Err(Error::MayBePaidElsewhere);
         }
         let series = self.store.count(|counters| series_of(counters.next))?;
@@ -349,7 +347,7 @@ impl Wallet {
                     self.add_lock(lock)?;
                 }
             }
-            Ok(self.store.set_may_lack_locks(false)?)
+            self.observe(Event::LocksListed)
         })
     }
 

@@ -6,7 +6,7 @@
 use std::io;
 
 use borsh::BorshDeserialize;
-use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt, Serial};
+use harbormint_protocol::{Account, Amount, Conflict, NoticeId, Payee, Receipt, Serial};
 use harbormint_reserve::{Refusal, SignedTransfer};
 use rusqlite::Row;
 
@@ -14,7 +14,7 @@ use super::{SCHEMA, Store, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
     operation::InFlight,
-    ownership::{NO_NOTICE, Ownership, Suspicion},
+    ownership::{NO_NOTICE, Ownership, OwnershipState, Suspicion},
 };
 
 const FROM_2_TO_5: &str = "
@@ -62,10 +62,9 @@ const TABLES_9: [&str; 13] = [
 /// The triggers of the new schema tally the notes as they come.
 const COPY_FROM_9: &str = "
     INSERT INTO wallet (words, federation, gateways, amendments, salt, next_counter, recorded_counter,
-            is_backed_up, home, notices_read, leaps, checksum, other_device)
+            is_backed_up, home, notices_read, leaps, checksum)
         SELECT words, federation, gateways, amendments, salt, next_counter, recorded_counter,
-            is_backed_up, home, notices_read, leaps, checksum,
-            iif(met_other_device, coalesce(others_notice, zeroblob(16)), NULL) FROM old_wallet;
+            is_backed_up, home, notices_read, leaps, checksum FROM old_wallet;
     INSERT INTO notes SELECT * FROM old_notes ORDER BY rowid;
     INSERT INTO anchor SELECT * FROM old_anchor;
     INSERT INTO named_payees SELECT * FROM old_named_payees;
@@ -152,7 +151,7 @@ impl Store {
             _ => self.rebuild_from_5(version)?,
         }
         // Release `c2d3a44` left a copy in its original's series.
-        if version == 6 && self.ownership()? == Ownership::Copy {
+        if version == 6 && self.ownership()?.state == OwnershipState::Copy {
             self.leave_series()?;
         }
         if version < 8 {
@@ -160,7 +159,9 @@ impl Store {
         }
         // Before version 9, no restore looked for locks after its notice.
         let was_restored = version < 9 && self.history(u32::MAX)?.iter().any(has_taken_over);
-        self.set_may_lack_locks(was_to_look || was_restored || self.other_device()?.is_some())?;
+        let ownership = self.ownership()?;
+        let may_lack_locks = was_to_look || was_restored || ownership.other_device.is_some();
+        self.set_ownership(Ownership { may_lack_locks, ..ownership })?;
         // One that is there already must go on showing any damage.
         if version < 7 {
             self.write_checksum()?;
@@ -181,15 +182,16 @@ impl Store {
             Status::Failed(Cause::Spent) => !op.kind.is_incoming() && !op.is_shared,
             _ => op.kind == Kind::Overtaken,
         });
-        self.set_other_device(has_met.then_some(NO_NOTICE))?;
+        let mut ownership =
+            Ownership { other_device: has_met.then_some(NO_NOTICE), ..self.ownership()? };
         // A restore that found nothing filed no notice, so the last one may be older than it.
         if self.notices_read()? > 0
-            && self.ownership()? == Ownership::Sole
+            && ownership.state == OwnershipState::Sole
             && restore.is_none_or(|at| !history[at].receipts.is_empty())
         {
-            self.set_ownership(Ownership::Unverified(Suspicion::ReadNotice))?;
+            ownership.state = OwnershipState::Unverified(Suspicion::ReadNotice);
         }
-        Ok(())
+        Ok(self.set_ownership(ownership)?)
     }
 
     /// Makes the present tables, has `fill` read the old ones, which it finds as `old_NAME`, and drops those.
@@ -219,17 +221,22 @@ impl Store {
         self.rebuild(&TABLES_9, || {
             self.connection.lock().execute_batch(COPY_FROM_9)?;
             let parse = |row: &Row| {
-                Ok(match decoded(row, 1)? {
-                    _ if row.get(0)? => Ownership::Copy,
-                    Suspicion9::None => Ownership::Sole,
+                let state = match decoded(row, 1)? {
+                    _ if row.get(0)? => OwnershipState::Copy,
+                    Suspicion9::None => OwnershipState::Sole,
                     Suspicion9::IfSpent(oldest) => {
-                        Ownership::Unverified(Suspicion::IfSpent(oldest))
+                        OwnershipState::Unverified(Suspicion::IfSpent(oldest))
                     }
-                    Suspicion9::AnyNote => Ownership::Unverified(Suspicion::AnyNote),
-                    Suspicion9::ReadNotice => Ownership::Unverified(Suspicion::ReadNotice),
-                })
+                    Suspicion9::AnyNote => OwnershipState::Unverified(Suspicion::AnyNote),
+                    Suspicion9::ReadNotice => OwnershipState::Unverified(Suspicion::ReadNotice),
+                };
+                let notice = row.get::<_, Option<_>>(3)?.map_or(NO_NOTICE, NoticeId);
+                let other_device = row.get::<_, bool>(2)?.then_some(notice);
+                Ok(Ownership { state, other_device, may_lack_locks: false })
             };
-            for ownership in self.read("SELECT is_copy, suspicion FROM old_wallet", (), parse)? {
+            let query =
+                "SELECT is_copy, suspicion, met_other_device, others_notice FROM old_wallet";
+            for ownership in self.read(query, (), parse)? {
                 self.set_ownership(ownership)?;
             }
             for old in self.read("SELECT operation FROM old_operations", (), |it| decoded(it, 0))? {
@@ -277,7 +284,8 @@ impl Store {
             }
             self.save(&operation)?;
         }
-        Ok(self.set_ownership(suspicion.map_or(Ownership::Sole, Ownership::Unverified))?)
+        let state = suspicion.map_or(OwnershipState::Sole, OwnershipState::Unverified);
+        Ok(self.set_ownership(Ownership { state, ..Ownership::default() })?)
     }
 }
 

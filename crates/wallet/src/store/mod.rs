@@ -26,7 +26,10 @@ use rusqlite::{
     types::FromSqlError::{self as Damaged, InvalidType},
 };
 
-use crate::{Error, Host, Seed, ownership::Ownership};
+use crate::{
+    Error, Host, Seed,
+    ownership::{Ownership, OwnershipState},
+};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
@@ -193,24 +196,6 @@ impl Store {
         self.write("UPDATE wallet SET leaps = ?", [leaps])
     }
 
-    /// The last notice of another device that has been at work since this one's last restore, if any has.
-    pub fn other_device(&self) -> Result<Option<NoticeId>> {
-        let parse = |row: &Row| Ok(row.get::<_, Option<_>>(0)?.map(NoticeId));
-        self.connection.lock().query_row("SELECT other_device FROM wallet", (), parse)
-    }
-
-    pub fn set_other_device(&self, notice: Option<NoticeId>) -> Result<()> {
-        self.write("UPDATE wallet SET other_device = ?", [notice.map(|id| id.0)])
-    }
-
-    pub fn may_lack_locks(&self) -> Result<bool> {
-        self.connection.lock().query_row("SELECT may_lack_locks FROM wallet", (), |row| row.get(0))
-    }
-
-    pub fn set_may_lack_locks(&self, may_lack: bool) -> Result<()> {
-        self.write("UPDATE wallet SET may_lack_locks = ?", [may_lack])
-    }
-
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
         self.connection
             .lock()
@@ -260,10 +245,9 @@ impl Store {
         }
         let anchor = DirectoryId::create(&self.folder, LOCK)?;
         let home = fs::canonicalize(&self.folder)?.into_os_string().into_vec();
-        self.write(
-            "UPDATE wallet SET home = ? WHERE ownership != ?",
-            (home, encode(&Ownership::Copy)),
-        )?;
+        if self.ownership()?.state != OwnershipState::Copy {
+            self.write("UPDATE wallet SET home = ?", [home])?;
+        }
         Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
     }
 

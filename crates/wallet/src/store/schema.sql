@@ -12,16 +12,12 @@ CREATE TABLE wallet (
     -- The member has typed the words back.
     is_backed_up INTEGER NOT NULL DEFAULT 0,
     -- What the wallet knows of other devices.
-    ownership BLOB NOT NULL DEFAULT x'00',
+    ownership BLOB NOT NULL DEFAULT x'000000',
     -- The folder in which the last operation began, unless that was in a copy.
     home BLOB,
     notices_read INTEGER NOT NULL DEFAULT 0,
     -- How many of the mint's accepted losses the wallet has dealt with.
     leaps INTEGER NOT NULL DEFAULT 0,
-    -- Another device has been at work since this one's last restore: the id of its last notice, or zeros.
-    other_device BLOB,
-    -- Under an earlier release it met one or took over from one, whose payments no request's tag shows.
-    may_lack_locks INTEGER NOT NULL DEFAULT 0,
     -- Of the words and the counters.
     checksum BLOB NOT NULL DEFAULT x''
 ) STRICT;

@@ -217,9 +217,10 @@ const TO_9: &str = "DROP TABLE labels; DROP TABLE whole_tokens; DROP TABLE side_
     ALTER TABLE wallet ADD COLUMN suspicion BLOB NOT NULL DEFAULT x'00';
     ALTER TABLE wallet ADD COLUMN met_other_device INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE wallet ADD COLUMN takeover BLOB NOT NULL DEFAULT x'00';
-    UPDATE wallet SET is_copy = ownership = x'04', met_other_device = other_device IS NOT NULL;
-    ALTER TABLE wallet RENAME COLUMN other_device TO others_notice;
-    ALTER TABLE wallet DROP COLUMN may_lack_locks;
+    ALTER TABLE wallet ADD COLUMN others_notice BLOB;
+    UPDATE wallet SET met_other_device = substr(ownership, 2, 1) = x'01';
+    UPDATE wallet SET is_copy = substr(ownership, iif(met_other_device, 19, 3)) = x'04',
+        others_notice = iif(met_other_device, substr(ownership, 3, 16), NULL);
     ALTER TABLE wallet DROP COLUMN ownership; PRAGMA user_version = 9;";
 const TO_8: &str = "ALTER TABLE wallet DROP COLUMN takeover; PRAGMA user_version = 8;";
 const TO_7: &str = "ALTER TABLE wallet DROP COLUMN met_other_device; DROP TABLE retired_salts;
