@@ -399,7 +399,7 @@ All are mended unless they say otherwise.
 - [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again.
 - [876](bug-876-clients-keep-a-lost-rotation.md): a client that had followed a lost rotation followed no later one.
 - [890](bug-890-empty-shop-strands-a-token.md): a shop that holds no note can strand a token. **Open.**
-- [891](bug-891-wages-from-notes-at-hand.md): `pay_many` makes bearer tokens of notes that an image has too. **Open in part.**
-- [892](bug-892-restore-forgets-keys.md): a restored wallet pays a key again. **Open.**
-- [893](bug-893-unlisted-word-strikes-a-row.md): a payroll pays a row that an unlisted word strikes out. **Open.**
+- [891](bug-891-wages-from-notes-at-hand.md): `pay_many` made bearer tokens of notes that an image had too.
+- [892](bug-892-restore-forgets-keys.md): a restored wallet paid a key again. A key now fixes a tag.
+- [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer. **Open.**

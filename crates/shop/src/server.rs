@@ -32,7 +32,7 @@ use crate::{
     metrics::Metrics,
     orders, routes,
     shop::{Changes, Shop},
-    transfers, treasurer,
+    treasurer,
     webhooks::{self, Webhook},
 };
 

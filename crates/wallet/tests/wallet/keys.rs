@@ -1,5 +1,7 @@
 //! A key pays once, from whichever device with the same words.
 
+use std::sync::Arc;
+
 use futures::future::join;
 use harbormint_protocol::Amount;
 use harbormint_wallet::{AnyToken, Destination, Operation, Payment, Progress, Recipient, Status};
@@ -24,7 +26,7 @@ fn each_kind(bob: &Member) -> Vec<Payment> {
     (0..).zip(to).map(|(key, to)| payment(key, to, 30)).collect()
 }
 
-async fn pays(world: &World, payer: &Member, payment: &Payment) -> Operation {
+async fn pays(world: &Arc<World>, payer: &Member, payment: &Payment) -> Operation {
     match payer.pay_once(&world.honest(), payment).await.unwrap() {
         Progress::Done(paid) => paid,
         other => panic!("{other}"),
@@ -50,7 +52,7 @@ async fn an_image_and_an_heir_report_the_first_payment_and_it_costs_what_was_quo
             pays(&world, &shop, payment).await;
             assert_eq!(shop.holds().spendable.0, before.spendable.0 - 30 - fees.0);
         }
-        let mut heir = restored(&world, shop.seed(), None).await;
+        let heir = restored(&world, shop.seed(), None).await;
         assert_eq!((heir.holds().unclaimed, heir.at_reserve(&world).await), (Amount(60), 30));
         let accepted = world.state().records.len();
         for copy in [&image, &heir] {
@@ -121,7 +123,7 @@ async fn whenever_the_device_is_lost_its_words_find_all_money_and_pay_what_is_mi
             let has_ended = survives(&world, 3 * moments, pay(&shop)).await;
             let heir = restored(&world, shop.seed(), None).await;
             pay(&heir).await;
-            let (left, mut heir, mut bob) = (heir.holds(), heir, bob);
+            let left = heir.holds();
             assert_eq!((left.spendable, left.unclaimed), (Amount(257 - 120), Amount(60)));
             assert_eq!([heir.at_reserve(&world).await, bob.at_reserve(&world).await], [30; 2]);
             if has_ended {
@@ -156,7 +158,7 @@ async fn a_whole_balance_is_redeemed_once_and_where_the_words_find_it() {
         let shop = holding(&world, &[0; 300]);
         let payout = payment(0, Recipient::Reserve(Destination::Own), 300);
         let has_ended = survives(&world, moments, shop.pay_once(&world.honest(), &payout)).await;
-        let (mut heir, parts) =
+        let (heir, parts) =
             (restored(&world, shop.seed(), None).await, world.state().records.len());
         let repeat = heir.pay_once(&world.honest(), &payout).await;
         assert_eq!(repeat.map(|it| it.code()).ok(), [None, Some(Some(726)), Some(None)][parts]);
