@@ -24,4 +24,4 @@
 - A redemption in parts that is found half made may still be running elsewhere. It is reported as in doubt, and not as failed.
 
 **The tests.** wallet: `a_restored_wallet_pays_no_key_again`, and `keys.rs`. harbormint: `a_transfer_that_a_lost_wallet_may_have_made_is_not_made_again`, which used to expect `unknown` and now expects `done`.
-Four tests of `many.rs` counted on one request for each wage, or on none for a bearer. They now count the pointers, or stall a payout in place of a lock.
+Five tests of `many.rs` counted on one request for each wage, or on none for a bearer. They now count the pointers, or use a payment that has none.

@@ -65,7 +65,7 @@ async fn an_image_and_an_heir_report_the_first_payment_and_it_costs_what_was_quo
             }
             assert_eq!(copy.holds().unclaimed, Amount(60));
         }
-        assert_eq!((world.state().records.len(), bob.at_reserve(&world).await), (accepted, 30));
+        assert_eq!((bob.at_reserve(&world).await, world.state().records.len()), (30, accepted));
         for payment in &payments[..2] {
             let taken = match heir.token_of(&pays(&world, &heir, payment).await).unwrap().unwrap() {
                 AnyToken::Open(token) => bob.receive(&world.honest(), &token).await,
@@ -155,15 +155,15 @@ async fn a_token_that_was_taken_back_is_made_anew_and_an_heir_finds_the_new_one(
 async fn a_whole_balance_is_redeemed_once_and_where_the_words_find_it() {
     for moments in 0.. {
         let world = World::with_fee(1, 1);
-        let shop = holding(&world, &[0; 300]);
+        let (_backer, shop) = (Member::funded(&world, 400).await, holding(&world, &[0; 300]));
         let payout = payment(0, Recipient::Reserve(Destination::Own), 300);
         let has_ended = survives(&world, moments, shop.pay_once(&world.honest(), &payout)).await;
         let (heir, parts) =
-            (restored(&world, shop.seed(), None).await, world.state().records.len());
+            (restored(&world, shop.seed(), None).await, world.state().records.len() - 1);
         let repeat = heir.pay_once(&world.honest(), &payout).await;
         assert_eq!(repeat.map(|it| it.code()).ok(), [None, Some(Some(726)), Some(None)][parts]);
         pays(&world, &shop.restart(), &payout).await;
-        assert_eq!((heir.at_reserve(&world).await, world.state().records.len()), (300, 2));
+        assert_eq!((heir.at_reserve(&world).await, world.state().records.len()), (300, 1 + 2));
         if has_ended {
             break;
         }

@@ -232,8 +232,7 @@ async fn payments_share_no_tag_although_a_token_comes_first_in_a_new_series() {
 async fn no_wage_is_a_token_that_an_image_has_spent() {
     let world = World::new(1);
     let (office, network) = (holding(&world, &[3, 3]), world.honest());
-    let to = Recipient::Payee(Member::new(&world).payee().unwrap());
-    office.copy().pay_many(&network, &[payment(0, to, 8)]).await.unwrap();
+    office.copy().lock(&network, Amount(8), Member::new(&world).payee().unwrap()).await.unwrap();
     let wages = [payment(1, Recipient::Bearer, 8)];
     office.pay_many(&network, &wages).await.unwrap_err();
     assert_eq!(office.holds(), spendable(8));
@@ -273,7 +272,7 @@ async fn a_restored_wallet_pays_no_key_again() {
 #[tokio::test(start_paused = true)]
 async fn a_slow_payment_is_overtaken_by_no_more_than_two_groups() {
     let world = World::new(1);
-    let office = holding(&world, &[0; 150]);
+    let (_backer, office) = (Member::funded(&world, 150).await, holding(&world, &[0; 150]));
     let to = Recipient::Reserve(Destination::Account(Member::new(&world).address().0));
     let wages: Vec<_> = (0..150).map(|at| payment(at, to, 1)).collect();
     let oldest =
