@@ -94,6 +94,25 @@ describe("both wallets", { concurrency: true }, () => {
     assert.equal((await web.overview()).operations.at(-1)!.isByRestore, true);
   });
 
+  test("the browser finds all that the command line has paid with keys", async () => {
+    const [cli, payee] = [commandLine("office"), await join()];
+    const { address } = await payee.overview();
+    await cli("join", mint.invite);
+    await cli("faucet", "1000");
+    await cli("deposit", "1000");
+    const may = await cli("lock", "100", "--to", address, "--key", "may");
+    const june = await cli("lock", "100", "--to", address, "--key", "june");
+    await cli("send", "50", "--key", "tip");
+    await cli("redeem", "30", "--key", "friday");
+
+    const heir = await join((await cli("words")).words);
+    await heir.resume();
+    assert.equal((await heir.overview()).balance.spendable, 1000n - 200n - 30n);
+    assert.equal(await heir.reserveBalance(), 30n);
+    const locks = (await heir.history()).filter(({ kind }) => kind === "lock");
+    assert.deepEqual(new Set(locks.map(({ token }) => token)), new Set([may.token, june.token]));
+  });
+
   test("each pays the other's request, and believes its proof", async () => {
     const [web, cli] = [await join(), commandLine("stall")];
     await cli("join", mint.invite);
