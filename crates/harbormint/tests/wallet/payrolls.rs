@@ -109,7 +109,7 @@ fn a_restored_office_finishes_a_payroll_and_prints_the_first_tokens() {
     fs::write(&file, format!("payee,amount\n{payee},1\n{payee},2\n{payee},3\n")).unwrap();
     let first = office.succeeds(&command)["payments"].take();
 
-    let (heir, _) = office.restore(&local, "");
+    let (heir, _) = office.restore(&local, "--direct");
     fs::write(&file, format!("payee,amount\n{payee},3\n")).unwrap();
     // Nothing tells how long ago that run was, so this may be the next payroll.
     assert_eq!(heir.exits(1, &command)["error"]["code"], 737);
