@@ -3,9 +3,9 @@
 //! A cheque or a token is *cashed* under its request's tag, of which the ledger accepts one. Every
 //! copy of the shop makes the same request for it, and so finds the same notes. That takes no counter
 //! and writes nothing, so any number can be under way. The notes are then [swept](Wallet::sweep)
-//! into the wallet's series, many in one request.
+//! into the wallet's series, many in one request. A shop with no note first lands a token: see `landing.rs`.
 
-use std::sync::Arc;
+use std::{slice, sync::Arc};
 
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{
@@ -17,13 +17,13 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     AnyToken, Error, GenuineToken, Kind, Network, ShopRefusal, Status, Takings, Wallet,
-    accounts::account_of, change::fewest, finish::foreign, keysets::successor, locked,
-    network::aside, wallet::check_amount,
+    accounts::account_of, change::fewest, finish::foreign, keysets::successor, landing::Landed,
+    locked, network::aside, operation::Place, wallet::check_amount,
 };
 
 /// A cheque or a token for one of this shop's requests, which the mint will accept or refuse for good.
 pub struct Tender {
-    payee: Payee,
+    pub(crate) payee: Payee,
     form: Form,
     amount: Amount,
     token_id: Digest,
@@ -116,8 +116,13 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         tender: &Tender,
     ) -> Result<PaidBy, Error> {
-        let record = network.for_bulk().find(&[tender.payee.tag()], None).await?.pop().flatten();
-        Ok(match record {
+        let (network, tag) = (&network.for_bulk(), tender.payee.tag());
+        let record = network.find(&[tag], None).await?.pop().flatten();
+        if record.as_ref().is_some_and(|it| tender.is_in(it)) {
+            return Ok(PaidBy::This);
+        }
+        let landed = self.landings(network).await?.by_tag.remove(&tag).map(|(_, record)| record);
+        Ok(match landed.or(record) {
             None => PaidBy::Nothing,
             Some(record) if tender.is_in(&record) => PaidBy::This,
             Some(_) => PaidBy::Another,
@@ -131,7 +136,11 @@ impl Wallet {
         requests: &[PaymentRequest],
     ) -> Result<Vec<bool>, Error> {
         let tags = Vec::from_iter(requests.iter().map(|it| it.terms().payee.tag()));
-        Ok(network.for_bulk().find(&tags, None).await?.iter().map(Option::is_some).collect())
+        let network = &network.for_bulk();
+        let (records, landed) =
+            tokio::try_join!(network.find(&tags, None), self.landings(network))?;
+        let each = tags.iter().zip(records);
+        Ok(each.map(|(tag, record)| record.is_some() || landed.by_tag.contains_key(tag)).collect())
     }
 
     /// The guardians give no final answer to a request that is not valid, so this makes all their checks.
@@ -159,14 +168,18 @@ impl Wallet {
         token.notes.sort_unstable_by_key(|owned| owned.note.serial);
         let amount = GenuineToken::verify(&self.federation, token.clone())?.amount();
         check_amount(amount)?;
-        let (tag, token_id) = (payee.tag(), token.id());
-        let salt = self.keys.claim_salt(tag, token_id);
-        let memo = self.keys.memo(salt, Some(self.keys.stamp(tag, token_id)));
-        let inputs = Inputs::WithMemo(token.plain_notes(), salt, memo);
+        let (token_id, inputs) = (token.id(), self.stamped(payee.tag(), token.id(), &token));
         Ok(Tender { payee, form: Form::Token(token, inputs), amount, token_id })
     }
 
-    /// Reissues a token under its request's tag.
+    /// The inputs by which every copy hands in `notes`, for the token that pays the request with this `tag`.
+    fn stamped(&self, tag: Tag, token_id: Digest, notes: &Token) -> Inputs {
+        let salt = self.keys.claim_salt(tag, notes.id());
+        let memo = self.keys.memo(salt, Some(self.keys.stamp(tag, token_id)));
+        Inputs::WithMemo(notes.plain_notes(), salt, memo)
+    }
+
+    /// Has the ledger take a token for its request, where a restore finds the new notes.
     async fn claim(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -174,13 +187,58 @@ impl Wallet {
         token: &Token,
         inputs: &Inputs,
     ) -> Result<Result<Takings, ShopRefusal>, Error> {
-        self.point_to_page(network, tender.payee.salt).await?;
-        let (tag, tag_key) = (tender.payee.tag(), self.keys.payee_key(tender.payee.salt));
+        let directly = || self.reissue_at(network, tender, Place::Fixed, (token, inputs));
+        let noteless_turn = self.point_to_page(network, tender.payee.salt).await?;
+        let mut refusal = None;
+        if noteless_turn.is_none() {
+            match directly().await? {
+                Ok(takings) => return Ok(Ok(takings)),
+                // A copy with no note may have landed it.
+                Err(why) => refusal = Some(why),
+            }
+        }
+        let landed = match (self.land(network, tender, (token, inputs)).await?, refusal) {
+            (Landed::This(takings), _) => takings,
+            (Landed::Another, _) => return Ok(Err(ShopRefusal::Late)),
+            (Landed::Impossible, Some(why)) => return Ok(Err(why)),
+            // This can only repeat a copy's request, behind that copy's pointer.
+            (Landed::Impossible, None) => return directly().await,
+        };
+        let takings = match &landed.token {
+            AnyToken::Open(notes) if !notes.notes.is_empty() => {
+                let inputs = self.stamped(tender.payee.tag(), tender.token_id, notes);
+                let claimed = self.reissue_at(network, tender, Place::Fixed, (notes, &inputs));
+                claimed.await?.unwrap_or(landed)
+            }
+            _ => landed,
+        };
+        // The tokens that wait for their turn then find a note for their pointers.
+        if noteless_turn.is_some() {
+            self.sweep(network, slice::from_ref(&takings)).await?;
+        }
+        Ok(Ok(takings))
+    }
+
+    /// Reissues a token's notes, or those that it has bought, at this `place`.
+    /// [`ShopRefusal::Late`] means that another request is there.
+    pub(crate) async fn reissue_at(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+        place: Place,
+        (token, inputs): (&Token, &Inputs),
+    ) -> Result<Result<Takings, ShopRefusal>, Error> {
+        let tag_key = match place {
+            Place::Series(counter) => self.keys.tag(counter),
+            _ => self.keys.payee_key(tender.payee.salt),
+        };
+        let (tag, amount) = (Tag::of(&tag_key), inputs.amount()?);
+        let terms_for = |keyset, notes| self.claim_terms((place, tag), inputs, keyset, notes);
         let (mut keyset, mut is_closed) = (self.federation.active_keyset().id(), false);
         let is_tag_free = loop {
             let fee = self.federation.keyset(keyset).ok_or_else(foreign)?.note_fee();
-            let notes = if is_closed { Vec::new() } else { fewest(tender.amount, fee) };
-            let (terms, secrets) = self.claim_terms(tender, inputs, keyset, notes).await;
+            let notes = if is_closed { Vec::new() } else { fewest(amount, fee) };
+            let (terms, secrets) = terms_for(keyset, notes).await?;
             let keys = [&tag_key].into_iter().chain(token.notes.iter().map(|owned| &owned.key));
             let request = Request::signed(self.federation.id(), inputs.clone(), terms, keys);
             let conflict = match network.submit(&request).await? {
@@ -211,11 +269,10 @@ impl Wallet {
         }
         // It may have been cashed before the mint's keys changed.
         let record = network.record(tag).await?;
-        if !tender.is_in(&record) {
+        if record.inputs_digest != inputs.digest() {
             return Ok(Err(ShopRefusal::Late));
         }
-        let (terms, secrets) =
-            self.claim_terms(tender, inputs, record.keyset, record.denominations).await;
+        let (terms, secrets) = terms_for(record.keyset, record.denominations).await?;
         let summary = Summary { inputs_digest: record.inputs_digest, terms };
         let issued = network.collect(&summary).await?;
         self.keep_claim(tender, summary, secrets, issued).await.map(Ok)
@@ -224,21 +281,21 @@ impl Wallet {
     /// With no `notes`, all of the token is paid to a fresh account of the shop's, which is free.
     async fn claim_terms(
         &self,
-        tender: &Tender,
+        (place, tag): (Place, Tag),
         inputs: &Inputs,
         keyset: KeysetId,
         mut notes: Vec<Denomination>,
-    ) -> (Terms, Vec<OutputSecret>) {
-        let (tag, digest) = (tender.payee.tag(), inputs.digest());
+    ) -> Result<(Terms, Vec<OutputSecret>), Error> {
+        let (digest, amount) = (inputs.digest(), inputs.amount()?);
         let account = || account_of(&self.keys.payout(digest));
-        let payout = notes.is_empty().then(|| Payout { account: account(), amount: tender.amount });
+        let payout = notes.is_empty().then(|| Payout { account: account(), amount });
         notes.sort_unstable();
-        let secrets = self.keys.claimed(tag, digest, notes);
+        let secrets = self.keys.outputs_at((place, tag), digest, notes);
         let blind = move || {
             let outputs = secrets.iter().map(OutputSecret::output).collect();
             (Terms { tag, keyset, outputs, payout }, secrets)
         };
-        aside(blind).await
+        Ok(aside(blind).await)
     }
 
     async fn keep_claim(

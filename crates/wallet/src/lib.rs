@@ -36,6 +36,7 @@ mod json;
 mod key_tags;
 mod keyed;
 mod keysets;
+mod landing;
 mod leaps;
 pub mod limits;
 #[cfg(test)]

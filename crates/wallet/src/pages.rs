@@ -10,6 +10,7 @@ use std::{array, collections::BTreeMap};
 use harbormint_client::Mint;
 use harbormint_protocol::{Salt, Tag, decode, encode, hash};
 use harbormint_reserve::{Accounts, Reserve};
+use tokio::sync::MutexGuard;
 
 use crate::{
     Error, Failure, Keys, Network, Pointer, Wallet,
@@ -75,20 +76,21 @@ impl Wallet {
         self.keys.salt_in(pages.page, pages.used - 1)
     }
 
-    /// Sees to it that a pointer covers the request with this salt, if the wallet has a note for one.
+    /// Sees to it that a pointer covers the request with this salt. If the wallet has no note for one,
+    /// the caller gets its turn to spend, which keeps other tokens waiting until there is a note.
     pub(crate) async fn point_to_page(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         salt: Salt,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<MutexGuard<'_, ()>>, Error> {
         let (page, index) = self.keys.place_of(salt);
         let is_covered = || self.pages.lock().covered.get(&page).is_some_and(|it| index < *it);
         if is_covered() {
-            return Ok(());
+            return Ok(None);
         }
-        let _turn = self.spending.lock().await;
+        let turn = self.spending.lock().await;
         if is_covered() {
-            return Ok(());
+            return Ok(None);
         }
         // A restore asks about every tag that is covered, and a quiet shop's pages are nearly empty.
         let count =
@@ -97,13 +99,13 @@ impl Wallet {
         self.finish_change(network).await?;
         loop {
             self.check_ownership(network).await?;
-            let Some((change, _)) = self.cheapest_change()? else { return Ok(()) };
+            let Some((change, _)) = self.cheapest_change()? else { return Ok(Some(turn)) };
             match self.prepare(network, change, Some(Pointer { salt, key: Tag([0; 32]) })).await {
                 Ok(_) => break,
                 // A copy has spent that note, or the fee has just changed.
                 Err(Error::Preparing(Failure::Spent { .. } | Failure::FeeChanged)) => {}
                 // Then the token is paid out or refused.
-                Err(Error::Preparing(Failure::Closed(_))) => return Ok(()),
+                Err(Error::Preparing(Failure::Closed(_))) => return Ok(Some(turn)),
                 Err(error) => return Err(error),
             }
         }
@@ -112,6 +114,6 @@ impl Wallet {
             covered.clear();
         }
         covered.insert(page, count);
-        Ok(())
+        Ok(None)
     }
 }

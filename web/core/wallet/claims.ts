@@ -6,6 +6,8 @@
 //
 //   new --(own note, in the series)--> pointed --(token, under the tag)--> done
 //   new or noteless --(token, in the series)--> stamped --(own note, under the tag)--> done
+//
+// At a shop that series is the one for landings, which every copy of the purse can read.
 
 import { Code } from "../errors.ts";
 import type { Hex } from "../protocol/borsh.ts";
@@ -17,6 +19,7 @@ import type { Context } from "./context.ts";
 import { nextDraft, renewal, type Draft } from "./drafts.ts";
 import { conclude, fail, someSpent } from "./endings.ts";
 import { bodyUnder, isOwnClaim, lockUnder, recordAfter } from "./fixed-records.ts";
+import { landingFor } from "./landing.ts";
 import { release } from "./offers.ts";
 import { isAllOrNothing, moveTo, type Operation } from "./operation.ts";
 import { isOverdrawn } from "./overdrafts.ts";
@@ -37,6 +40,8 @@ export interface RequestTag {
 
 export interface Claim extends RequestTag {
   stage: "new" | "pointed" | "noteless" | "stamped";
+  /** At a shop with no note: the counter at which the token is to land. */
+  landing?: number;
   /** What the quote has allowed for renewing a note. */
   feeMax: bigint;
   /** No other device can have accepted a token that is locked to the request. */
@@ -55,12 +60,22 @@ export async function prepareClaim(context: Context, operation: Operation): Prom
   ]);
   const record = found ?? (await recordAfter(context, tag, spent));
   if (record) return meetRecord(context, operation, record);
+  const mustLand = stage === "noteless" && isAllOrNothing(operation) && spent.size === 0;
+  const { stamp, counter } = mustLand ? await landingFor(context, tag) : {};
+  if (stamp)
+    return stamp === context.secrets.stamp(tag, operation.tokenId!) ? takenByCopy : leaveToken;
   return (purse, it) => {
     if (spent.size > 0) {
       delete it.claim;
       someSpent(context, spent)(purse, it);
-    } else if (stage !== "new" || !renews(context, purse, it))
+    } else if (stage === "new") {
+      if (renews(context, purse, it)) return;
+      if (isAllOrNothing(it)) it.claim!.stage = "noteless";
+      else it.draft = nextDraft(context, purse, it);
+    } else {
+      if (mustLand) it.claim!.landing = counter;
       it.draft = nextDraft(context, purse, it);
+    }
   };
 }
 

@@ -235,6 +235,7 @@ function distinction(
     return { fixed: placeOfPayment(secrets, request.terms), salt };
   if (claim?.stage === "pointed" || claim?.stage === "stamped")
     return { fixed: { tag: claim.tag, secret: claim.secret }, salt };
+  if (claim?.landing !== undefined) return { counter: claim.landing, salt };
   const isContested = (kind === "receive" && !padding) || kind === "send" || kind === "restore";
   const counter = isContested ? takeContested(purse) : takeOwn(purse);
   return {

@@ -1,7 +1,8 @@
 //! A shop cashes a token under its request's tag, and sweeps it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, slice, sync::Arc};
 
+use futures::future::join_all;
 use harbormint_protocol::{Amount, FederationId, PaymentRequest, Salt, Tag, Token};
 use harbormint_wallet::{Kind, Order, PaidBy, Pointer, Seed, ShopRefusal};
 
@@ -53,15 +54,42 @@ async fn the_words_find_a_token_at_whatever_moment_the_shop_and_its_payer_are_lo
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shop_that_holds_nothing_finds_a_token_again_when_it_is_delivered_again() {
+async fn the_words_find_a_token_at_whatever_moment_a_shop_with_no_note_is_lost() {
+    for (fee, moment) in [0, 1].into_iter().flat_map(|fee| (0..40).map(move |it| (fee, it))) {
+        let world = World::with_fee(1, fee);
+        let shop = Member::new(&world);
+        let (request, token) = (ask(&shop, 96), token(&world, &[5, 6]));
+        let died = dies(&world, moment, take(&world, &shop, (&request, &token))).await;
+        assert!(moment < 39 || !died);
+        let heir = restored(&world, shop.seed(), None).await;
+        let is_taken = is_spent(&world, &token);
+        let are_paid = heir.are_paid(&world.honest(), slice::from_ref(&request)).await.unwrap();
+        assert_eq!(
+            (are_paid, heir.holds() != spendable(0)),
+            (vec![is_taken], is_taken),
+            "{moment}"
+        );
+        assert_eq!(take(&world, &heir, (&request, &token)).await.unwrap().is_none(), is_taken);
+        if fee == 0 {
+            heir.prove(&world, 96).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whenever_a_shop_with_no_note_stops_its_image_takes_one_token_and_calls_none_spent() {
     for moment in 0.. {
         let world = World::new(1);
         let shop = Member::new(&world);
-        let (request, token) = (ask(&shop, 11), token(&world, &[0, 1, 3]));
-        let died = dies(&world, moment, take(&world, &shop, (&request, &token))).await;
-        let heir = restored(&world, shop.seed(), None).await;
-        take(&world, &heir, (&request, &token)).await.unwrap();
-        heir.prove(&world, 11).await;
+        let (request, image) = (ask(&shop, 11), shop.copy());
+        let [first, second] = [(); 2].map(|()| token(&world, &[0, 1, 3]));
+        let died = dies(&world, moment, take(&world, &shop, (&request, &first))).await;
+        let is_taken = is_spent(&world, &first);
+        let refusal = async |token| take(&world, &image, (&request, token)).await.err();
+        assert_eq!(refusal(&second).await, is_taken.then_some(ShopRefusal::Late), "{moment}");
+        assert_eq!(refusal(&first).await, (!is_taken).then_some(ShopRefusal::Late), "{moment}");
+        assert_ne!(is_spent(&world, &first), is_spent(&world, &second));
+        restored(&world, shop.seed(), None).await.prove(&world, 11).await;
         if !died {
             break;
         }
@@ -69,17 +97,16 @@ async fn a_shop_that_holds_nothing_finds_a_token_again_when_it_is_delivered_agai
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_words_find_a_token_that_a_shop_with_no_note_has_cashed() {
+async fn of_many_tokens_that_reach_a_shop_with_no_note_at_once_only_the_first_lands() {
     let world = World::new(1);
     let shop = Member::new(&world);
-    let token = token(&world, &[0, 1, 3]);
-    let tender = shop.read_tender(&ask(&shop, 11), &token.to_string()).unwrap();
-    shop.cash(&world.honest(), &tender).await.unwrap().unwrap();
-    assert!(is_spent(&world, &token));
-    let heir = restored(&world, shop.seed(), None).await;
-    harbormint_known_bug::fails(890, "the token is stranded", || {
-        assert_eq!(heir.holds(), spendable(11), "the token is stranded");
-    });
+    let sales = Vec::from_iter((0..8).map(|_| (ask(&shop, 3), token(&world, &[0, 1]))));
+    let taken =
+        join_all(sales.iter().map(|(request, token)| take(&world, &shop, (request, token))));
+    assert!(taken.await.iter().all(|it| matches!(it, Ok(Some(_)))));
+    // Each is cashed and swept. One has landed before that, and one pointer serves the others.
+    assert_eq!(world.state().records.len(), 2 * 8 + 2);
+    shop.prove(&world, 24).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -143,7 +170,7 @@ async fn one_pointer_serves_a_page_and_the_history_has_every_fee() {
     for _ in 0..5 {
         take(&world, &shop, (&ask(&shop, 96), &token(&world, &[5, 6]))).await.unwrap();
     }
-    assert_eq!(world.state().records.len(), 2 * 5 + 1);
+    assert_eq!(world.state().records.len(), 2 * 5 + 2);
     let fees: u64 = shop.history(99).unwrap().iter().map(|it| it.fee.0).sum();
     assert_eq!(shop.holds(), spendable(5 * 96 - fees));
 }
