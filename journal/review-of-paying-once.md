@@ -13,8 +13,8 @@ All came from reading. The drawn runs found no fault of their own.
 | An online payer read the shop's tag before every cheque. A gateway could so tie its network address to the order. | Mended: it reads only after `late`. An image's second payment now costs a pointer and a take-back. |
 | The command line skipped the claim of a tag if that cost more than its quote. That can befall an image whose own note proves spent, and left the request payable for good. | Mended: it pays that fee, as the web wallet does. |
 | The command line called a token spent if a copy had claimed it at the same moment. | Mended: it reads the tag after error 201. |
-| A shop that holds nothing can strand a token. | [Bug 890](bugs/bug-890-empty-shop-strands-a-token.md), open. |
-| A payee that reuses an address gets the same root from a payer each time. | [Bug 899](bugs/bug-899-one-address-one-root.md), open. |
+| A shop that holds nothing can strand a token. | [Bug 890](bugs/bug-890-empty-shop-strands-a-token.md), since mended. |
+| A payee that reuses an address gets the same root from a payer each time. | [Bug 899](bugs/bug-899-one-address-one-root.md), since mended. |
 
 A token that is partly spent claims no tag. Its payee keeps the rest and is told so, and the payer's other device can still pay that request in full. We read this, and did not try it.
 
@@ -48,4 +48,4 @@ A script paid 39 requests with a wallet or JavaScript shop of `1de76c81` on one 
 | 255 and 281 | The same for doubted tokens, and for a second payment online. An offline heir cannot know, so the test asserts that money leaves once. Another device's accounts are found on request, and not unasked. |
 | 303 | It asks for `unknown`, and no longer for `paid`, since the truth is lost. |
 | 744 | It asks for three prices from 6,000, and from 600 only that the fee keeps to 1%. |
-| 802, and the rest of 644 and 281 | Tests of the default, as above. The final token that the words do not restore is still expected to fail. |
+| 802, and the rest of 644 and 281 | Tests of the default, as above. The final token that the words do not restore [joined them later](what-a-wallet-cannot-know.md). |

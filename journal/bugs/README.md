@@ -335,7 +335,7 @@ All are mended unless they say otherwise.
 - [641](bug-641-paid-for-a-rest-that-came-twice.md): a sale read "Paid" while its first part could be taken back.
 - [642](bug-642-partly-spent-token-at-a-request.md): a partly spent token was not held against its request.
 - [643](bug-643-deposit-told-to-redeem-later.md): a deposit that had to wait was told to "redeem later".
-- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Partly mended.**
+- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. One is mended, and two are limits of the design.
 - [660](bug-660-closed-mint-waits-for-a-paused-guardian.md): in a closed mint, each step of `recover` waited for a paused guardian.
 - [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts.
 - [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.
@@ -398,8 +398,8 @@ All are mended unless they say otherwise.
 - [874](bug-874-rotten-lists-of-hashes.md): a segment is not rebuilt if every copy's list of hashes is damaged too. **Open.**
 - [875](bug-875-halt-ends-on-a-fork.md): halted images reopen if they order the lost request again.
 - [876](bug-876-clients-keep-a-lost-rotation.md): a client that had followed a lost rotation followed no later one.
-- [890](bug-890-empty-shop-strands-a-token.md): a shop that holds no note can strand a token. **Open.**
+- [890](bug-890-empty-shop-strands-a-token.md): a shop that holds no note can strand a token.
 - [891](bug-891-wages-from-notes-at-hand.md): `pay_many` made bearer tokens of notes that an image had too.
 - [892](bug-892-restore-forgets-keys.md): a restored wallet paid a key again. A key now fixes a tag.
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
-- [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer. **Open.**
+- [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.

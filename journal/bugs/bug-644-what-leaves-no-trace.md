@@ -10,4 +10,4 @@
 
 **Tests.** `web/test/known-bugs.test.ts`, which are expected to fail.
 
-**Since then** a shop gets [a cheque](../paying-once.md), which it cannot deny. An open token and a restore by `977a911` are limits of the design. A final token is [still open](../paying-once.md#not-built-a-final-token-that-the-words-restore).
+**Since then** a shop gets [a cheque](../paying-once.md), which it cannot deny. An open token and a restore by `977a911` are limits of the design. So is [a final token](../what-a-wallet-cannot-know.md#a-token-that-was-never-reissued). Their tests are in `web/test/limits.test.ts`.

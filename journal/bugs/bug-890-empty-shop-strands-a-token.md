@@ -1,10 +1,10 @@
-# Bug 890: a shop that holds no note can strand a token (open)
+# Bug 890: a shop that holds no note can strand a token
 
 **How it shows.** The shop cashes a token under its request's tag, and its folder is lost before the sweep. Its words then find nothing. The money comes back only if the token is delivered again.
 
 **The cause.** Only a [pointer](../../docs/payments.md#pages) leads a restore to that tag, and a pointer needs a note to reissue. Cheques are safe, since the payer files theirs.
 
-**Options.** None has been built. [The shop's design](../a-shop-is-paid-once.md#tokens) has one more.
+**Options.** [The shop's design](../a-shop-is-paid-once.md#tokens) has one more.
 
 | option | cost |
 |---|---|
@@ -12,8 +12,6 @@
 | The same, and then claim the tag, as a wallet does in person | Two running copies can each keep a payment. The wallet's stored claim knows only tags that follow from a payer's root, and a shop would have to know its token by the stamp, not by the inputs. |
 | Refuse tokens until the shop has a note | A new shop cannot sell to an offline payer. |
 
-The second strands nothing, and is the one to build.
+**The fix** is the second, in [a series that all copies of the shop share](../a-payee-with-no-note.md). That needs no stored claim.
 
-**The way round.** Put some money in a new shop's wallet, and leave some there.
-
-**The test** is expected to fail. wallet: `the_words_find_a_token_that_a_shop_with_no_note_has_cashed`.
+**The test** is `the_words_find_a_token_at_whatever_moment_a_shop_with_no_note_is_lost`, in the wallet's `cashing.rs`.

@@ -32,6 +32,33 @@ test("an open token that is taken offline is called not backed up, until it is r
   assert.equal((await world.run(heir.wallet.restore())).amount, 16n);
 });
 
+test("a final token that is taken offline is called not backed up, and its payer's words bring it again", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
+  const payment = await stall.wallet.accept(token!);
+  assert.equal(payment.isFinal, true);
+  assert.match(wordingOf(payment).warning!, /backup does not cover it/);
+  const heir = await world.device(await stall.wallet.words());
+  assert.equal((await world.run(heir.wallet.restore())).amount, 0n);
+
+  const payer = await world.device(await ada.wallet.words());
+  await world.run(payer.wallet.restore());
+  const lock = (await payer.wallet.history()).find(({ kind }) => kind === "lock")!;
+  await world.run(heir.wallet.recover(lock.token!));
+  assert.equal(await heir.spendable(), 16n);
+});
+
+test("a final token that is taken offline is reissued unasked, and the words then find it", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(100n), await world.member()];
+  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
+  await stall.wallet.accept(token!);
+  await world.run(stall.wallet.resume());
+  const heir = await world.device(await stall.wallet.words());
+  assert.equal((await world.run(heir.wallet.restore())).amount, 16n);
+});
+
 test("a lost redemption of notes that came in the lost time leaves its receipt, and their token is good", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member(50n)];

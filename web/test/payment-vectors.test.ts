@@ -90,7 +90,8 @@ test("roots, pointers, stamps and cheques are those of the shared vectors", asyn
     readFileSync("../spec/payment-vectors.json", "utf8"),
   );
   const { inputs_digest: digest, request_salt: salt, keyset, token_id: token } = vectors;
-  const root = secrets.root(payee);
+  const nonce = secrets.paymentNonce(RequestText.parse(vectors["request_text"]!).terms);
+  const root = secrets.root(payee, nonce);
   const tag = publicKey(tagSecretOf(root));
   const [seed, stamp] = [lockedSeed(root, digest!, 1), secrets.stamp(tag, token!)];
   const page = { salt: vectors["page_pointer"]!, key: repeated("00") };
@@ -107,6 +108,7 @@ test("roots, pointers, stamps and cheques are those of the shared vectors", asyn
   );
   assert.deepEqual(vectors, {
     ...vectors,
+    payment_nonce: nonce,
     root,
     payment_tag: tag,
     locked_seed: seed,

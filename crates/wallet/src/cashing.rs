@@ -89,6 +89,11 @@ impl Wallet {
         tender: &Tender,
     ) -> Result<Result<Takings, ShopRefusal>, Error> {
         let network = &network.for_bulk();
+        if self.had_landed(network, tender.payee.tag()).await?
+            && self.paid_by(network, tender).await? == PaidBy::Another
+        {
+            return Ok(Err(ShopRefusal::Late));
+        }
         let (cheque, request) = match &tender.form {
             Form::Cheque(cheque, request) => (cheque.clone(), request),
             Form::Token(token, inputs) => return self.claim(network, tender, token, inputs).await,

@@ -10,8 +10,8 @@ use harbormint_reserve::{Accounts, Reserve};
 use harbormint_transport::http::proxy::Proxy;
 
 use crate::{
-    Error, Kind, Network, Operation, Pointer, Status, Wallet, Written, change::price,
-    keyed::Purpose, search::RebuiltLock, wallet::worth,
+    Error, Kind, Network, Operation, Status, Wallet, Written, change::price, keyed::Purpose,
+    search::RebuiltLock, wallet::worth,
 };
 
 impl Wallet {
@@ -28,9 +28,10 @@ impl Wallet {
         self.check_payable(request, proxy)?;
         self.get_ready_to_pay(network).await?;
         if self.quote_cheque(request)?.is_some() {
-            let PaymentTerms { payee, amount, .. } = *request.terms();
+            let amount = request.terms().amount;
             let (keyset, cost) = (self.federation.active_keyset().id(), price(amount, self.fee())?);
-            let notes = self.renewed_notes(network, cost, Some(Pointer::to_payee(&payee))).await?;
+            let notes =
+                self.renewed_notes(network, cost, Some(self.keys.pointer_for(request))).await?;
             // Another keyset may have another fee, and the notes are for this one's.
             if let Some(notes) = notes.filter(|_| self.fee() == self.fee_of(keyset)) {
                 return self.begin(Kind::Send, worth(&notes)?, |payment| {
@@ -112,7 +113,7 @@ impl Wallet {
     ) -> Result<Cheque, Error> {
         let PaymentTerms { payee, amount, .. } = *request.terms();
         notes.sort_unstable_by_key(|note| note.serial);
-        let (salt, root) = (Salt(self.store.host.random()), self.keys.root(&payee));
+        let (salt, root) = (Salt(self.store.host.random()), self.keys.root_of(request));
         let (keyset, memo) = (self.federation.active_keyset().id(), self.keys.memo(salt, None));
         // A request's id covers no witness, so any will do until there is an id to sign.
         let unsigned = root.tag_key().sign(&[0; 32]);

@@ -58,6 +58,12 @@ impl Wallet {
         self.part_from_original()?;
         // A token pays once: no other operation can make a request with this salt, and share its receipt.
         let mut salt = Salt(self.store.host.random());
+        // A restore derives the payment's root from its pointer's nonce.
+        if let (Kind::Change, Inputs::WithMemo(_, Salt(had), _)) = (operation.kind, &inputs)
+            && had[..8] != [0; 8]
+        {
+            salt.0[..8].copy_from_slice(&had[..8]);
+        }
         if let Some((is_fixed, stamp)) = self.stamp_for(operation)? {
             inputs = self.pointing(inputs.notes(), Some(stamp));
             if is_fixed {
@@ -106,7 +112,13 @@ impl Wallet {
         let (tag, digest) = (Tag::of(&tag_key), inputs.digest());
         let keyset = wanted.keyset.unwrap_or_else(|| self.federation.active_keyset().id());
         let outputs = if let Kind::Lock(payee) = operation.kind {
-            let secrets = self.keys.locked_at(place, digest, &payee, keyset, wanted.notes);
+            let secrets = self.keys.locked_at(
+                (place, self.nonce_of(operation)?),
+                digest,
+                &payee,
+                keyset,
+                wanted.notes,
+            );
             secrets.par_iter().map(LockedSecret::output).collect()
         } else {
             let secrets = self.keys.outputs_at((place, tag), digest, wanted.notes);
@@ -167,7 +179,9 @@ impl Wallet {
         Ok(match (place, operation.kind) {
             (Place::Series(counter), _) => self.keys.tag(counter),
             (Place::Fixed, _) if let Some(key) = self.key_tag(operation)? => key,
-            (Place::Fixed, Kind::Lock(payee)) => self.keys.root(&payee).tag_key(),
+            (Place::Fixed, Kind::Lock(payee)) => {
+                self.keys.root(&payee, self.nonce_of(operation)?).tag_key()
+            }
             (Place::Fixed, _) => {
                 self.store.claim(operation.number)?.ok_or_else(foreign)?.root.root.tag_key()
             }

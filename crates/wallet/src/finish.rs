@@ -242,8 +242,13 @@ impl Wallet {
         let InFlight { place, request: Request { inputs, terms, .. } } = sent;
         let denominations = terms.outputs.iter().map(|output| output.denomination);
         if let Kind::Lock(payee) = operation.kind {
-            let secrets =
-                self.keys.locked_at(place, inputs.digest(), &payee, terms.keyset, denominations);
+            let secrets = self.keys.locked_at(
+                (place, self.nonce_of(operation)?),
+                inputs.digest(),
+                &payee,
+                terms.keyset,
+                denominations,
+            );
             let token = locked::unblind(payee, &secrets, &terms, &issued.signatures)?;
             self.store.add_locked_token(operation.number, &token)?;
             operation.status = Status::Unclaimed;

@@ -61,6 +61,18 @@ impl Wallet {
         }
     }
 
+    /// Whether a token had landed for the request with this tag when this process took its first payment.
+    /// A shop that was lost before its claim has left that tag free.
+    pub(crate) async fn had_landed(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tag: Tag,
+    ) -> Result<bool, Error> {
+        let read =
+            async || Ok::<_, Error>(self.landings(network).await?.by_tag.into_keys().collect());
+        Ok(self.landed_earlier.get_or_try_init(read).await?.contains(&tag))
+    }
+
     /// Lands the token of `tender`, or finds it where a copy or an earlier try has.
     pub(crate) async fn land(
         &self,

@@ -31,7 +31,7 @@ pub(crate) struct Pages {
 
 impl Keys {
     /// The tags of the requests that `pointer` covers, if it is one to a page.
-    pub fn tags_of_page(&self, Pointer { salt, key }: Pointer) -> Vec<Tag> {
+    pub fn tags_of_page(&self, Pointer { salt, key, .. }: Pointer) -> Vec<Tag> {
         let (page, count, _): (Page, u16, u32) = decode(&salt.0).expect("that is 16 bytes");
         let count = if key == Tag([0; 32]) { count.min(PAGE_REQUESTS_MAX) } else { 0 };
         (0..count).map(|index| self.payee(self.salt_in(page, index)).tag()).collect()
@@ -100,7 +100,10 @@ impl Wallet {
         loop {
             self.check_ownership(network).await?;
             let Some((change, _)) = self.cheapest_change()? else { return Ok(Some(turn)) };
-            match self.prepare(network, change, Some(Pointer { salt, key: Tag([0; 32]) })).await {
+            match self
+                .prepare(network, change, Some(Pointer { salt, ..Pointer::to_tag(Tag([0; 32])) }))
+                .await
+            {
                 Ok(_) => break,
                 // A copy has spent that note, or the fee has just changed.
                 Err(Error::Preparing(Failure::Spent { .. } | Failure::FeeChanged)) => {}

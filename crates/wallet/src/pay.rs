@@ -10,7 +10,7 @@ use harbormint_reserve::{Accounts, Reserve};
 use harbormint_transport::{address::check_gateway_via, http::proxy::Proxy};
 
 use crate::{
-    Error, Failure, Kind, Network, Operation, Pointer, Progress, Status, Wallet, Written,
+    Error, Failure, Kind, Network, Operation, Progress, Status, Wallet, Written,
     change::price,
     delivery::{self, ShopRefusal},
     draft::Wanted,
@@ -61,7 +61,7 @@ impl Wallet {
         self.get_ready_to_pay(network).await?;
         let (fee, cost) = (self.fee(), self.cost_of_lock(amount)?);
         self.quote_fixed_lock(amount)?;
-        let notes = self.renewed_notes(network, cost, Some(Pointer::to_payee(&payee))).await?;
+        let notes = self.renewed_notes(network, cost, Some(self.keys.pointer_for(request))).await?;
         let notes = notes.ok_or_else(closed)?;
         if self.fee() != fee {
             return Err(Error::Preparing(Failure::FeeChanged));
@@ -101,7 +101,10 @@ impl Wallet {
         let (PaymentTerms { payee, amount, .. }, tag) = (request.terms(), self.tag_of(request));
         let Some(record) = network.find(&[tag], None).await?.pop().flatten() else { return Ok(()) };
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid: &[] };
-        let past = Past::payment(*payee, tag, record);
+        let past = Past {
+            pointer: Some(self.keys.pointer_for(request)),
+            ..Past::payment(*payee, tag, record)
+        };
         let first = match collecting.collect_all(network, &[&past], &[].into()).await?.pop() {
             Some(Found::Locked(lock)) => self.store.transact(|| {
                 let payment = self.add_lock(lock)?;
@@ -125,7 +128,7 @@ impl Wallet {
         let payee = &request.terms().payee;
         match request.terms().deliver_to {
             Some(_) => payee.tag(),
-            None => Tag::of(&self.keys.root(payee).tag_key()),
+            None => Tag::of(&self.keys.root_of(request).tag_key()),
         }
     }
 

@@ -6,18 +6,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Denomination, Inputs, Note, Position, Salt, Tag};
+use harbormint_protocol::{Amount, Denomination, Inputs, Memo, Note, Position, Salt, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Keys, Network, Pointer, Wallet, change::fewest, plan::Plan, search::Past, tally::Tally,
+    Error, Keys, Network, Operation, Pointer, Wallet, change::fewest, plan::Plan, search::Past,
+    seed::MemoNonce, tally::Tally,
 };
 
 impl Wallet {
-    /// Inputs for [`Self::draft`], which keeps their pointer and draws their salt.
+    /// Inputs for [`Self::draft`], which keeps their pointer and draws the rest of their salt.
     pub(crate) fn pointing(&self, notes: &[Note], pointer: Option<Pointer>) -> Inputs {
-        let salt = Salt([0; 16]);
+        let mut salt = Salt([0; 16]);
+        salt.0[..8].copy_from_slice(&pointer.map(|it| it.nonce).unwrap_or_default());
         Inputs::WithMemo(notes.to_vec(), salt, self.keys.memo(salt, pointer))
+    }
+
+    /// That of the pointer to the request which `lock` pays, if it pays one.
+    pub(crate) fn nonce_of(&self, lock: &Operation) -> Result<MemoNonce, Error> {
+        let request = self.request_of(lock.number)?;
+        Ok(request.map(|it| self.keys.pointer_for(&it).nonce).unwrap_or_default())
     }
 
     /// The cheapest request that can carry a memo: the smallest note, for the fewest. With it comes its fee.
@@ -60,7 +68,9 @@ pub(crate) async fn pointers_of(
     keys: &Keys,
     accepted: Vec<(Tag, Position)>,
 ) -> Result<Vec<Option<Pointer>>, Error> {
-    Ok(network.memos(&accepted).await?.into_iter().map(|memo| keys.read_memo(memo?)).collect())
+    let read =
+        |memo: Memo| Some(Pointer { nonce: *memo.0.first_chunk()?, ..keys.read_memo(memo)? });
+    Ok(network.memos(&accepted).await?.into_iter().map(|memo| read(memo?)).collect())
 }
 
 /// The requests under the fixed tags that `past` points to, but for those that are in it.
@@ -73,10 +83,10 @@ pub(crate) async fn follow_pointers(
     let mut payees = BTreeMap::new();
     for pointer in past.iter().filter_map(|past| past.pointer) {
         let payee = pointer.payee(network.federation().id());
-        let in_person = payee.map(|payee| Tag::of(&keys.root(&payee).tag_key()));
+        let in_person = payee.map(|payee| Tag::of(&keys.root(&payee, pointer.nonce).tag_key()));
         for tag in in_person.into_iter().chain(pointer.tag()).chain(keys.tags_of_page(pointer)) {
             // A member who pays itself points to one tag as both payer and payee.
-            payees.entry(tag).or_insert_with(Vec::new).extend(payee);
+            payees.entry(tag).or_insert_with(Vec::new).extend(payee.map(|it| (it, pointer)));
         }
     }
     let known = BTreeSet::from_iter(past.iter().map(|past| past.tag));
@@ -88,8 +98,8 @@ pub(crate) async fn follow_pointers(
     let mut found = Vec::new();
     for ((tag, record), pointer) in records.into_iter().zip(pointers) {
         found.extend(match payees[&tag].first() {
-            Some(&payee) if pointer.is_none_or(|it| it.key != tag) => {
-                Some(Past::payment(payee, tag, record))
+            Some(&(payee, by)) if pointer.is_none_or(|it| it.key != tag) => {
+                Some(Past { pointer: Some(by), ..Past::payment(payee, tag, record) })
             }
             _ => Past::outside(network.federation(), keys, (tag, record), pointer),
         });

@@ -117,7 +117,7 @@ pub(crate) struct Past {
     pub source: Source,
     pub tag: Tag,
     pub record: Record,
-    /// What its memo points to, if it is in a series.
+    /// What its memo points to, if it is in a series. For a request's payment, the pointer to that.
     pub pointer: Option<Pointer>,
     /// Those of its new notes, unless it locked them to a payee. Then no note has these.
     pub serials: Vec<Serial>,
@@ -325,7 +325,8 @@ impl Collecting<'_> {
 
     fn locked_secrets(&self, past: &Past, payee: &Payee) -> Vec<LockedSecret> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        self.keys.locked_at(past.place(), inputs_digest, payee, keyset, denominations.clone())
+        let place = (past.place(), past.pointer.map(|it| it.nonce).unwrap_or_default());
+        self.keys.locked_at(place, inputs_digest, payee, keyset, denominations.clone())
     }
 }
 

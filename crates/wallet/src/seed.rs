@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
 use harbormint_protocol::{
     Amount, Denomination, Digest, FederationId, KeysetId, LockedSecret, Memo, Nonce, NoticeId,
-    NoticeMac, OutputSecret, Payee, Root, Salt, Tag, decode, encode,
+    NoticeMac, OutputSecret, Payee, PaymentRequest, Root, Salt, Tag, decode, encode,
 };
 use rand::CryptoRng;
 use rayon::prelude::*;
@@ -34,24 +34,30 @@ pub struct Pointer {
     pub salt: Salt,
     /// The address's key, or the tag.
     pub key: Tag,
+    /// The memo's nonce, where that counts: a payer's pointer has [its request's](Keys::pointer_for).
+    #[borsh(skip)]
+    pub nonce: MemoNonce,
 }
+
+/// The first bytes of a memo, and of its request's salt. Zeros leave them to chance.
+pub(crate) type MemoNonce = [u8; 8];
 
 impl Pointer {
     const BLANK: Self = Self::to_tag(Tag([0; 32]));
 
-    /// A payer's.
+    /// What a lock in the series says.
     pub fn to_payee(payee: &Payee) -> Self {
-        Self { salt: payee.salt, key: payee.tag() }
+        Self { salt: payee.salt, key: payee.tag(), nonce: [0; 8] }
     }
 
     /// A payee's, before it has taken a token.
     pub const fn to_tag(key: Tag) -> Self {
-        Self { salt: Salt([0; 16]), key }
+        Self { salt: Salt([0; 16]), key, nonce: [0; 8] }
     }
 
     /// What a token for the bearer, or a redemption, says under the `tag` of its key.
     pub(crate) fn of_payment(amount: Amount, key: Tag) -> Self {
-        Self { salt: Salt(u128::from(amount.0).to_le_bytes()), key }
+        Self { salt: Salt(u128::from(amount.0).to_le_bytes()), ..Self::to_tag(key) }
     }
 
     /// The amount of that payment, if this is such a memo. A stamp is far larger than any.
@@ -61,12 +67,12 @@ impl Pointer {
 
     /// The address, if it could be one.
     pub(crate) fn payee(self, federation: FederationId) -> Option<Payee> {
-        decode(&encode(&(federation, self))).ok().filter(|_| self != Self::to_tag(self.key))
+        decode(&encode(&(federation, self))).ok().filter(|_| self.salt != Self::BLANK.salt)
     }
 
     /// Its key, if that is a tag. To ask for any other would show the guardians whom the member has paid.
     pub(crate) fn tag(self) -> Option<Tag> {
-        (self.salt.is_marked() || self == Self::to_tag(self.key)).then_some(self.key)
+        (self.salt.is_marked() || self.salt == Self::BLANK.salt).then_some(self.key)
     }
 }
 
@@ -128,15 +134,29 @@ impl Keys {
         decode(&self.mask(memo)[8..]).ok().filter(|it| *it != Pointer::BLANK)
     }
 
-    /// What the payment of a request with this address follows from, on every device of these words.
-    pub fn root(&self, payee: &Payee) -> Root {
-        Root(*self.derive("payment", payee))
+    /// A payer's pointer. Its nonce sets apart the roots of requests that have one address.
+    pub fn pointer_for(&self, request: &PaymentRequest) -> Pointer {
+        let nonce = self.derive("payment-nonce", request.digest());
+        Pointer {
+            nonce: array::from_fn(|at| nonce[at]),
+            ..Pointer::to_payee(&request.terms().payee)
+        }
+    }
+
+    /// What the payment of `request` follows from, on every device of these words.
+    pub fn root_of(&self, request: &PaymentRequest) -> Root {
+        self.root(&request.terms().payee, self.pointer_for(request).nonce)
+    }
+
+    /// The same from what its pointer holds.
+    pub(crate) fn root(&self, payee: &Payee, nonce: MemoNonce) -> Root {
+        Root(*self.derive("payment", (payee, nonce)))
     }
 
     /// Says in a memo which token these words have taken for a request's `tag`.
     pub fn stamp(&self, tag: Tag, token_id: Digest) -> Pointer {
         let stamp = self.derive("stamp", (tag, token_id));
-        Pointer { salt: Salt(array::from_fn(|at| stamp[at])).marked(), key: tag }
+        Pointer { salt: Salt(array::from_fn(|at| stamp[at])).marked(), ..Pointer::to_tag(tag) }
     }
 
     /// The salt with which every copy of a shop reissues this token under `tag`.
@@ -203,7 +223,7 @@ impl Keys {
     /// [`Self::locked`], or those of the payee's [root](Self::root) under a fixed tag.
     pub(crate) fn locked_at(
         &self,
-        place: Place,
+        (place, nonce): (Place, MemoNonce),
         inputs_digest: Digest,
         payee: &Payee,
         keyset: KeysetId,
@@ -211,7 +231,9 @@ impl Keys {
     ) -> Vec<LockedSecret> {
         match place {
             Place::Series(at) => self.locked(at, inputs_digest, payee, keyset, denominations),
-            Place::Fixed => self.root(payee).locked(payee, inputs_digest, keyset, denominations),
+            Place::Fixed => {
+                self.root(payee, nonce).locked(payee, inputs_digest, keyset, denominations)
+            }
         }
     }
 

@@ -178,7 +178,7 @@ impl Wallet {
             true => pointers_of(network, &self.keys, accepted).await?[0],
             false => None,
         };
-        if pointer == Some(self.stamp(&claim)) {
+        if pointer.is_some_and(|it| (it.salt, it.key) == (self.stamp(&claim).salt, tag)) {
             return self.commit(operation, |op| {
                 self.release(op, &Inputs::Notes(notes.to_vec()), &vec![true; notes.len()])?;
                 op.status = Status::Unknown;

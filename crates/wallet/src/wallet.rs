@@ -27,6 +27,9 @@ pub struct Wallet {
     pub(crate) invite_gateways: Vec<String>,
     /// Held by a call that spends while others may use the wallet.
     pub(crate) spending: Mutex<()>,
+    /// See [`Self::had_landed`].
+    pub(crate) landed_earlier:
+        tokio::sync::OnceCell<std::collections::BTreeSet<harbormint_protocol::Tag>>,
     /// The same for each operation that several calls may be finishing.
     pub(crate) finishing: parking_lot::Mutex<BTreeMap<u64, Arc<Mutex<()>>>>,
     pub(crate) pages: parking_lot::Mutex<Pages>,
@@ -191,7 +194,11 @@ impl Wallet {
         let in_person = self.request_of(number)?.filter(|it| it.terms().deliver_to.is_none());
         let root = in_person.map(|request| {
             let payee = request.terms().payee;
-            TokenRoot { salt: payee.salt, key: payee.key.encode(), root: self.keys.root(&payee) }
+            TokenRoot {
+                salt: payee.salt,
+                key: payee.key.encode(),
+                root: self.keys.root_of(&request),
+            }
         });
         Ok(Token { federation: self.federation.id(), notes, root })
     }

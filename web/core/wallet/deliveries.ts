@@ -99,7 +99,8 @@ export class Shop {
     if (taken.search || (!isThis && operation.problem)) return this.#decide(offer, hasTurn);
     if (isThis && !operation.problem) return { ...this.#paid(offer), operation };
     const code = operation.problem?.code;
-    const refusal = offer.cheque && STALE.includes(code!) ? "stale" : isThis ? "spent" : "late";
+    const isLate = !isThis || code === Code.alreadyPaid;
+    const refusal = offer.cheque && STALE.includes(code!) ? "stale" : isLate ? "late" : "spent";
     return this.#refuse(offer, refusal, hasTurn, isThis);
   }
 

@@ -228,9 +228,10 @@ function withCounter(context: Context, operation: Operation, draft: Draft, count
 function distinction(
   { secrets }: Context,
   purse: Purse,
-  { kind, step, request, claim, padding }: Operation,
+  { kind, step, request, claim, padding, pointsTo }: Operation,
 ): Place & Pick<Draft, "salt"> {
-  const salt = newSalt();
+  const nonce = pointsTo?.nonce ?? "";
+  const salt = nonce + newSalt().slice(nonce.length);
   if (request && step !== "returning")
     return { fixed: placeOfPayment(secrets, request.terms), salt };
   if (claim?.stage === "pointed" || claim?.stage === "stamped")

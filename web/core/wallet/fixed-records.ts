@@ -18,9 +18,10 @@ import type { Secrets } from "./secrets.ts";
 /** Where these words pay the request. At a shop, only the shop can sign for the tag. */
 export function placeOfPayment(
   secrets: Secrets,
-  { payee, deliverTo }: Terms,
+  terms: Terms,
 ): Required<Pick<Fixed, "lock">> & Fixed {
-  const lock = { payee, root: secrets.root(payee) };
+  const { payee, deliverTo } = terms;
+  const lock = { payee, root: secrets.rootOf(terms) };
   if (deliverTo) return { tag: payee.key, lock };
   const secret = tagSecretOf(lock.root);
   return { tag: publicKey(secret), secret, lock };

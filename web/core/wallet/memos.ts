@@ -8,6 +8,9 @@ import type { Secrets } from "./secrets.ts";
 /** A payee's address, or a token's stamp and the tag of the request that it pays. */
 export type Body = Pick<Payee, "salt" | "key">;
 
+/** A payer's: the address of the request that it pays, and the nonce that its memo must have. */
+export type Pointer = Payee & { nonce: Hex };
+
 /** In a body, it says that the token is not taken yet. */
 export const NO_STAMP = "00".repeat(16);
 

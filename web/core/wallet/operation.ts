@@ -10,6 +10,7 @@ import type { Receipt } from "../protocol/statements.ts";
 import type { SignedDraft } from "./cheques.ts";
 import type { Claim } from "./claims.ts";
 import type { Draft } from "./drafts.ts";
+import type { Pointer } from "./memos.ts";
 import type { Held } from "./purse.ts";
 
 /** A field that an operation's kind or step does not have reads as `undefined`. */
@@ -82,7 +83,7 @@ interface Kinds {
   };
   change: {
     /** The denominations that it asks for, and the address of the request that it is about to pay. */
-    subject: { wanted: number[]; pointsTo?: Payee };
+    subject: { wanted: number[]; pointsTo?: Pointer };
     state: AtMint<"spending"> | Ended<"done"> | Stopped<"failed">;
   };
   restore: {

@@ -3,9 +3,9 @@
 import { Code, ignoreSilence, Problem } from "../errors.ts";
 import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import type { Federation } from "../protocol/federation.ts";
-import type { Payee } from "../protocol/locks.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
+import type { Pointer } from "./memos.ts";
 import { afterChange, beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
 import { noExactNotes, notEnough, usable, type Need, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
@@ -29,8 +29,8 @@ export interface Payment {
   signal: AbortSignal | undefined;
   /** All that the member has agreed to pay the mint for it. */
   feeMax: bigint | undefined;
-  /** The address of the request that it pays. */
-  pointsTo?: Payee;
+  /** For the request that it pays. */
+  pointsTo?: Pointer;
   /** Writes it down, with notes that have left the balance and meet this need. */
   begin(purse: Purse, notes: Held[], need: Need): Operation;
 }

@@ -16,7 +16,7 @@ import type { Record } from "../protocol/statements.ts";
 import type { Context } from "./context.ts";
 import { seriesOf } from "./counters.ts";
 import { followUntil } from "./following.ts";
-import { bodyIn, NO_STAMP } from "./memos.ts";
+import { bodyIn, NO_STAMP, nonceIn } from "./memos.ts";
 import { Outputs, seedsOf, type Fixed, type Outline } from "./outputs.ts";
 import { saltsOfPage } from "./pages.ts";
 import type { Held } from "./purse.ts";
@@ -116,8 +116,10 @@ export async function findPointed(
   since: bigint,
 ): Promise<Filed[]> {
   const { secrets, gateways } = context;
-  const bodies = [...memos.values()].flatMap((memo) => bodyIn(secrets, memo) ?? []);
-  const locks = bodies.map((payee) => ({ payee, root: secrets.root(payee) }));
+  const locks = [...memos.values()].flatMap((memo) => {
+    const payee = bodyIn(secrets, memo);
+    return payee ? { payee, root: secrets.root(payee, nonceIn(memo)) } : [];
+  });
   const inPerson = locks.filter(({ payee }) => payee.salt !== NO_STAMP);
   const tags = await tagsOf(
     context,

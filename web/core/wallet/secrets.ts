@@ -6,6 +6,7 @@ import { mnemonicToSeedSync } from "@scure/bip39";
 import { string, u32, u64, type Hex } from "../protocol/borsh.ts";
 import { markedSalt } from "../protocol/fixed-tags.ts";
 import { Payee } from "../protocol/locks.ts";
+import { digestOf, type Terms } from "../protocol/payments.ts";
 import { noticeIdOf } from "../protocol/request.ts";
 import { publicKey } from "../protocol/signing.ts";
 
@@ -43,8 +44,17 @@ export class Secrets {
   }
 
   /** Every device with these words pays a request from the same root, and so under the same tag. */
-  root(payee: Payee): Hex {
-    return this.#derive("payment", Payee.write(payee));
+  root(payee: Payee, nonce: Hex = "00".repeat(8)): Hex {
+    return this.#derive("payment", Payee.write(payee), hexToBytes(nonce));
+  }
+
+  /** Of the memo that points to a request's payment. It sets apart the roots of requests with one address. */
+  paymentNonce(terms: Terms): Hex {
+    return this.#derive("payment-nonce", hexToBytes(digestOf(terms))).slice(0, 2 * 8);
+  }
+
+  rootOf(terms: Terms): Hex {
+    return this.root(terms.payee, this.paymentNonce(terms));
   }
 
   /** Shows the payee's other devices that this token has paid the request with this tag. */

@@ -17,6 +17,7 @@ import { isFresh, noneLeftForFee, type Purpose } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber } from "./past.ts";
+import type { Pointer } from "./memos.ts";
 import { pay, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Held, type Purse } from "./purse.ts";
 import { listEarlierLocks } from "./restore.ts";
@@ -42,11 +43,16 @@ export async function beginSend(
     const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
     const state = handOver(mint, notes);
     if (payee && !request.terms.deliverTo)
-      state.token = withRoot(state.token, payee, secrets.root(payee));
+      state.token = withRoot(state.token, payee, secrets.rootOf(request.terms));
     return begin(purse, { kind, amount, notes, request, ...state, ...flags });
   };
   const purpose = request ? purposeOf(request, "send") : kind;
-  return pay(context, runner, { ...order, kind: purpose, pointsTo: payee, begin: write });
+  const pointsTo = pointerTo(context, request);
+  return pay(context, runner, { ...order, kind: purpose, pointsTo, begin: write });
+}
+
+function pointerTo({ secrets }: Context, request: PaymentRequest | undefined): Pointer | undefined {
+  return request && { ...request.terms.payee, nonce: secrets.paymentNonce(request.terms) };
 }
 
 function beginCheque(
@@ -84,7 +90,8 @@ export async function beginLock(
     return beginPayment(context, purse, { kind, ...at("spending"), amount, payee, notes, request });
   };
   const purpose = request ? purposeOf(request, kind) : kind;
-  return pay(context, runner, { ...order, kind: purpose, pointsTo: payee, begin: write });
+  const pointsTo = pointerTo(context, request);
+  return pay(context, runner, { ...order, kind: purpose, pointsTo, begin: write });
 }
 
 export async function beginAnswer(

@@ -193,7 +193,9 @@ fn the_tags_of_a_page_are_those_of_the_shared_vectors() {
         serde_json::from_str(include_str!("../../../../spec/payment-vectors.json")).unwrap();
     let text = |name: &str| vectors[name].as_str().unwrap();
     let keys = Seed::from_words(text("words")).unwrap().keys(FederationId([1; 32]));
-    let tags = keys
-        .tags_of_page(Pointer { salt: text("page_pointer").parse().unwrap(), key: Tag([0; 32]) });
+    let tags = keys.tags_of_page(Pointer {
+        salt: text("page_pointer").parse().unwrap(),
+        ..Pointer::to_tag(Tag([0; 32]))
+    });
     assert_eq!((tags.len(), hex::encode(tags[1].0)), (16, text("page_tag_1").into()));
 }

@@ -45,7 +45,9 @@ fn fixed_tags_and_cheques_are_those_of_the_shared_vectors() {
     let is = |name: &str, bytes: &[u8]| assert_eq!(hex::encode(bytes), text(name), "{name}");
     let keys = Seed::from_words(text("words")).unwrap().keys(FederationId([1; 32]));
     let (payee, salt) = (keys.payee(Salt([4; 16])), Salt([8; 16]));
-    let (root, digest) = (keys.root(&payee), Digest([2; 32]));
+    let request = text("request_text").parse().unwrap();
+    is("payment_nonce", &keys.pointer_for(&request).nonce);
+    let (root, digest) = (keys.root_of(&request), Digest([2; 32]));
     let (tag, notes) = (Tag::of(&root.tag_key()), [Denomination::new(4).unwrap(); 2]);
     let stamp = keys.stamp(tag, Digest([6; 32]));
     is("root", &root.0);
