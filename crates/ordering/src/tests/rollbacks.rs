@@ -1,15 +1,22 @@
 //! Disks that are old in whole or in part, where no running peer remembers better.
 
+use commonware_codec::{Decode as _, DecodeExt as _};
+use commonware_consensus::{
+    Viewable as _,
+    simplex::{scheme::ed25519::Scheme, types::Certificate},
+};
+use commonware_cryptography::blake3;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng as _, SeedableRng as _};
 
 use super::{
     machine::Disk,
-    network::{BULK, CONTROL, Packet, VOTES},
+    network::{BULK, CERTIFICATES, CONTROL, Packet, VOTES},
     world::{World, ms, simulate},
 };
 use crate::{
-    LastVotes, Milestone, Role,
+    LastVotes, Milestone, Role, Vote,
+    limits::OPTIMISTIC_VIEWS,
     wire::{Control, encode},
 };
 
@@ -248,6 +255,53 @@ fn a_guardian_that_hears_nothing_while_its_votes_are_outlived_needs_no_views_aft
         world.wait_until(30, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
         assert!(world.orders_within(30, |node| node != 1).await);
     });
+}
+
+/// Whether an empty guardian takes its votes for outlived, if the only finalization that it hears is
+/// `views` after the one of its first fresh block. The others append every `load_ms`.
+fn outlives_votes_after(views: u64, load_ms: u64) -> bool {
+    simulate(views, 4, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        world.wipe(0);
+        world.history().load = Some(ms(load_ms));
+        world.wait(2000).await;
+        let old_lane = world.history().blocks.values().next_back().unwrap().0.tips[0].lane;
+        let (mut fresh_block, mut fresh_view) = (None, None);
+        world.network.links().tamper = Box::new(move |it| {
+            if it.channel == CONTROL
+                && let Ok(Control::Proposal(cut)) = borsh::from_slice(&it.bytes)
+                && cut.tips[0].lane != old_lane
+            {
+                fresh_block.get_or_insert(blake3::Digest(cut.digest()));
+            } else if it.channel == VOTES
+                && let Ok(Vote::Notarize(vote)) = Vote::decode(it.bytes.clone())
+                && Some(vote.proposal.payload) == fresh_block
+            {
+                fresh_view.get_or_insert(vote.view().get());
+            } else if it.channel == CERTIFICATES && it.to == 0 {
+                let shown = Certificate::<Scheme, blake3::Digest>::decode_cfg(it.bytes.clone(), &4);
+                return fresh_view.is_some_and(|view| shown.unwrap().view().get() == view + views);
+            }
+            true
+        });
+        world.start(0);
+        let fresh = |world: &World| world.memory(0).status?.fresh_height;
+        world.wait_until(30, "a fresh block", |world| fresh(world).is_some()).await;
+        world.wait(2000).await;
+        world.role(0) == Some(Role::Voting)
+    })
+}
+
+/// With a block in every view the count is exact. Heartbeats can only make the guardian wait longer.
+#[test]
+fn a_fresh_block_is_never_backdated_beyond_the_view_that_proposed_it() {
+    for views in 0..OPTIMISTIC_VIEWS + 2 {
+        assert_eq!(outlives_votes_after(views, 5), views >= OPTIMISTIC_VIEWS, "{views} views");
+    }
+    for load_ms in [100, 300, 1000] {
+        assert!(!outlives_votes_after(OPTIMISTIC_VIEWS - 1, load_ms), "every {load_ms} ms");
+    }
 }
 
 #[test]
