@@ -75,6 +75,29 @@ for (const takeover of [undefined, "announced"])
     assert.deepEqual([other.progress, (await heir.purse()).notices.own.length], ["done", 1]);
   });
 
+for (const isImage of [false, true])
+  test(`a wallet that meets its ${isImage ? "copy" : "heir"} only after its upgrade pays no request again`, async (t) => {
+    const world = new Simulation(t);
+    const [ada, bo, stall] = [
+      await world.member(100n),
+      await world.member(300n),
+      await world.member(),
+    ];
+    const other = await (isImage ? world.copyOf(ada) : world.device(await ada.wallet.words()));
+    if (!isImage) await world.run(other.wallet.restore());
+    const request = stall.wallet.request({ amount: 64n });
+    // That release paid a request with a lock in its series.
+    const address = PayeeText.format(RequestText.parse(request).terms.payee);
+    await world.run(other.wallet.lock(64n, address));
+    await ada.disk.write(
+      (purse) => ({ ...purse!, takeover: "done", version: 1, ownership: undefined }) as never,
+    );
+    await world.run(ada.wallet.receive((await world.run(bo.wallet.send(256n))).token!));
+    await assert.rejects(world.run(ada.wallet.pay(request)), { code: 727 });
+    await world.run(ada.wallet.restore());
+    await assert.rejects(world.run(ada.wallet.pay(request)), { code: 731 });
+  });
+
 test("two devices that were restored empty do not both pay a request at once", async (t) => {
   const world = new Simulation(t);
   const [words, stall] = [await (await world.member()).wallet.words(), await world.member()];

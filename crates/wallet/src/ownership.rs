@@ -13,11 +13,22 @@ use crate::{Error, Failure, Network, Operation, Status, Wallet, store::State};
 /// All that the wallet knows of other devices. Only [`Self::after`] changes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ownership {
-    /// Under an earlier release it met another device or took over from one, whose payments no request's tag shows.
-    pub may_lack_locks: bool,
+    pub earlier_locks: EarlierLocks,
     /// Another device has been at work since this one's last search: its last notice, or [`NO_NOTICE`].
     pub other_device: Option<NoticeId>,
     pub state: OwnershipState,
+}
+
+/// Earlier releases paid a request in person with a lock in their series, which no request's tag shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum EarlierLocks {
+    /// This release has made or restored the wallet, so it knows of no device that runs another.
+    #[default]
+    None,
+    /// It was upgraded. The history has all such locks, unless another device has been at work.
+    Listed,
+    /// The same, but that release restored it and had yet to list those of the devices before it.
+    Unlisted,
 }
 
 /// Whether the wallet may pay with its notes. Each state is graver than the one before.
@@ -94,12 +105,12 @@ impl Ownership {
             Event::Searched => None,
             _ => self.other_device,
         };
-        let may_lack_locks = match event {
-            Event::EarlierNoticeRead(_) => true,
-            Event::Searched | Event::LocksListed => false,
-            _ => self.may_lack_locks,
+        let earlier_locks = match event {
+            Event::Searched => EarlierLocks::None,
+            Event::LocksListed => EarlierLocks::Listed,
+            _ => self.earlier_locks,
         };
-        Self { may_lack_locks, other_device, state }
+        Self { earlier_locks, other_device, state }
     }
 }
 

@@ -17,6 +17,7 @@ use crate::{
     gather::Fit,
     keyed::Purpose,
     operation::Place,
+    ownership::{EarlierLocks, Ownership},
     search::{Collecting, Found, Past},
 };
 
@@ -54,7 +55,12 @@ impl Wallet {
         let PaymentTerms { payee, amount, .. } = *request.terms();
         self.check_payable(request, &Proxy::default())?;
         self.refuse_paid(network, request).await?;
-        if self.store.ownership()?.may_lack_locks {
+        let earlier_locks = self.store.ownership()?.earlier_locks;
+        if earlier_locks != EarlierLocks::None {
+            self.follow_notices(network).await?;
+            self.check_payable(request, &Proxy::default())?;
+        }
+        if earlier_locks == EarlierLocks::Unlisted {
             self.list_earlier_locks(network).await?;
             self.check_payable(request, &Proxy::default())?;
         }
@@ -237,6 +243,14 @@ impl Wallet {
         }
         if let Some(first) = self.payment_of(request)? {
             return Err(Error::PaidBefore(first.into()));
+        }
+        // That device may run an earlier release, whose locks only a restore finds.
+        let Ownership { earlier_locks, other_device, .. } = self.store.ownership()?;
+        if terms.deliver_to.is_none()
+            && earlier_locks != EarlierLocks::None
+            && other_device.is_some()
+        {
+            return Err(Error::MayBePaidElsewhere);
         }
         if terms.expires.is_some_and(|at_s| at_s <= self.store.host.now_s()) {
             return Err(Error::Expired);

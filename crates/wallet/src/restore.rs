@@ -325,10 +325,6 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<(), Error> {
-        // That device may go on paying in its series.
-        if self.store.ownership()?.other_device.is_some() {
-            return Err(Error::MayBePaidElsewhere);
-        }
         let series = self.store.count(|counters| series_of(counters.next))?;
         let (network, mut unlisted) = (&network.for_questions(), Vec::new());
         let outside = look_up_outside(network, &self.keys, series).await?;

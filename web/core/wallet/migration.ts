@@ -41,6 +41,7 @@ export function upgrade(purse: Purse, version: number | undefined): void {
   if (version === 2) operationsBetween(purse, 0);
   freeOffer(purse);
   const flags: Partial<Flags> = purse as object;
+  if (!purse.ownership) purse.isUpgraded = true;
   if (!purse.ownership && (flags.hasMetOther ?? showsOtherDevice(purse))) purse.mayLackLocks = true;
   if (!purse.ownership && (flags.takeover ? flags.takeover !== "done" : wasRestored(purse)))
     purse.mustListLocks = true;
@@ -148,6 +149,7 @@ function fromUnversioned(old: Unversioned): WholePurse {
       (it) => it.problem?.code === Code.keysetClosed || cashedOut(it) > 0n,
     ),
     ownership: ownershipOf(old),
+    isUpgraded: true,
     notes: old.notes.map(({ position: _position, ...note }) => note),
     operations,
   };

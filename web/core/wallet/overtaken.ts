@@ -151,6 +151,7 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
 function noticeRestore(purse: Purse, ids: Hex[] = []): void {
   purse.notices.operationsOvertaken = nextNumber(purse);
   purse.notices.timesOvertaken = (purse.notices.timesOvertaken ?? 0) + 1;
+  if (purse.isUpgraded) purse.mayLackLocks = true;
   const { state } = purse.ownership;
   if (state === "sole" && holdsNothing(purse)) return;
   meet(purse, "notice_read");

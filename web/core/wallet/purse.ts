@@ -47,7 +47,9 @@ export interface Purse extends Counters {
   /** What is left of the fee that the member has allowed the last restore, if there was a limit. */
   restoreFeeLeft?: bigint;
   ownership: Ownership;
-  /** Before its migration it met another device, whose locks are under no request's tag. A restore finds them. */
+  /** An earlier release has had these words since the last restore. Its locks are under no request's tag. */
+  isUpgraded?: boolean;
+  /** It has met another device, which may have run that release. A restore finds its locks. */
   mayLackLocks?: boolean;
   /** An earlier release restored it, and had yet to look for the claimed locks of the devices before it. */
   mustListLocks?: boolean;

@@ -14,7 +14,7 @@ use super::{SCHEMA, Store, VERSION, decoded};
 use crate::{
     Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
     operation::InFlight,
-    ownership::{NO_NOTICE, Ownership, OwnershipState, Suspicion},
+    ownership::{EarlierLocks, NO_NOTICE, Ownership, OwnershipState, Suspicion},
 };
 
 const FROM_2_TO_5: &str = "
@@ -159,9 +159,11 @@ impl Store {
         }
         // Before version 9, no restore looked for locks after its notice.
         let was_restored = version < 9 && self.history(u32::MAX)?.iter().any(has_taken_over);
-        let ownership = self.ownership()?;
-        let may_lack_locks = was_to_look || was_restored || ownership.other_device.is_some();
-        self.set_ownership(Ownership { may_lack_locks, ..ownership })?;
+        let earlier_locks = match was_to_look || was_restored {
+            true => EarlierLocks::Unlisted,
+            false => EarlierLocks::Listed,
+        };
+        self.set_ownership(Ownership { earlier_locks, ..self.ownership()? })?;
         // One that is there already must go on showing any damage.
         if version < 7 {
             self.write_checksum()?;
@@ -232,7 +234,7 @@ impl Store {
                 };
                 let notice = row.get::<_, Option<_>>(3)?.map_or(NO_NOTICE, NoticeId);
                 let other_device = row.get::<_, bool>(2)?.then_some(notice);
-                Ok(Ownership { state, other_device, may_lack_locks: false })
+                Ok(Ownership { state, other_device, ..Ownership::default() })
             };
             let query =
                 "SELECT is_copy, suspicion, met_other_device, others_notice FROM old_wallet";

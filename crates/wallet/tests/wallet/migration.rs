@@ -187,6 +187,28 @@ async fn a_wallet_that_was_overtaken_before_its_upgrade_pays_no_request_again() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wallet_that_meets_another_device_only_after_its_upgrade_pays_no_request_again() {
+    for is_image in [false, true] {
+        let world = World::new(1);
+        let (network, alice) = (world.honest(), Member::funded(&world, 100).await);
+        let mut other = match is_image {
+            true => alice.copy(),
+            false => restored(&world, alice.seed(), None).await,
+        };
+        // That release paid a request with a lock in its series.
+        let request = request_for(&world, 64);
+        other.lock(&network, Amount(64), request.terms().payee).await.unwrap();
+        let mut alice = upgraded(alice);
+        alice.receive(&network, &crate::token(&world, &[8])).await.unwrap();
+        assert_eq!(alice.pay_in_person(&network, &request).await.unwrap_err().code(), 727);
+        let offline = alice.pay_by_token(&request, &Default::default());
+        assert_eq!(offline.err().map(|it| it.code()), Some(727));
+        alice.restore(&network, None).await.unwrap();
+        assert_eq!(alice.pay_in_person(&network, &request).await.unwrap_err().code(), 731);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wallet_that_was_restored_before_its_upgrade_pays_requests_and_names_no_note() {
     for finds_nothing in [false, true] {
         let world = World::new(1);
