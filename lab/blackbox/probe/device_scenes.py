@@ -12,8 +12,8 @@ from rig import GATEWAYS, PROXY, SPARE, Rig, local
 from stage import Stage, scene
 from verdict import Verdict
 from wage_scenes import worth
-from wallet_scenes import Wallet, joined
-from wire import http
+from wallet_scenes import Wallet, bech32m, joined
+from wire import Key, Reader, http
 
 
 def copy(s: Stage, wallet: Wallet, name: str) -> Wallet:
@@ -25,15 +25,19 @@ def copy(s: Stage, wallet: Wallet, name: str) -> Wallet:
 async def restore_notices(s: Stage) -> None:
     """Money moves from device to device by restores, of which some are killed. A gateway writes
     down what the wallets ask. Then a copy of the last one tries to pay."""
-    asked: list[str] = []
+    asked: list[tuple[str, bytes]] = []
 
     async def gateway(path: str, body: bytes | None) -> Any:
-        asked.append(path)
+        asked.append((path, body or b""))
         return (await http(GATEWAYS[0], path, body))[:2]
 
     await s.serve(PROXY, gateway)
     watched = ["--gateway", f"http://{local(PROXY)}"]
-    old, bystander = await joined(s, "0", 5000), await joined(s, "bystander", 700)
+    old, bystander = await joined(s, "0", 5000), await joined(s, "bystander")
+    assert (await bystander(*watched, "deposit", 700))["exit"] == 0
+    submitted = b"".join(body for path, body in asked if path == "/submit")
+    assert submitted
+    asked.clear()
     words = await old.words()
     for turn in range(1, 7):
         new = Wallet(s, turn)
@@ -48,8 +52,12 @@ async def restore_notices(s: Stage) -> None:
         for command in ("balance", "check"):
             held = (await bystander(*watched, command))["balance"]["spendable"]
             s.ok(73, "another member's restore changes nothing", held == 700, held)
-    named = {"/check", "/find", "/recall"} & set(asked)
-    s.ok(73, "a wallet reads the notices, and names no note", "/notices" in asked and not named)
+    paths = {path for path, _ in asked}
+    is_discreet = "/notices" in paths and not paths & {"/check", "/recall"}
+    s.ok(73, "a wallet reads the notices, and names no note", is_discreet, paths)
+    tags = {tag for path, body in asked if path == "/find" for tag in Reader(body[32:]).rows(32)}
+    is_unused = len(tags) <= 1 and not any(tag in submitted for tag in tags)
+    s.ok(73, "it looks up no tag but its next one", is_unused, len(tags))
 
     twin = copy(s, old, "copy")
     await old("send", 100, "--key", "rent")
@@ -155,7 +163,7 @@ async def amounts_in_a_unit(s: Stage) -> None:
     payer = Wallet(s, "payer")
     for command in (["join", s.rig.invite], ["faucet", 10**6], ["deposit", 10**6]):
         assert (await payer(*command))["exit"] == 0, command
-    address = (await payer("account"))["address"]
+    address = bech32m("hmaddr", Key().public)
 
     async def cents(text: str) -> list[int | None]:
         with open(f"{s.rig.folder}/wages.csv", "w") as out:

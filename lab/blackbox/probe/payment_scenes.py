@@ -233,10 +233,9 @@ async def replayed_page(s):
     await in_front_of_the_reserve(s, meddle)
     lost, found = await joined(s, "lost"), Wallet(s, "found")
     await lost("restore")
-    s.rig.kill(*EVERYONE)
-    assert pages and (await lost("deposit", 1000, "--timeout", 2))["exit"] == 3
-    s.rig.start(*EVERYONE)
-    await s.rig.unready()
+    backing, nowhere = await s.balance(s.mint.id), f"http://{local(SPARE)}"
+    unclaimed = await lost("--gateway", nowhere, "deposit", 1000, "--timeout", 5)
+    assert pages and unclaimed["exit"] == 3 and await s.balance(s.mint.id) == backing + 1000
     status = (await found("restore", s.rig.invite, "--timeout", 10, stdin=await lost.words()))[
         "exit"
     ]

@@ -132,7 +132,7 @@ async def keys_amid_kills(s: Stage) -> None:
         s.ok(75, "a payment with a key is made once", got == [amount], verb, got, amount)
         s.ok(75, "a repeat says so", results[-1]["repeated"], verb)
         other = await payer(verb, amount + 1, *options)
-        s.ok(75, "a key with another amount is error 736", other["code"] == 736, verb, other)
+        s.ok(75, "a key with another amount is error 738", other["code"] == 738, verb, other)
         paid += amount
         tokens += shown
     await trouble
