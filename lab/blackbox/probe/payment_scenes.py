@@ -9,7 +9,7 @@ from asyncio import sleep
 from signal import SIGCONT, SIGSTOP
 
 from rig import GATEWAYS, PROXY, RESERVE, SPARE, local
-from stage import EVERYONE, scene
+from stage import scene
 from wallet_scenes import Wallet, joined
 from wire import Reader, get_json, http
 
