@@ -225,17 +225,21 @@ async def stuck_deposit(s):
 async def replayed_page(s):
     """Someone on the way to the reserve repeats an old list of a member's transfers, while the
     member restores."""
-    pages = {}
+    pages, is_cut = {}, False
 
     async def meddle(path, ask):
-        return pages.setdefault(path, await ask()) if "/transfers?" in path else await ask()
+        answer = await ask()
+        if is_cut and path == "/transfers":  # the deposit is made, and its wallet never hears so
+            return 0, b""
+        return pages.setdefault(path, answer) if "/transfers?" in path else answer
 
     await in_front_of_the_reserve(s, meddle)
     lost, found = await joined(s, "lost"), Wallet(s, "found")
     await lost("restore")
-    backing, nowhere = await s.balance(s.mint.id), f"http://{local(SPARE)}"
-    unclaimed = await lost("--gateway", nowhere, "deposit", 1000, "--timeout", 5)
+    backing, is_cut = await s.balance(s.mint.id), True
+    unclaimed = await lost("deposit", 1000, "--timeout", 5)
     assert pages and unclaimed["exit"] == 3 and await s.balance(s.mint.id) == backing + 1000
+    is_cut = False
     status = (await found("restore", s.rig.invite, "--timeout", 10, stdin=await lost.words()))[
         "exit"
     ]
