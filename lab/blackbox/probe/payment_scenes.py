@@ -1,6 +1,7 @@
 """Ways to make the command-line wallet pay twice, or believe in money that is not there."""
 
 import asyncio
+import re
 import resource
 import shutil
 import signal
@@ -9,7 +10,7 @@ from asyncio import sleep
 from signal import SIGCONT, SIGSTOP
 
 from rig import GATEWAYS, PROXY, RESERVE, SPARE, local
-from stage import scene
+from stage import HEAD, scene
 from wallet_scenes import Wallet, joined
 from wire import Reader, get_json, http
 
@@ -191,8 +192,12 @@ async def in_front_of_the_reserve(s, meddle):
     s.rig.start("reserve")
 
     async def answer(path, body):
+        # The reserve takes deposits only while it knows the guardians' reports by their passes.
+        passes = re.findall(r"harbormint-pass:.*\n", HEAD.get())
+        headers = "".join(["content-type: application/json\r\n", *passes])
+
         async def ask():
-            return (await http(PROXY, path, body, "content-type: application/json\r\n"))[:2]
+            return (await http(PROXY, path, body, headers))[:2]
 
         return await meddle(path, ask)
 
