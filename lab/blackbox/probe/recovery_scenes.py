@@ -20,7 +20,7 @@ from halt_scenes import (
 from rig import RESERVE, local
 from stage import EVERYONE, TINY, scene
 from wallet_scenes import Wallet, joined
-from wire import N, T, get_json
+from wire import N, Reader, T, get_json
 
 
 @contextlib.asynccontextmanager
@@ -47,6 +47,23 @@ async def recover(s, g, *words):
     return await s.run_command("recover", *words, "--keys", f"{s.rig.homes[g]}/guardian.keys")
 
 
+async def votes_above(s, g):
+    """How many of the reserve's rows vote for a block above the ledger of `g`."""
+    height = (await get_json(s.ports[g] + 2, "/status"))["height"]
+    signed = await get_json(RESERVE, f"/mints/{s.mint.id.hex()}/rows?nonce={'00' * 32}")
+    r = Reader(bytes.fromhex(signed["statement"]["rows"]))
+
+    def voted_height():
+        # The guardian, its final block with that block's certificate, and its signature.
+        r.take(1 + 32 + 8 + 32), r.rows(56), r.rows(1), r.take(64)
+        vote = r.opt(lambda: (r.int(8), r.int(8), r.take(32)))
+        r.rows(16)
+        return vote[1] if vote else 0
+
+    r.take(32 + 2)
+    return sum(voted > height for voted in r.vec(voted_height))
+
+
 async def approve(s, operators, *words):
     """Each repeats the command until it is taken, as the guide says. Under load, the rows may have
     votes for a block that never became final. Only that objection is waived unasked."""
@@ -56,6 +73,9 @@ async def approve(s, operators, *words):
 
         async def is_taken():
             is_voted_above = answers and "the reserve has votes for block" in answers[-1][1]
+            if is_voted_above:
+                votes = await votes_above(s, g)
+                s.ok(60, "a restart objects to votes only if the rows have them", votes > N - T)
             waiver = ["--accept-risk"] if is_voted_above and "--accept-risk" not in words else []
             answers.append(await recover(s, g, *words, *waiver))
             return answers[-1][0] == 0

@@ -20,7 +20,7 @@ use harbormint_protocol::{
     Approval, Attested, Carried, EpochRules, GuardianId, Invite, Motion, Nonce, OwnedNote, Proof,
     Query, Request, Restart, Statement, encode,
 };
-use harbormint_reserve::{Board, TipKeeper};
+use harbormint_reserve::{Board, HttpReserve, TipKeeper};
 use harbormint_seeds as seeds;
 use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
@@ -516,9 +516,24 @@ fn swap_reserve(local: &mut Local, away: &str, back: &str) {
     local.start_all().unwrap();
 }
 
-/// All have stopped between their votes and that block. The guide then has operators add
-/// `--accept-risk`, which writes nothing off.
-const VOTED_ABOVE: &str = "the reserve has votes for block";
+/// Whether `complaint` is that all have stopped between their votes and a block. The guide then has
+/// operators add `--accept-risk`, which writes nothing off. It panics if the rows do not bear that out.
+fn is_voted_above(local: &Local, operator: u8, complaint: &str) -> bool {
+    if !complaint.contains("the reserve has votes for block") {
+        return false;
+    }
+    let read = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let url = local.url(Node::Reserve);
+        let rows = async { HttpReserve::new(local.federation(), Some(&url)).rows().await };
+        runtime.block_on(rows).unwrap().rows
+    };
+    let rows = std::thread::scope(|scope| scope.spawn(read).join()).unwrap();
+    let height = local.status(guardian(operator)).unwrap().height;
+    let above = rows.iter().filter_map(|row| row.vote).filter(|it| it.block.height > height);
+    assert!(above.count() > local.federation().f(), "at height {height}: {complaint}");
+    true
+}
 
 /// These operators take the guide's steps. Returns once every running guardian is in the new era,
 /// and serves or has halted there.
@@ -531,7 +546,7 @@ pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str)
     for operator in operators.cycle() {
         match recover(local, operator, &restart) {
             Ok(said) if said.contains("has begun") => break,
-            Err(said) if said.contains(VOTED_ABOVE) => {
+            Err(said) if is_voted_above(local, operator, &said) => {
                 restart.push_str(" --accept-risk");
             }
             said => assert!(began.elapsed() < PATIENCE, "{said:?}"),
@@ -577,7 +592,7 @@ pub fn sign_and_wait(
         }
         running.0.wait().unwrap();
         let complaint = std::fs::read_to_string(complaints.path()).unwrap();
-        if complaint.contains(VOTED_ABOVE) {
+        if is_voted_above(local, operator, &complaint) {
             words.push("--accept-risk");
         }
         assert!(began.elapsed() < PATIENCE, "{complaint}");
