@@ -24,7 +24,16 @@ The web wallet's head counts its replacements, or another tab would write the lo
 **A gateway with the same lost links** takes the guardians' rejections for lies, and leaves the request unanswered until it has checked its own head. A wallet's `send` then failed with 712 in 2 runs of 15: the reissue after the loss held its notes.
 The Rust wallet now asks for amendments whenever a request in an announced keyset gets no answer. The first guess was [to resume again](../patches/bug-876-resume-again.patch) after the links are dropped, but in this case nothing had dropped them.
 
-**What stays.** Notes of the lost keyset are void, and stay in a wallet's balance until it is restored.
+**Void notes.** Notes of the lost keyset stayed in the balance, and one of them made a whole request fail for ever. Both wallets now write them off when they drop the links, or at the next step of the operation that has them.
+The notes that were spent for them are unspent again. A restore on the same device used to skip those as known, and finds them in a wallet that has had void notes.
 
-**The tests.** federation: `a_gateway_that_has_followed_a_lost_rotation_serves_the_next_one` and `a_wallet_that_has_followed_a_lost_rotation_pays_before_and_after_the_next_one`.
+| option | verdict |
+|---|---|
+| keep the inputs of each request that crosses to a new keyset | It brings the money back unasked, but the web wallet would keep spent secrets for ever, and lost deposits would still need a restore. |
+| restore unasked | A restore shows the guardians the member's whole past. |
+| write off, and tell the member to restore | Chosen. |
+
+Such a restore also finds the inputs of lost requests whose outputs are in an older keyset, and still good. So does a restore on a new device, after any accepted loss.
+
+**The tests.** federation: `a_gateway_that_has_followed_a_lost_rotation_serves_the_next_one`, `a_wallet_that_has_followed_a_lost_rotation_pays_before_and_after_the_next_one` and `void_notes_leave_a_wallets_balance_…`.
 protocol: `a_head_takes_the_fresh_word_of_t_different_guardians`. web: the last tests of `rotation.test.ts`.

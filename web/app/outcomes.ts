@@ -68,6 +68,7 @@ const TITLES: Record<Operation["kind"], string> = {
   findDeposits: "Restore",
   overtaken: "Moved to another device",
   gone: "Spent elsewhere",
+  void: "Lost by the mint",
 };
 
 const KEEPS_TRYING = "The wallet keeps trying, so do not do it again.";
@@ -116,6 +117,10 @@ function storyOf(operation: Operation): Story {
         : `Another device with your 12 words, or a copy of this one, has taken ${amount}. Any change is on that device. If you no longer have it, or have put back this browser's data, restore under "Backup and settings": that brings back the change.`;
       const theft = "If that was not you, someone else has your words: put no more money here.";
       return { badge: "Moved", tone: "bad", explanation: `${explanation} ${theft}` };
+    }
+    case "void": {
+      const explanation = `${amount} has left your balance, because the mint has lost the keys that signed it. Restore under "Backup and settings": that brings back the money that you had before.`;
+      return { badge: "Void", tone: "bad", explanation };
     }
     case "gone": {
       const explanation = `${amount} has left your balance. It came in a token that never became final, and has been spent. Anyone who had that token can have done it.`;

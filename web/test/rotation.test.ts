@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { decode } from "../core/protocol/borsh.ts";
+import { Request } from "../core/protocol/request.ts";
 import { cashedOut, Wallet, worth, type Operation } from "../core/index.ts";
 import { UpdateText } from "../core/protocol/text.ts";
 import { Simulation, SOUND, without, type Device, type Network } from "./simulation.ts";
@@ -302,3 +304,38 @@ test("requests that were made in a lost keyset end, and no money is stuck", asyn
   assert.notEqual(status, "pending");
   assert.equal(await phone.spendable(), status === "failed" ? 1300n : 1223n);
 });
+
+for (const stuckAt of [undefined, "submit", "payouts"]) {
+  test(`void notes leave the balance${stuckAt ? ` and a redemption at ${stuckAt}` : ""}, and a restore brings the money back`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await world.member(1000n);
+    const acceptLoss = world.mint.backUpLedger();
+    const lost = world.mint.rotate();
+    await world.run(phone.wallet.checkOvertaken());
+    const { token } = await world.run(phone.wallet.send(1000n));
+    await world.run(phone.wallet.receive(token!));
+    assert.deepEqual(await keysetsOf(phone), [lost]);
+    if (stuckAt) phone.network = without(new RegExp(stuckAt));
+    const redemption = stuckAt && (await world.run(phone.wallet.redeem(70n)));
+
+    acceptLoss();
+    world.mint.loseAmendments();
+    phone.network = async (call) => {
+      const request = call.url.endsWith("/submit") && decode(Request, call.body as Uint8Array);
+      if (request && request.terms.keyset === lost) throw new Error("the guardians reject it");
+      return SOUND(call);
+    };
+    await world.run(phone.wallet.checkOvertaken());
+    await world.run(phone.wallet.resume());
+    const { operations, ownership } = await phone.purse();
+    const voided = operations.filter(({ kind }) => kind === "void").map(({ amount }) => amount);
+    const total = voided.reduce((sum, it) => sum + it, 0n);
+    assert.deepEqual([total, ownership.state], [stuckAt === "payouts" ? 930n : 1000n, "sole"]);
+    assert.deepEqual(Object.values((await phone.wallet.overview()).balance), [0n, 0n, 0n, 0n]);
+    if (redemption) assert.equal(operations[redemption.number]!.status, "failed");
+
+    await world.run(phone.wallet.restore());
+    assert.equal(await phone.spendable(), 1000n);
+    assert.equal((await world.run(phone.wallet.redeem(1000n))).status, "done");
+  });
+}

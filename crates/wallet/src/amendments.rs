@@ -2,25 +2,46 @@
 
 use harbormint_protocol::WindDown;
 
-use crate::{Error, Status, Wallet, keysets::is_lost};
+use crate::{Error, Status, Wallet, keysets::is_lost, store::State, void_notes::has_void};
 
 impl Wallet {
     /// Keeps the amendments that [`Network::follow_amendments`](crate::Network::follow_amendments) has found.
+    /// If a signed restart has lost a keyset, its notes leave the balance.
     ///
     /// A network that is made afterwards from [`Self::gateways`] has the new ones.
     pub fn keep_amendments(&self) -> Result<(), Error> {
-        if self.federation.supersedes(&self.store.amendments()?) && !self.awaits_lost_keyset()? {
-            self.store.set_amendments(&self.federation.amendments())?;
+        if !self.federation.supersedes(&self.store.amendments()?) {
+            return Ok(());
         }
-        Ok(())
+        self.store.transact(|| {
+            self.drop_void_notes()?;
+            if !self.awaits_lost_keyset()? {
+                self.store.set_amendments(&self.federation.amendments())?;
+            }
+            Ok(())
+        })
     }
 
     /// A later process could not tell a lost keyset from one that it has not heard of. So the links stay
-    /// in the files until each request in it has been made anew.
+    /// in the files until no operation has a request or a note in it.
     fn awaits_lost_keyset(&self) -> Result<bool, Error> {
-        let pending = self.store.operations(Status::Pending)?;
-        let mut sent = pending.iter().flat_map(|operation| &operation.in_flight);
-        Ok(sent.any(|it| is_lost(&self.federation, it.request.terms.keyset)))
+        let mut notes = Vec::new();
+        for state in [State::Pending, State::Received, State::Locked] {
+            notes.extend(self.store.notes(state)?);
+        }
+        let mut sent = Vec::new();
+        for operation in self.store.operations(Status::Pending)? {
+            for receipt in &operation.receipts {
+                sent.extend(self.store.unpaid_request(receipt.fact.id)?);
+            }
+            sent.extend(operation.in_flight);
+        }
+        let mut requests = sent.iter().map(|it| &it.request);
+        let federation = &self.federation;
+        Ok(has_void(federation, &notes)
+            || requests.any(|it| {
+                is_lost(federation, it.terms.keyset) || has_void(federation, it.inputs.notes())
+            }))
     }
 
     /// The URLs of the gateways that its invite named, as amended since.

@@ -29,6 +29,7 @@ use crate::{
     plan::padding,
     store::State,
     tally::Tally,
+    void_notes::has_void,
 };
 
 impl Wallet {
@@ -122,7 +123,9 @@ impl Wallet {
                 }
                 self.end_paid_out(operation)
             }
-            Kind::Change | Kind::Overtaken | Kind::Gone => self.end(operation, Status::Done),
+            Kind::Change | Kind::Overtaken | Kind::Gone | Kind::Void => {
+                self.end(operation, Status::Done)
+            }
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
         }
     }
@@ -208,6 +211,7 @@ impl Wallet {
                 Outcome::TagUsed => self.redraft(op, sent),
                 Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
                 Outcome::Superseded(keyset) => self.move_request(op, sent, keyset),
+                Outcome::Void => self.meet_void_notes(op, &sent.request.inputs),
                 Outcome::Copied(record) => self.follow_copy(op, sent, record),
                 Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
                 Outcome::Taken(spent) => {
@@ -358,7 +362,7 @@ impl Wallet {
     }
 
     /// Puts the notes that this operation has set aside back in the balance.
-    fn free_notes(&self, number: u64) -> Result<(), Error> {
+    pub(crate) fn free_notes(&self, number: u64) -> Result<(), Error> {
         let notes = self.store.notes_of(number, State::Pending)?;
         Ok(notes.iter().try_for_each(|it| self.store.move_note(it.serial, State::Held, number))?)
     }
@@ -442,6 +446,8 @@ pub(crate) enum Outcome {
     Superseded(KeysetId),
     /// The same payment is in the ledger, in another keyset.
     Copied(Record),
+    /// Some of its notes are of a keyset that a signed restart has lost.
+    Void,
     /// Whether each of its notes is.
     Spent(Vec<bool>),
     /// Its tag is fixed, and holds another request. With that comes whether each note is spent, if any is.
@@ -488,7 +494,9 @@ async fn outcome(
         })
     };
     let (answer, federation) = (network.submit(request).await, network.federation());
-    if answer.is_err() && is_lost(federation, request.terms.keyset) {
+    if answer.is_err() && has_void(federation, request.inputs.notes()) {
+        return Ok(Outcome::Void);
+    } else if answer.is_err() && is_lost(federation, request.terms.keyset) {
         return Ok(Outcome::Superseded(federation.active_keyset().id()));
     }
     Ok(match answer? {

@@ -71,6 +71,7 @@ mod tagged;
 mod taken_back;
 mod tally;
 mod together;
+mod void_notes;
 mod wallet;
 
 pub use cashing::{PaidBy, Tender};

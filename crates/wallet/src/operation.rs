@@ -66,6 +66,8 @@ pub enum Kind {
     Gone,
     /// Pays an account at the reserve from the member's accounts there.
     Transfer(SignedTransfer),
+    /// Drops notes of a keyset that a signed restart has lost. A restore finds those that were spent for them.
+    Void,
 }
 
 /// The steps of a deposit.
@@ -151,6 +153,8 @@ pub enum Cause {
     ClosedLater(Conflict, KeysetId),
     /// The tag that its request or its key fixes holds another payment. The notes are not spent.
     PaidBefore,
+    /// Its notes are of a keyset that a signed restart has lost.
+    KeysetLost,
 }
 
 /// A request, and what its tag and its secrets follow from.
@@ -188,6 +192,7 @@ impl Operation {
         let Status::Failed(cause) = self.status else { return None };
         let failure = match cause {
             Cause::Reserve(refusal) => Failure::Reserve(refusal),
+            Cause::KeysetLost => Failure::KeysetLost,
             Cause::GivenUp => Failure::GivenUp,
             Cause::PaidBefore => Failure::PaidBefore,
             Cause::Closed(Conflict::KeysetRetired)

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use harbormint_protocol::{Amount, Conflict};
+use harbormint_protocol::{Amount, Conflict, Rejection};
 use harbormint_reserve::Refusal;
 
 use crate::{Error, Operation, Status};
@@ -63,6 +63,8 @@ pub enum Failure {
     GivenUp,
     #[error("the request or key has been paid already, so these notes stay their owner's")]
     PaidBefore,
+    #[error("the mint has lost the keys of these notes. A restore finds what they were made from")]
+    KeysetLost,
 }
 
 /// Why an operation has neither succeeded nor failed here, and will not.
@@ -149,6 +151,7 @@ impl Failure {
             Self::FeeChanged => Conflict::KeysetRetired.code(),
             Self::PartlyPaid { .. } => 723,
             Self::PaidBefore => 731,
+            Self::KeysetLost => Rejection::UnknownKeyset.code(),
             Self::GivenUp => 736,
         }
     }

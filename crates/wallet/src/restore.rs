@@ -150,6 +150,7 @@ impl Wallet {
             self.follow_notices(network).await?;
         }
         let unspent = &serials_of(&past) - &spent;
+        self.forget_lost_spends(&unspent)?;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
         let pending = self.pending()?;

@@ -158,7 +158,9 @@ fn needs(operation: &Operation) -> impl Iterator<Item = Service> + use<> {
         Kind::FindDeposits => &[Searching, Reserve],
         Kind::Restore(RestoreStep::Searching) => &[Searching],
         Kind::Restore(_) | Kind::Receive | Kind::Accept => &[Reissuing],
-        Kind::Send | Kind::Lock(_) | Kind::Change | Kind::Overtaken | Kind::Gone => &[],
+        Kind::Send | Kind::Lock(_) | Kind::Change | Kind::Overtaken | Kind::Gone | Kind::Void => {
+            &[]
+        }
     };
     services.iter().copied()
 }

@@ -107,7 +107,7 @@ export function News({ wallet, operations, isSeekingDeposits }: Props) {
   const last = lines.at(isPaidFromRest ? -2 : -1);
   if (!last) return null;
   const { explanation, warning } = wordingOf(last);
-  if (last.kind === "overtaken" || last.kind === "gone")
+  if (last.kind === "overtaken" || last.kind === "gone" || last.kind === "void")
     return <p class="notice bad">{explanation}</p>;
   if (last.kind !== "restore" || isRecovery(last) || last.followsLoss) return null;
   if (last.status === "pending" || last.status === "offered") return null;

@@ -7,6 +7,7 @@ import { Federation } from "../protocol/federation.ts";
 import { UpdateText } from "../protocol/text.ts";
 import { reroute, type Context } from "./context.ts";
 import { replaceLinks } from "./past.ts";
+import { dropVoidNotes } from "./void-notes.ts";
 
 /** Fetches and keeps the links that are new. Gateways that give no answer hold up nothing else. */
 export async function follow(context: Context, source?: Gateways): Promise<void> {
@@ -63,7 +64,11 @@ async function dropLost(context: Context, url: string): Promise<void> {
   while (headOf(theirs) !== head) extend(theirs, (await source.nextLink("exists"))!);
   const links = theirs.chain.map(({ link }) => link);
   // A link that has come since the guardians were asked may be newer than their word.
-  await context.store.update((purse) => headOf(mint) === ours && replaceLinks(purse, links));
+  await context.store.update((purse) => {
+    if (headOf(mint) !== ours) return;
+    replaceLinks(purse, links);
+    dropVoidNotes(theirs, purse);
+  });
   reroute(context, await context.store.read());
 }
 

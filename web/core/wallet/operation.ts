@@ -121,6 +121,8 @@ interface Kinds {
   overtaken: { subject: { isByRestore: boolean }; state: Ended<"done"> };
   /** Drops spent notes of a token that was never reissued. Anyone who had it can have spent them. */
   gone: { subject: object; state: Ended<"done"> };
+  /** Drops notes of a keyset that a signed restart has lost. */
+  void: { subject: object; state: Ended<"done"> };
 }
 
 interface Offered {

@@ -1,6 +1,6 @@
 // The last step of a redemption. Guardians deliver the receipts too, but the wallet wants the reserve's word.
 
-import { believe } from "../errors.ts";
+import { believe, Code } from "../errors.ts";
 import { LEAP_POSITIONS } from "../limits.ts";
 import { notesIn } from "../protocol/request.ts";
 import type { Context } from "./context.ts";
@@ -8,6 +8,7 @@ import { fail } from "./endings.ts";
 import { moveTo, paidOut, type Operation } from "./operation.ts";
 import { markSeen } from "./past.ts";
 import type { Consequence } from "./steps.ts";
+import { namesLostKeyset } from "./void-notes.ts";
 
 /** The reserve pays no request that the mint has given up in a loss. That very request is then made again. */
 export async function deliver(
@@ -20,7 +21,9 @@ export async function deliver(
     const request = position / LEAP_POSITIONS < losses ? unpaid?.[id] : undefined;
     if (await reserve.impatient.payOut(mint.id, receipt, !!request)) continue;
     // The wallet has the change already.
-    const outcome = await gateways.submit(request!, async () => []);
+    const outcome = namesLostKeyset(mint, request!)
+      ? { conflict: Code.unknownKeyset }
+      : await gateways.submit(request!, async () => []);
     if ("receipt" in outcome) {
       believe(outcome.receipt.fact.position > position, "it is not paid");
       return (_, it) => (it.receipts[part] = outcome.receipt);

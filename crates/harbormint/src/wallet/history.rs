@@ -106,7 +106,7 @@ fn flows(op: &Operation) -> [Amount; 3] {
         (_, Some(net)) => net.try_add(op.fee).unwrap_or(op.amount),
     };
     let went = match (op.kind, op.status) {
-        (Kind::Send | Kind::Overtaken | Kind::Gone, _) => op.amount,
+        (Kind::Send | Kind::Overtaken | Kind::Gone | Kind::Void, _) => op.amount,
         (Kind::Lock(_), Status::Unclaimed | Status::Done) => op.amount,
         _ => op.paid_out(),
     };

@@ -119,6 +119,8 @@ impl Visit<'_> {
         });
         let (_, notices) =
             tokio::join!(OptionFuture::from(amendments), OptionFuture::from(notices));
+        // Notes that a signed restart has voided must not be shown or spent.
+        let _ = self.wallet.keep_amendments();
         let mut silence = None;
         match notices.transpose() {
             Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
@@ -170,7 +172,7 @@ impl Visit<'_> {
     fn stopped(&self, action: &Action, begun_after: Option<u64>) -> Result<Report, Error> {
         let (wallet, last) = (&self.wallet, begun_after.ok_or(Error::Stopped)?);
         let is_own = |op: &Operation| match op.kind {
-            Kind::Change | Kind::Overtaken | Kind::Gone => false,
+            Kind::Change | Kind::Overtaken | Kind::Gone | Kind::Void => false,
             Kind::Restore(_) => matches!(action, Action::Restore { .. }),
             _ => true,
         };
@@ -197,7 +199,7 @@ impl Visit<'_> {
         was_overtaken: &[Operation],
     ) -> Result<(), Error> {
         let mut news = self.wallet.since(last_before)?;
-        news.retain(|op| matches!(op.kind, Kind::Overtaken | Kind::Gone));
+        news.retain(|op| matches!(op.kind, Kind::Overtaken | Kind::Gone | Kind::Void));
         for before in was_pending.iter().rev() {
             news.extend(
                 self.wallet.operation(before.number)?.filter(|op| op.status != Status::Pending),

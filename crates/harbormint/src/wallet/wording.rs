@@ -83,6 +83,7 @@ pub fn standing(op: &Operation) -> String {
         }
         (None, Status::Returned(number)) => format!("returned: see {number}"),
         (None, _) if is_partly_spent(op) => format!("{} of it spent", op.lost),
+        (None, _) if op.kind == Kind::Void => "notes whose keys the mint has lost".into(),
         (None, _) if op.kind == Kind::Gone => "a token's notes, spent elsewhere".into(),
         (None, Status::Unclaimed) if is_out(op) => "not seen spent".into(),
         (None, Status::Done) if op.cashed_out() > Amount::ZERO => "sent to your account".into(),
@@ -167,6 +168,10 @@ pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
              for the money there, and restore here only if that device is lost. If \
              that was not you, someone else has your words."
         ),
+        Kind::Void => format!(
+            "Notes worth {amount} have left your balance, because the mint has lost the keys that \
+             signed them. `harbormint wallet restore` brings back the money that you had before."
+        ),
         Kind::Gone => format!(
             "Notes worth {amount} have left your balance. They were in a token that the mint did not \
              reissue, and are now spent. Anyone who had that token can have done it."
@@ -204,6 +209,7 @@ pub fn kind(operation: &Operation) -> &'static str {
         Kind::Change => "change",
         Kind::Overtaken => "overtaken",
         Kind::Gone => "gone",
+        Kind::Void => "void",
     }
 }
 
