@@ -17,9 +17,17 @@ The ledger appends such a link without doing again what its carrying did, since 
 
 A lost rotation cannot come back, since the shares of its keyset were lost with it. The restart then names the head before it, and the reserve drops the rest. [So do clients](bug-876-clients-keep-a-lost-rotation.md).
 A guardian that had missed the restart posted the links again from its old ledger, in the moment before it learnt of the new era. A test met that once in 15 runs.
-So a guardian names its era with each link, and the reserve ignores those of an era before a restart. Posting only while it may answer would not stop a guardian that was cut off.
-Refusing the dropped ids would also refuse a new order to rotate on the same terms.
+At first a guardian named its era with each link, unsigned, and the reserve ignored those of an era before a restart. Anybody could still post a lost link without an era. The reserve then took no deposit after the next amendment, since the heads differed.
 
-Anybody who has such a link can still post it without an era before the next amendment. The reserve then takes no deposit after that one, since the heads differ, until another restart.
+| option | verdict |
+|---|---|
+| guardians post only while they may answer | It stops neither a stranger, nor a guardian that was cut off. |
+| the reserve refuses the ids that it has dropped | It would also refuse a new order to rotate on the same terms, and it may never have seen the lost link. |
+| links name their era | Released wallets would reject every amendment after any restart. |
+| the reserve drops what t guardians' reports lack | A late report would take a wind-down from it, and the stranger posts again. |
+| after a restart, a link needs the signed word of f+1 guardians of the present era | Chosen. One of them is honest, and has it in its ledger. The reserve keeps one id for each guardian, in memory. |
 
-**The tests.** federation: `a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down`. reserve-server: `a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments`.
+`amend` cannot hand in a wind-down by itself then, so it waits until the guardians have, or the lease on deposits has run out.
+
+**The tests.** federation: `a_reserve_that_has_a_lost_amendment_takes_no_deposit_after_a_wind_down` and `a_lost_link_that_is_posted_again_stops_no_deposit_after_the_next_amendment`. reserve-server: `a_deposit_needs_t_guardians_own_reports_that_the_reserve_has_their_amendments`.
+The other tests of `lost_rotation.rs` need a reserve that shows the lost links. A stranger used to post them, and now two guardians of four do.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, io};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Approval, Deposit, Federation, FederationId, Nonce, Paid,
-    Position, Receipt, TransferId,
+    Acceptance, Account, Amount, Approval, Deposit, Digest, Era, Federation, FederationId,
+    GuardianId, Nonce, Paid, Position, Receipt, TransferId,
 };
 use harbormint_recovery::approvals::Approvals;
 use harbormint_reserve::{
@@ -29,6 +29,8 @@ pub(crate) struct Book {
     /// Tells the approvals of this start from those of every other.
     pub run: u32,
     pub approvals: BTreeMap<FederationId, Approvals<Approval>>,
+    /// The amendment that each guardian last reported as the next for this reserve, and in which era.
+    pub next_links: BTreeMap<FederationId, BTreeMap<GuardianId, (Era, Digest)>>,
     /// How many rows of guardians this run has written.
     pub rows_written: u64,
     mints: BTreeMap<Account, Mint>,
@@ -67,6 +69,7 @@ impl Book {
             terms,
             run,
             approvals: BTreeMap::new(),
+            next_links: BTreeMap::new(),
             rows_written: 0,
             mints,
         };

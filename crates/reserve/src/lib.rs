@@ -27,7 +27,7 @@ use harbormint_protocol::{
     Account, Amount, Bulletin, Deposit, Excerpt, Paid, Receipt, ReserveCursor, TransferId,
 };
 
-pub use board::{Board, FreshMinutes, Minutes};
+pub use board::{Board, FreshMinutes, LinkReport, Minutes};
 pub use client::HttpReserve;
 pub use cursor::{Awaited, Cursor, CursorReport, KeepersWord, Standing, Status};
 pub use error::{Error, Refusal, Rejection};

@@ -19,7 +19,7 @@ use std::{
 use commonware_macros::select;
 use harbormint_ledger::{Amendments, Rotations};
 use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
-use harbormint_reserve::Board;
+use harbormint_reserve::{Board, LinkReport};
 use rotator::{Due, Rotator};
 use tokio::sync::{mpsc, watch};
 
@@ -172,10 +172,13 @@ async fn show_links<E: Runtime>(
     reserve: &impl Board,
     chain: &Chain,
 ) -> Option<bool> {
-    let (mut next, era) = (chain.0.last(), Some(amender.seat.eras.current()));
+    let (mut next, seat) = (chain.0.last(), &amender.seat);
+    let (author, era) = ((seat.federation.id(), seat.me), seat.eras.current());
     for _ in 0..=chain.0.len() {
         let Some(link) = next else { break };
-        let known = ask_reserve(&amender.context, reserve.amend(link.clone(), era)).await.ok()?;
+        let report = Some(LinkReport::sign(&seat.keys.identity, author, era, link));
+        let known =
+            ask_reserve(&amender.context, reserve.amend(link.clone(), report)).await.ok()?;
         next = chain.link(known.saturating_add(1));
     }
     Some(next.is_none())

@@ -7,7 +7,8 @@ mod wording;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Amendment, Chain, Digest, Federation};
-use harbormint_reserve::{Board, HttpReserve};
+use harbormint_reserve::{Board, HttpReserve, limits::DEPOSIT_LEASE};
+use tokio::time::{sleep, timeout};
 
 use crate::operator::{Files, Operator, say};
 use ballots::{Guardians, Seen};
@@ -93,10 +94,15 @@ impl Command {
 
 /// It is the reserve that refuses deposits, so it must know of a wind-down before the operator does.
 async fn end_deposits(federation: &Federation, chain: &Chain) -> anyhow::Result<()> {
-    if chain.wind_down().is_none() || tell_reserve(federation, chain).await {
+    // After a signed restart, the reserve takes a link only from the guardians.
+    let is_known = async {
+        while !tell_reserve(federation, chain).await {
+            sleep(DEPOSIT_LEASE / 20).await;
+        }
+    };
+    if chain.wind_down().is_none() || timeout(DEPOSIT_LEASE, is_known).await.is_ok() {
         return Ok(());
     }
-    tokio::time::sleep(harbormint_reserve::limits::DEPOSIT_LEASE).await;
     say("The reserve has not answered. It takes no deposit while it lacks an amendment.")
 }
 

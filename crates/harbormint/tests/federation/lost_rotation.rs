@@ -3,8 +3,9 @@
 use std::{cell::OnceCell, fs, time::Duration};
 
 use harbormint_client::{Mint, amendments::follow};
+use harbormint_guardian_server::secrets::read_keys;
 use harbormint_protocol::*;
-use harbormint_reserve::Board;
+use harbormint_reserve::{Board, LinkReport};
 use harbormint_testkit::local::{Local, Node};
 use tokio::time::sleep;
 
@@ -39,8 +40,29 @@ async fn renew(member: &Member, notes: &[OwnedNote]) -> Vec<OwnedNote> {
     notes
 }
 
-/// Returns notes that are still unspent, the lost notes that they became, and the member who got those.
+/// Posts `link` with a guardian's word that its ledger has it in `era`. Returns how many the reserve has.
+async fn report(local: &Local, member: &Member, (number, era): (u8, Era), link: &Link) -> u64 {
+    let (federation, keys) = read_keys(&local.layout().keys(guardian(number)), None).unwrap();
+    let report = LinkReport::sign(&keys.identity, (federation.id(), GuardianId(number)), era, link);
+    member.reserve.amend(link.clone(), Some(report)).await.unwrap()
+}
+
+/// [`lose_a_rotation_everywhere`], and more than f cheats then give the reserve the lost links again.
 async fn lose_a_rotation(
+    local: &mut Local,
+    member: &Member,
+) -> (Vec<OwnedNote>, Vec<OwnedNote>, Member) {
+    let (old, void, misled) = lose_a_rotation_everywhere(local, member).await;
+    let era = member.reserve.minutes().await.unwrap().eras.current();
+    for (count, link) in (1..).zip(&misled.federation.amendments().0) {
+        report(local, member, (0, era), link).await;
+        assert_eq!(report(local, member, (1, era), link).await, count);
+    }
+    (old, void, misled)
+}
+
+/// Returns notes that are still unspent, the lost notes that they became, and the member who got those.
+async fn lose_a_rotation_everywhere(
     local: &mut Local,
     member: &Member,
 ) -> (Vec<OwnedNote>, Vec<OwnedNote>, Member) {
@@ -59,13 +81,31 @@ async fn lose_a_rotation(
     lose(local, member, amend, tell_the_reserve).await;
     assert_eq!(member.reserve.link(1).await, Ok(None));
     assert_eq!(get(&(local.url(guardian(3)) + "/amendments/1")), None);
-    // As a guardian posts it that has not heard of the restart yet.
-    let first = lost.get().unwrap().1.federation.amendments().0[0].clone();
-    assert_eq!(member.reserve.amend(first, Some(Era::FIRST)).await, Ok(0));
-    // The reserve has dropped them, but anybody can post them again.
-    tell_the_reserve().await;
     let (void, misled) = lost.into_inner().unwrap();
     (old, void, misled)
+}
+
+#[test]
+fn a_lost_link_that_is_posted_again_stops_no_deposit_after_the_next_amendment() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let (_, _, misled) = lose_a_rotation_everywhere(local, &member).await;
+        let lost = &misled.federation.amendments().0[0];
+        let era = member.reserve.minutes().await.unwrap().eras.current();
+        assert_eq!(member.reserve.amend(lost.clone(), None).await, Ok(0));
+        // A cheat, twice, and then all guardians as if they had not heard of the restart.
+        let cheat = [(0, era); 2].into_iter();
+        for reporter in cheat.chain((0..4).map(|it| (it, Era::FIRST))) {
+            assert_eq!(report(local, &member, reporter, lost).await, 0);
+        }
+
+        let member = rotate(local, &member).await;
+        let activation = Some(member.federation.amendments().0[2].amendment.clone());
+        while member.reserve.link(3).await.unwrap().map(|it| it.amendment) != activation {
+            sleep(Duration::from_millis(20)).await;
+        }
+        local.start(Node::Gateway(0)).unwrap();
+        member.deposit(&[3]).await;
+    });
 }
 
 #[test]
@@ -127,6 +167,50 @@ fn a_gateway_that_has_followed_a_lost_rotation_serves_the_next_one() {
         let head = |chain: &Chain| chain.head(member.federation.id());
         let saved = || decode::<Chain>(&fs::read(&file).unwrap()).unwrap();
         wait_until(|| head(&saved()) == head(&member.federation.amendments()));
+    });
+}
+
+/// One wallet is idle at the loss, and the other in the middle of a redemption.
+#[test]
+fn void_notes_leave_a_wallets_balance_and_a_restore_brings_back_what_they_were_made_from() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let shell = Shell::new();
+        let wallet = |name, line: &str| shell.wallet(name, line).unwrap();
+        for name in ["idle", "busy"] {
+            wallet(name, &format!("join {}", invite(local)));
+            wallet(name, "faucet 100");
+            wallet(name, "deposit 100");
+        }
+        let amend = async |local: &mut Local| {
+            let (misled, gateway) = (rotate(local, &member).await, local.url(Node::Gateway(0)));
+            wait_until(|| get(&format!("{gateway}/amendments/3")).is_some());
+            let lost = misled.federation.active_keyset().id();
+            for name in ["idle", "busy"] {
+                wallet(name, "check");
+                let token = wallet(name, "send 100")["token"].as_str().unwrap().to_owned();
+                let notes = token.parse::<Token>().unwrap().notes;
+                let taken = wallet(name, &format!("receive {token}"));
+                assert!(notes.iter().all(|it| it.note.keyset == lost), "{taken}");
+            }
+        };
+        let begin_redeeming = async || {
+            let mut redeem = shell.command("wallet --timeout 1 --folder busy redeem 7");
+            assert_eq!(redeem.output().unwrap().status.code(), Some(3), "it is to stay pending");
+        };
+        lose(local, &member, amend, begin_redeeming).await;
+        local.start(Node::Gateway(0)).unwrap();
+        wait_until(|| get(&(local.url(Node::Gateway(0)) + "/ready")).is_some());
+
+        for name in ["idle", "busy"] {
+            assert_eq!(wallet(name, "balance")["balance"]["spendable"], 0, "{name}");
+            let balance = wallet(name, "balance");
+            for part in ["spendable", "pending", "unconfirmed"] {
+                assert_eq!(balance["balance"][part], 0, "{name}: {balance}");
+            }
+            wallet(name, "restore");
+            assert_eq!(wallet(name, "balance")["balance"]["spendable"], 100, "{name}");
+            wallet(name, "redeem 100");
+        }
     });
 }
 

@@ -93,7 +93,7 @@ impl Shell {
         fs::read_to_string(self.path("log")).unwrap()
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(line.split(' ')).current_dir(self.0.path());
         command

@@ -94,7 +94,8 @@ impl Endorsement {
         Self { guardian, signature: identity.sign(&Self::message(mint, amendment)) }
     }
 
-    pub(super) fn verify(&self, federation: &Federation, amendment: Digest) -> bool {
+    /// Whether its guardian has signed it for `amendment`.
+    pub fn verify(&self, federation: &Federation, amendment: Digest) -> bool {
         let message = Self::message(federation.id(), amendment);
         is_signed(federation, self.guardian, &message, &self.signature)
     }

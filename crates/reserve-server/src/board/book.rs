@@ -1,10 +1,10 @@
 //! The rules of the board, and the tables of what it has decided. Approvals are only in memory.
 
 use harbormint_protocol::{
-    Approval, Chain, Digest, Era, Eras, Federation, FederationId, Link, Motion, decode, encode,
+    Approval, Chain, Digest, Eras, Federation, FederationId, Link, Motion, decode, encode,
 };
 use harbormint_recovery::approvals::{Approvals, OtherRun};
-use harbormint_reserve::{Minutes, Rejection};
+use harbormint_reserve::{LinkReport, Minutes, Rejection};
 use rusqlite::{Connection, Result};
 
 use crate::{
@@ -95,13 +95,20 @@ impl Book {
         federation.map_or(Ok(()), |_| self.set_eras(mint, eras))
     }
 
-    /// Follows `link` if it is the mint's next, and no restart has followed `era`. Returns how many links the reserve has then.
-    pub fn amend(&self, mint: FederationId, link: Link, era: Option<Era>) -> Answer<u64> {
+    /// Follows `link` if it is the mint's next, and no restart can have lost it. Returns how many links
+    /// the reserve has then.
+    pub fn amend(
+        &mut self,
+        mint: FederationId,
+        link: Link,
+        report: Option<LinkReport>,
+    ) -> Answer<u64> {
+        let is_in_ledger = self.is_in_ledger(mint, &link, report)?;
         let Some(federation) = self.signer_of(mint, |_| true) else {
             return Ok(Err(Rejection::UnknownMint));
         };
         let known = federation.amendments().0.len();
-        if !self.eras(mint)?.restarts().any(|restart| Some(restart.previous) == era) {
+        if is_in_ledger {
             federation.follow(&[link]);
         }
         let length = federation.amendments().0.len();
@@ -109,6 +116,26 @@ impl Book {
             self.save_amendments(federation)?;
         }
         Ok(Ok(length as u64))
+    }
+
+    /// Takes in `report`. Before any restart every valid link is in the ledger, and after one an honest
+    /// guardian must say so.
+    fn is_in_ledger(
+        &mut self,
+        mint: FederationId,
+        link: &Link,
+        report: Option<LinkReport>,
+    ) -> Result<bool> {
+        let eras = self.eras(mint)?;
+        let Some(federation) = self.signer_of(mint, |_| eras.restarts().next().is_some()) else {
+            return Ok(true);
+        };
+        let (said, f) = ((eras.current(), link.amendment.id()), federation.f());
+        let is_next = link.amendment.previous == federation.amendments().head(mint);
+        let signer = report.filter(|_| is_next).and_then(|it| it.signer(federation, said.0, link));
+        let reports = self.next_links.entry(mint).or_default();
+        reports.extend(signer.map(|guardian| (guardian, said)));
+        Ok(reports.values().filter(|it| **it == said).count() > f)
     }
 
     fn save_amendments(&self, federation: &Federation) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The board, in the caller's process.
 
-use harbormint_protocol::{Approval, Era, Eras, Link};
-use harbormint_reserve::{Board, Error, Minutes};
+use harbormint_protocol::{Approval, Eras, Link};
+use harbormint_reserve::{Board, Error, LinkReport, Minutes};
 
 use crate::LocalReserve;
 
@@ -15,8 +15,8 @@ impl Board for LocalReserve {
         Ok(())
     }
 
-    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
-        Ok(self.call(|book| book.amend(self.mint.id(), link, era))?)
+    async fn amend(&self, link: Link, report: Option<LinkReport>) -> Result<u64, Error> {
+        Ok(self.call(|book| book.amend(self.mint.id(), link, report))?)
     }
 
     async fn link(&self, number: u64) -> Result<Option<Link>, Error> {

@@ -11,9 +11,9 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use harbormint_protocol::{Approval, Era, Eras, FederationId, Link, encode};
+use harbormint_protocol::{Approval, Eras, FederationId, Link, encode};
 use harbormint_reserve::{
-    FreshMinutes,
+    FreshMinutes, LinkReport,
     wire::{Challenge, Hex, Signed},
 };
 use serde::Deserialize;
@@ -55,10 +55,10 @@ async fn remind(
     Ok(Json(desk.call(payment, move |book| book.remind(mint, &eras)).await?))
 }
 
-/// The era of the ledger that a link comes from.
+/// The ledger that a link comes from.
 #[derive(Deserialize)]
 struct Origin {
-    era: Option<Era>,
+    report: Option<Hex<LinkReport>>,
 }
 
 async fn amend(
@@ -68,10 +68,11 @@ async fn amend(
     query: Result<Query<Origin>, QueryRejection>,
     body: Result<Json<Hex<Link>>, JsonRejection>,
 ) -> Reply<u64> {
-    let Query(Origin { era }) = query.map_err(malformed)?;
+    let Query(Origin { report }) = query.map_err(malformed)?;
+    let report = report.map(|Hex(it)| it);
     let (Path(mint), Json(Hex(link))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    let payment = caller.book.pay(price::receipt(link.endorsements.len())).await;
-    Ok(Json(desk.call(payment, move |book| book.amend(mint, link, era)).await??))
+    let payment = caller.book.pay(price::receipt(link.endorsements.len() + 1)).await;
+    Ok(Json(desk.call(payment, move |book| book.amend(mint, link, report)).await??))
 }
 
 /// As guardians and gateways serve it.

@@ -1,8 +1,8 @@
 //! The board as operators and guardians reach it over HTTP.
 
-use harbormint_protocol::{Approval, Era, Eras, Link, Nonce, decode};
+use harbormint_protocol::{Approval, Eras, Link, Nonce, decode, encode};
 
-use super::{Board, FreshMinutes, Minutes};
+use super::{Board, FreshMinutes, LinkReport, Minutes};
 use crate::{
     Error, HttpReserve,
     client::forged,
@@ -18,8 +18,9 @@ impl Board for HttpReserve {
         self.post(&format!("/mints/{}/eras", self.federation.id()), &Hex(eras)).await
     }
 
-    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
-        let query = era.map(|era| format!("?era={era}")).unwrap_or_default();
+    async fn amend(&self, link: Link, report: Option<LinkReport>) -> Result<u64, Error> {
+        let query = report.map(|it| format!("?report={}", hex::encode(encode(&it))));
+        let query = query.unwrap_or_default();
         self.post(&format!("/mints/{}/amendments{query}", self.federation.id()), &Hex(link)).await
     }
 

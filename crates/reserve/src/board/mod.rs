@@ -6,9 +6,10 @@
 mod client;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Approval, Carried, Era, Eras, Federation, FederationId, GuardianId, GuardianKeys, Link, Motion,
-    Nonce,
+    Approval, Carried, Digest, Endorsement, Era, Eras, Federation, FederationId, GuardianId,
+    GuardianKeys, Link, Motion, Nonce, hash,
 };
 use harbormint_recovery::approvals::first_number;
 use serde::{Deserialize, Serialize};
@@ -28,11 +29,12 @@ pub trait Board: Clone + Send + Sync + 'static {
 
     /// Shows the reserve an amendment. Returns how many it has then, which is not signed.
     ///
-    /// A guardian names its `era`. The reserve ignores the link if a restart, which may have lost it, has followed that.
+    /// A signed restart may have lost a link whose signatures are good. So once there has been one, the
+    /// reserve follows a link only when more than f guardians have shown it with a `report` of today's era.
     fn amend(
         &self,
         link: Link,
-        era: Option<Era>,
+        report: Option<LinkReport>,
     ) -> impl Future<Output = Result<u64, Error>> + Send;
 
     /// The reserve's amendment with this number, from 1. It is not verified.
@@ -40,6 +42,31 @@ pub trait Board: Clone + Send + Sync + 'static {
 
     /// The reserve's own word on the board, which is no older than this call.
     fn minutes(&self) -> impl Future<Output = Result<Minutes, Error>> + Send;
+}
+
+/// A guardian's word that its ledger has a link in some era.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkReport(Endorsement);
+
+impl LinkReport {
+    /// The report of `guardian`, whose key is `identity`.
+    pub fn sign(
+        identity: &SigningKey,
+        (mint, guardian): (FederationId, GuardianId),
+        era: Era,
+        link: &Link,
+    ) -> Self {
+        Self(Endorsement::sign(identity, mint, guardian, Self::subject(era, link)))
+    }
+
+    /// The guardian that has signed it for this era and link, if any has.
+    pub fn signer(&self, federation: &Federation, era: Era, link: &Link) -> Option<GuardianId> {
+        self.0.verify(federation, Self::subject(era, link)).then_some(self.0.guardian)
+    }
+
+    fn subject(era: Era, link: &Link) -> Digest {
+        hash("harbormint/1/link-report", &(era, link.amendment.id()))
+    }
 }
 
 /// What is on the board. Its parts are not verified.

@@ -10,10 +10,10 @@ use std::{
 
 use commonware_runtime::{Clock, deterministic};
 use harbormint_protocol::{
-    Approval, Bulletin, Deposit, Era, Eras, Excerpt, Link, Paid, Receipt, ReserveCursor, TransferId,
+    Approval, Bulletin, Deposit, Eras, Excerpt, Link, Paid, Receipt, ReserveCursor, TransferId,
 };
 use harbormint_reserve::{
-    Board, Error, Minutes, RecordedTip, RecordedTips, Reserve, Subject, TipKeeper,
+    Board, Error, LinkReport, Minutes, RecordedTip, RecordedTips, Reserve, Subject, TipKeeper,
 };
 use harbormint_reserve_server::LocalReserve;
 
@@ -90,8 +90,8 @@ impl Board for RemoteReserve {
         self.call(self.local.remind(eras)).await
     }
 
-    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
-        self.call(self.local.amend(link, era)).await
+    async fn amend(&self, link: Link, report: Option<LinkReport>) -> Result<u64, Error> {
+        self.call(self.local.amend(link, report)).await
     }
 
     async fn link(&self, number: u64) -> Result<Option<Link>, Error> {

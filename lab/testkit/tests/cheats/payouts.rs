@@ -17,14 +17,14 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Era,
-    Eras, Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
+    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
+    Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
     OwnedNote, Paid, Payout, Position, Receipt, Request, RequestId, ReserveCursor, Serial, Tag,
     Terms, TransferId, encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, Minutes, RecordedTip, RecordedTips, Reserve, Subject, TipKeeper,
-    Transfer, limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
+    Accounts, Board, Error, LinkReport, Minutes, RecordedTip, RecordedTips, Reserve, Subject,
+    TipKeeper, Transfer, limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
 };
 use harbormint_reserve_server::LocalReserve;
 use harbormint_testkit::simulator::runtime::Context;
@@ -338,8 +338,8 @@ impl Board for SwitchedReserve {
         self.reach()?.remind(eras).await
     }
 
-    async fn amend(&self, link: Link, era: Option<Era>) -> Result<u64, Error> {
-        self.reach()?.amend(link, era).await
+    async fn amend(&self, link: Link, report: Option<LinkReport>) -> Result<u64, Error> {
+        self.reach()?.amend(link, report).await
     }
 
     async fn link(&self, number: u64) -> Result<Option<Link>, Error> {
