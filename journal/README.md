@@ -34,6 +34,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [quarantine](quarantine.md): telling damage from another version, a failed read and a torn write, and deleting none but the last.
 - [lost-history](lost-history.md): an overdrawn keyset, and guardians that have all forgotten the same thing.
 - [no-folder-vouches-for-itself](no-folder-vouches-for-itself.md): the roll call, rows that go with the vote, block keys and final halts.
+- [founding-once](founding-once.md): only the ceremony's own folder begins a ledger on the reserve's word.
 - [the-gate](the-gate.md): why a start waits for a witness from outside its data folder.
 - [signed-restart](signed-restart.md): how t operators reopen a mint that stays closed.
 - [converting-version-0](converting-version-0.md): how the oldest data folders open, and why that takes a new era.

@@ -47,7 +47,7 @@ Each of the eight arguments stands.
 
 | case | the test of its default | remark |
 |---|---|---|
-| images of all | `images_of_every_disk_that_knew_of_a_receipt_open_and_halt_once_it_is_shown` | Its other form is t empty folders and a reserve from before the opening. They open as a new mint while the true disks are off. |
+| images of all | `images_of_every_disk_that_knew_of_a_receipt_open_and_halt_once_it_is_shown` | Its other form is [images from before the first opening](founding-once.md). |
 | snapshots while the reserve is down | `snapshots_with_memory_return_to_the_gate_once_the_reserve_is_back` | |
 | a vote that only cheats heard | only the model, L05 | |
 | a power cut with the reserve away | `after_a_power_cut_with_the_reserve_down_the_mint_waits_until_operators_give_their_word` | |
@@ -62,6 +62,7 @@ Each of the eight arguments stands.
 
 The first fix let only an empty ledger open on the reserve's word that the mint had never opened. That also shut out every folder that starts with a made-up past, so no benchmark and no test of the recovery suite could begin.
 The rule now also takes a folder that has never had an anchor from an opening. Images and copies still need the roll call or a word. Backups of `c2d3a44`, which have no anchor, do not.
-To close that too, the lab would give its made-up folders their operators' word.
+[That is closed too](founding-once.md), and the lab gives its made-up folders their operators' word.
 
 The tests' operators add `--accept-risk` whenever a restart objects that the reserve has votes above the ledger. A second reader found that slightly less strict: a false objection would pass there, and only a unit test and `silent.rs` would notice it.
+They now first read the rows, and assert that f+1 vote above the ledger.

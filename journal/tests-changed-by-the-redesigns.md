@@ -58,7 +58,7 @@ A report now names the reserve's uptime as its guardian last heard it, and the l
 
 ## Narrower, and left
 
-- **A fault, not mended.** `--confirm-copy` finds the folder free, a starting guardian takes it, and the command then waits for that lock for ever. One of six runs of `a_power_cut_heals_after_disks_were_replaced_…` met that. The test now gives its words once the guardians run, so no test shows it.
+- **A fault, since mended.** `--confirm-copy` found the folder free, a starting guardian took it, and the command then waited for that lock for ever. One of six runs of `a_power_cut_heals_after_disks_were_replaced_…` met that. The test now gives its words once the guardians run. Both programs now hold a lock on the directory from their check on: `a_guardian_that_has_yet_to_start_its_runtime_already_has_the_folder`.
 - Lanes may now grow to 64 MiB, but ordering's cheats meet only windows of 8, and `flood_redemptions` keeps only 8 waiting.
 - The model of a start no longer checks that true folders return after copies have run, or that f+1 kept folders save a receipt without rows. Only tests on processes do.
 - Most process tests now have dealt keys, a fixed seed and a tmpfs. The few with a limit in real time run last, on an idle machine.

@@ -4,11 +4,10 @@ use std::path::Path;
 
 use commonware_runtime::Runner;
 use harbormint_disk::{Anchoring, Folder, Partition};
-use harbormint_protocol::Era;
-use harbormint_recovery::folder::{AnchorNote, Occasion};
+use harbormint_recovery::folder::AnchorNote;
 
-use super::{Config, runner, wait_until_free};
-use harbormint_guardian::Error;
+use super::{Config, lock_folder, runner};
+use crate::Error;
 
 /// What an operator's word has done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +23,11 @@ pub fn confirm_copy(data: &Path) -> Result<(), Error> {
     if !data.join(Partition::OWNER.name).is_dir() {
         return Err(Error::Config(format!("{} is no guardian's data folder", data.display())));
     }
-    wait_until_free(data)?;
+    let _lock = lock_folder(data)?;
     let folder = Folder::at(data);
     runner(data, 1).start(|context| async move {
         folder.check_versions(&context).await?;
-        let note = AnchorNote { era: Era::FIRST, height: 0, occasion: Occasion::Opened };
+        let note = AnchorNote::VOUCHED;
         Ok(Anchoring::open(&context, &folder, note).await?.renew(&context, note).await?)
     })
 }
@@ -47,5 +46,20 @@ impl Config {
             is_running,
             is_in_run_file: run_file.map_or(Ok(false), |it| it.confirm())?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guardian_that_has_yet_to_start_its_runtime_already_has_the_folder() {
+        let data = tempfile::tempdir().unwrap();
+        std::fs::create_dir(data.path().join(Partition::OWNER.name)).unwrap();
+        let starting = lock_folder(data.path()).unwrap();
+        assert!(matches!(confirm_copy(data.path()), Err(Error::FolderInUse(_))));
+        drop(starting);
+        confirm_copy(data.path()).unwrap();
     }
 }

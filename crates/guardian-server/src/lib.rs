@@ -18,6 +18,7 @@ mod worker_list;
 use std::{
     convert::Infallible,
     fs::{self, File, TryLockError},
+    io,
     net::{SocketAddr, TcpListener},
     path::Path,
     sync::mpsc,
@@ -42,7 +43,8 @@ use space::Space;
 
 use crate::limits::FOLDER_LOCK_TIMEOUT;
 use harbormint_guardian::{
-    Certified, Controls, Error, Setup, connect, initialize_folder, limits::FOLLOW_INTERVAL, run_on,
+    Certified, Controls, Error, Folder, Setup, connect, initialize_folder, limits::FOLLOW_INTERVAL,
+    run_on,
 };
 
 /// The runtime's, in the data folder.
@@ -58,7 +60,8 @@ pub fn serve(config: Config) -> Result<Infallible, Error> {
 
 /// Makes the first data folder, as the ceremony's last step.
 pub fn initialize(data: &Path, federation: &Federation) -> Result<(), Error> {
-    runner(data, 1).start(|context| initialize_folder(context, federation, None))
+    let folder = Folder::at(data);
+    runner(data, 1).start(|context| initialize_folder(context, &folder, federation, None))
 }
 
 /// Makes a first data folder with a past, for a conversion or a benchmark. The caller adds the segments.
@@ -67,7 +70,8 @@ pub fn initialize_from(
     federation: &Federation,
     opening: &Certified,
 ) -> Result<(), Error> {
-    runner(data, 1).start(|context| initialize_folder(context, federation, Some(opening)))
+    let folder = Folder::at(data);
+    runner(data, 1).start(|context| initialize_folder(context, &folder, federation, Some(opening)))
 }
 
 impl Config {
@@ -100,7 +104,7 @@ impl Config {
         space: impl Fn() -> Space,
         run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
-        wait_until_free(&self.data)?;
+        let _lock = lock_folder(&self.data)?;
         // The network would only panic.
         TcpListener::bind(setup.listen_peers).map_err(|error| {
             Error::Config(format!("cannot listen for guardians on {}: {error}", setup.listen_peers))
@@ -138,15 +142,23 @@ impl Config {
     }
 }
 
-/// The runtime locks the data folder, and would wait for that without end. If it may not write there, it panics.
-fn wait_until_free(data: &Path) -> Result<(), Error> {
-    let open = |()| File::options().create(true).append(true).open(data.join(LOCK_FILE));
-    let lock = fs::create_dir_all(data).and_then(open);
-    let lock = lock
-        .map_err(|error| Error::Config(format!("cannot write in {}: {error}", data.display())))?;
+/// Keeps other processes out of the data folder, until the result is dropped.
+///
+/// The runtime takes [`LOCK_FILE`] by itself: it would wait for that without end, and panics if it may
+/// not write there. So that lock is only tried here, and the directory's own lock covers the gap.
+fn lock_folder(data: &Path) -> Result<File, Error> {
+    let open = || {
+        fs::create_dir_all(data)?;
+        let file = File::options().create(true).append(true).open(data.join(LOCK_FILE))?;
+        Ok((File::open(data)?, file))
+    };
+    let (directory, file) = open().map_err(|error: io::Error| {
+        Error::Config(format!("cannot write in {}: {error}", data.display()))
+    })?;
+    let takes = |lock: &File| !matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
     for _ in 0..FOLDER_LOCK_TIMEOUT.div_duration_f32(FOLLOW_INTERVAL) as u32 {
-        if !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
-            return Ok(());
+        if takes(&directory) && takes(&file) {
+            return Ok(directory);
         }
         thread::sleep(FOLLOW_INTERVAL);
     }

@@ -23,7 +23,7 @@ pub struct AnchorNote {
 /// Why a data folder was given an anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Occasion {
-    /// Its guardian had passed the freshness check, or its operator confirmed it.
+    /// The ceremony made it, its guardian had passed the freshness check, or its operator confirmed it.
     Opened,
     /// It was a copy when its era was sealed. It is the original of any later era.
     SealedAsCopy,
@@ -75,6 +75,9 @@ impl Folder {
 }
 
 impl AnchorNote {
+    /// Of a folder that the ceremony has made, or its operator has confirmed.
+    pub const VOUCHED: Self = Self { era: Era::FIRST, height: 0, occasion: Occasion::Opened };
+
     /// The note that makes a folder the original of the era after `sealed`, unless it is that already.
     ///
     /// A sealed era takes no more answers, and the operators choose what the next begins with. So no

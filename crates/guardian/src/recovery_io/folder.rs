@@ -1,20 +1,24 @@
 //! The data folder: making it, and seeing that it is ours before anything in it is touched.
 
 use commonware_runtime::Storage;
-use harbormint_disk::{Error as FileError, Folder, Partition};
+use harbormint_disk::{Anchoring, Error as FileError, Folder, Partition};
 use harbormint_protocol::{Federation, GuardianKeys, encode, hash};
+use harbormint_recovery::folder::AnchorNote;
 
 use crate::{Certified, Error, Runtime, checkpoint::store};
 
 /// Makes the data folder of a guardian that has never voted. Its ledger begins at `opening`, if given.
 ///
-/// It passes the freshness check like any other, so it cannot reopen a mint that has had a ledger.
+/// Its anchor tells it from a folder that has been emptied. It passes the freshness check like any other, so it
+/// cannot reopen a mint that has had a ledger.
 pub async fn initialize_folder<E: Runtime>(
     context: E,
+    folder: &Folder,
     federation: &Federation,
     opening: Option<&Certified>,
 ) -> Result<(), Error> {
-    claim(&context, &Folder::default(), federation, async {}).await?;
+    claim(&context, folder, federation, async {}).await?;
+    Anchoring::open(&context, folder, AnchorNote::VOUCHED).await?;
     if let Some(opening) = opening {
         store::write(&context, opening).await?;
     }

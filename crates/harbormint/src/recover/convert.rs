@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_crypto::ed25519::Signature;
 use harbormint_guardian::{Certified, checkpoint::Endorsement};
-use harbormint_guardian_server::{confirm_copy, initialize_from};
+use harbormint_guardian_server::initialize_from;
 use harbormint_protocol::{Era, Motion};
 
 use super::board::{NO_RESERVE, Signatory};
@@ -79,10 +79,7 @@ impl Conversion {
         ensure!(eras.is_sealed(), "an operator has withdrawn, and must run this again");
         let endorsement = Endorsement { heading, signatures: Vec::from_iter(signatures) };
         let (certified, federation) = (Certified { endorsement, checkpoint }, federation.clone());
-        // t operators have signed its ledger, so the folder is an original.
-        let write = move || {
-            initialize_from(&into, &federation, &certified).and_then(|()| confirm_copy(&into))
-        };
+        let write = move || initialize_from(&into, &federation, &certified);
         tokio::task::spawn_blocking(write).await??;
         say(
             "The new folder is ready. Start your guardian on it, and run `harbormint recover restart 0`.",

@@ -1,16 +1,16 @@
 //! Disk images and snapshots, which no guardian can tell from its own disk.
 
-use std::{fs, ops::Range};
+use std::{fs, ops::Range, path::Path};
 
 use harbormint_guardian::{FreshnessSource, Phase, Wait};
 use harbormint_protocol::{GuardianId, OwnedNote, Query};
-use harbormint_testkit::local::{Local, Node};
+use harbormint_testkit::local::{Layout, Local, Node, seeded};
 
 use crate::{
-    backups::{change_reserve, image, log, wait_until_halted},
+    backups::{change_reserve, empty, image, log, wait_until_halted},
     copies::power_off,
     gate::{assert_closed, confirm, load, reboot, save, secure, start, stop, wait_at_gate},
-    harness::{Member, guardian, with_federation},
+    harness::{Folder, Member, PROGRAM, guardian, with_federation, with_new_member},
     restart::{insist, restart},
     shell::wait_until,
 };
@@ -69,6 +69,46 @@ fn a_reserve_from_before_the_first_opening_spares_images_no_roll_call() {
         start(local, 0..3);
         wait_at_gate(local, 0..3, |wait| wait == Wait::RollCall);
         assert_closed(local, &member, 0..3, &spent).await;
+    });
+}
+
+/// The same reserve, beside folders that have been emptied. Only guardian 3 keeps its disk.
+#[test]
+fn empty_folders_beside_such_a_reserve_begin_no_new_ledger_while_a_true_disk_is_off() {
+    with_federation(4, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        member.reissue(&spent).await;
+        power_off(local);
+        empty(local, 0..3);
+        change_reserve(local, "DELETE FROM guardian_rows");
+        change_reserve(local, "DELETE FROM opened");
+
+        start(local, 0..3);
+        assert_closed(local, &member, 0..3, &spent).await;
+    });
+}
+
+/// Such images are, bit for bit, a mint whose ceremony has just ended, and which has one guardian down.
+#[test]
+fn images_of_the_ceremonys_folders_beside_such_a_reserve_open_and_halt_once_a_receipt_is_shown() {
+    let folder = Folder::new();
+    let local = &mut seeded(Path::new(PROGRAM), Layout::new(folder.path()), 4, |_| ()).unwrap();
+    save(local, 0..3, "first");
+    with_new_member(local, async |local, member| {
+        let spent = member.deposit(&[3]).await;
+        let receipt = member.accepted(&member.replacing(&spent).spend(&spent)).await.receipt;
+        power_off(local);
+        load(local, 0..3, "first");
+        change_reserve(local, "DELETE FROM guardian_rows");
+        change_reserve(local, "DELETE FROM opened");
+        start(local, 0..3);
+        (0..3).for_each(|it| local.wait_until_ready(guardian(it)).unwrap());
+
+        let halted = Phase::Halted { receipt_position: receipt.fact.position };
+        member.line(GuardianId(0)).await.tell(Query::Show(Box::new(receipt.into()))).await;
+        wait_until(|| {
+            (0..3).all(|it| local.status(guardian(it)).is_ok_and(|it| it.phase == halted))
+        });
     });
 }
 

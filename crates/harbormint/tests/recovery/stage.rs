@@ -247,5 +247,6 @@ fn make_up_a_past(local: &mut Local, dealt: &Dealt, scratch: &Path) -> SegmentRe
         initialize_from(&data, federation, &opening).unwrap();
         local.command_line(node).extend(["--threads".into(), "2".into()]);
     }
+    local::confirm_folders(local).unwrap();
     past
 }

@@ -1,6 +1,6 @@
 //! The freshness check that every start must pass before the guardian signs a vote or an answer.
 //!
-//! It opens in three ways, and for a mint that has never been open.
+//! It opens in three ways, and for [a new mint](Observations::is_new_mint).
 //!
 //! | way | when | covers |
 //! |---|---|---|
@@ -217,14 +217,9 @@ impl Observations {
             return Ok(FreshnessSource::FreshBlock);
         }
         self.heed_witnesses()?;
-        let is_first = matches!(self.folder, Folder::Blank | Folder::Inherited);
         let opener = match (self.run_file, self.folder) {
             (RunFile::Empty, _) if self.rows.is_none() => return Err(Wait::Reserve),
-            // An anchor from an opening shows that the mint has been open, whatever an old reserve
-            // says. A first folder may come with a ledger, as those of a benchmark do.
-            _ if self.mint_never_opened() && (self.is_empty || is_first) => {
-                FreshnessSource::Reserve
-            }
+            _ if self.is_new_mint() => FreshnessSource::Reserve,
             // It may be left over from before the guardian ran on another machine.
             (RunFile::Open { .. }, folder) if folder != Folder::Copy => FreshnessSource::RunFile,
             (RunFile::Confirmed, Folder::Original) => FreshnessSource::Operator,
@@ -238,10 +233,15 @@ impl Observations {
         if self.has_lost_votes { Err(Wait::FreshBlock) } else { Ok(opener) }
     }
 
-    /// Whether an empty data folder is a first one, since there has never been a ledger to lose.
-    pub fn mint_never_opened(&self) -> bool {
-        self.run_file == RunFile::Empty
+    /// Whether the ledger is empty because there has never been one to lose.
+    ///
+    /// The reserve's word is not enough, since it may run from an old image. The folder must also be the
+    /// very one that the ceremony made, or else the roll call must have found no ledger.
+    pub fn is_new_mint(&self) -> bool {
+        self.is_empty
+            && matches!(self.run_file, RunFile::Empty | RunFile::Confirmed)
             && self.rows.as_ref().is_some_and(|it| !it.has_opened && it.rows.is_empty())
+            && (self.folder == Folder::Original || self.is_roll_complete())
     }
 
     /// Whichever way the freshness check opens, the run file and the rows must agree if they are at hand.
@@ -269,15 +269,19 @@ impl Observations {
 
     /// f+1 open peers include an honest one, which has passed this gate itself. Failing that, one true
     /// disk among all n is enough to show what the others have lost.
+    fn is_roll_complete(&self) -> bool {
+        let content = || self.peers.iter().filter(|peer| peer.fit.is_held());
+        content().filter(|peer| peer.is_open).count() > faults_max(self.n)
+            || content().count() + 1 >= self.n
+    }
+
     fn call_the_roll(&self) -> Result<FreshnessSource, Wait> {
         let (rows, f) = (self.rows.as_ref().ok_or(Wait::Reserve)?, faults_max(self.n));
         if rows.is_copy {
             return Err(Wait::ReserveCopy);
         } else if let Some(height) = rows.unchecked_height(self.n) {
             return Err(Wait::OldRow { height });
-        }
-        let content = || self.peers.iter().filter(|peer| peer.fit.is_held());
-        if content().filter(|peer| peer.is_open).count() <= f && content().count() + 1 < self.n {
+        } else if !self.is_roll_complete() {
             return Err(Wait::RollCall);
         }
         // A roll call cannot find a vote that nobody heard, and a fresh block outlives it.

@@ -195,19 +195,35 @@ fn not_even_a_fresh_block_ends_a_halt_or_a_seal_or_overrules_its_own_row() {
     assert_eq!(forked.judge(), Err(Wait::OtherHistory { height: 9, witness: Reserve }));
 }
 
+fn beside_a_new_reserve(folder: Folder, is_empty: bool, peers: Vec<Peer>) -> Observations {
+    let rows = Some(RecordedTips { has_opened: false, ..rows(&[]) });
+    Observations { folder, is_empty, rows, peers, ..cold() }
+}
+
 #[test]
 fn only_a_mint_that_never_opened_starts_from_nothing() {
-    let empty = |has_opened| Observations {
-        folder: Folder::Blank,
-        is_empty: true,
-        rows: Some(RecordedTips { has_opened, ..rows(&[]) }),
-        peers: Vec::new(),
-        ..cold()
-    };
-    assert_eq!((empty(false).judge(), empty(false).mint_never_opened()), (Ok(Reserve), true));
-    assert_eq!((empty(true).judge(), empty(true).mint_never_opened()), (Err(Wait::Ledger), false));
-    assert!(!Observations { rows: empty(false).rows, ..killed(1, true) }.mint_never_opened());
-    let image = Observations { rows: empty(false).rows, peers: peers(0, 5), ..cold() };
-    assert_eq!(image.judge(), Err(Wait::RollCall));
-    assert_eq!(Observations { folder: Folder::Inherited, ..image }.judge(), Ok(Reserve));
+    let first = beside_a_new_reserve(Folder::Original, true, Vec::new());
+    assert_eq!((first.judge(), first.is_new_mint()), (Ok(Reserve), true));
+    let late = Observations { rows: Some(rows(&[])), ..first.clone() };
+    assert_eq!((late.judge(), late.is_new_mint()), (Err(Wait::Ledger), false));
+    assert!(!Observations { run_file: killed(1, true).run_file, ..first }.is_new_mint());
+}
+
+#[test]
+fn an_empty_folder_that_the_ceremony_did_not_make_needs_every_guardian_to_show_no_ledger() {
+    for (folder, wait) in [(Folder::Blank, Wait::RollCall), (Folder::Copy, Wait::Copy)] {
+        let mut seen = beside_a_new_reserve(folder, true, peers(0, 5));
+        assert_eq!((seen.judge(), seen.is_new_mint()), (Err(wait), false));
+        seen.peers.push(Peer { is_open: false, fit: Fit::Ahead });
+        assert_eq!((seen.judge(), seen.is_new_mint()), (Err(wait), false));
+        assert_eq!(beside_a_new_reserve(folder, true, peers(0, 6)).judge(), Ok(Reserve));
+    }
+}
+
+#[test]
+fn a_reserve_from_before_the_first_opening_opens_no_ledger() {
+    let judge = |folder, peers| beside_a_new_reserve(folder, false, peers).judge();
+    assert_eq!(judge(Folder::Original, peers(0, 5)), Err(Wait::RollCall));
+    assert_eq!(judge(Folder::Blank, peers(0, 5)), Err(Wait::RollCall));
+    assert_eq!(judge(Folder::Inherited, peers(0, 6)), Err(Wait::Copy));
 }

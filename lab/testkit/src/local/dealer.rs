@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_guardian::RunFile;
 use harbormint_guardian_server::secrets::{identity_file, key_file};
 use harbormint_protocol::{Charter, Dealt, GuardianId};
 
@@ -42,6 +43,17 @@ pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Res
         harbormint_guardian_server::initialize(&layout.data(node), &dealt.federation)?;
     }
     Ok(Local::new(program, dealt.federation.clone(), layout, ports))
+}
+
+/// Gives the operators' word for folders with a made-up past, which no reserve knows of.
+pub fn confirm_folders(local: &Local) -> Result<()> {
+    for id in local.federation().guardian_ids() {
+        let (node, owner) = (Node::Guardian(id), (local.federation().id(), id));
+        if let Some(folder) = local.run_folder(node) {
+            RunFile::open(&folder, &local.layout().data(node), owner)?.confirm()?;
+        }
+    }
+    Ok(())
 }
 
 /// Writes the dealt keys and the federation file, and none of the guardians' data.

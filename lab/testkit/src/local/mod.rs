@@ -11,7 +11,7 @@ pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
 
 pub use self::{
     cheats::Cheats,
-    dealer::{dealt, enlist_worker, seeded, write_keys},
+    dealer::{confirm_folders, dealt, enlist_worker, seeded, write_keys},
     faketime::find_libfaketime,
     programs::{companion, version},
 };

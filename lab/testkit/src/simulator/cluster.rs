@@ -106,7 +106,8 @@ impl Cluster {
 
         for machine in &mut machines[..n] {
             let context = machine.idle().await;
-            let made = guardian::initialize_folder(context, &federation, None).await;
+            let folder = guardian::Folder::default();
+            let made = guardian::initialize_folder(context, &folder, &federation, None).await;
             made.expect("the disk is sound");
             machine.stop(Stop::PowerCut);
         }

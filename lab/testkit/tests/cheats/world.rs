@@ -398,7 +398,9 @@ impl World {
         self.stop(guardian);
         let machine = &mut self.machines[usize::from(guardian)];
         machine.disk.restore(&Image::default());
-        initialize_folder(machine.idle().await, &federation, Some(&opening)).await.unwrap();
+        initialize_folder(machine.idle().await, &Default::default(), &federation, Some(&opening))
+            .await
+            .unwrap();
         self.stop(guardian);
         self.start(guardian);
     }
@@ -446,7 +448,14 @@ impl World {
         let mut machines: Vec<_> = (0..=n).map(|id| Machine::new(&runtime, &network, id)).collect();
         for machine in &mut machines[..n.into()] {
             network.set_weather(machine.id, weather(Duration::from_millis(40)));
-            initialize_folder(machine.idle().await, &federation, opening.as_ref()).await.unwrap();
+            initialize_folder(
+                machine.idle().await,
+                &Default::default(),
+                &federation,
+                opening.as_ref(),
+            )
+            .await
+            .unwrap();
             machine.stop(Stop::Kill);
         }
         let roster = &federation.charter().guardians;
@@ -471,7 +480,11 @@ impl World {
             donate_bytes_per_s: NonZeroU64::new(1 << 20).unwrap(),
             controls: Controls::new(&federation),
         });
-        let setups = setups.collect();
+        let setups = Vec::from_iter(setups);
+        // Only the operators can vouch for a made-up past.
+        for setup in setups.iter().filter(|_| opening.is_some()) {
+            assert!(setup.run_file.confirm().unwrap());
+        }
 
         let home = machines[usize::from(n)].idle().await;
         let config = Config { asks_ready: true, ..Config::new(federation.clone()) };

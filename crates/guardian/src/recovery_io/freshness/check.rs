@@ -88,7 +88,7 @@ impl<E: Runtime> FreshnessCheck<E> {
         let rows = self.sources.rows.borrow().clone().filter(|_| has_payouts);
         let note = self.sources.run_file.read()?;
         let Some(seen) = self.observe(note, rows.as_deref()).await else { return Ok(()) };
-        if seen.mint_never_opened() {
+        if seen.is_new_mint() {
             self.ordering.begin_anew();
         }
         let era = self.seat.eras.current();

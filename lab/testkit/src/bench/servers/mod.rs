@@ -78,6 +78,7 @@ impl<'a> Servers<'a> {
         local: Local,
     ) -> Result<Self> {
         let Machine { lab, hosts, ports, parts, packets, real_network, .. } = machine;
+        crate::local::confirm_folders(&local)?;
         let network =
             if *real_network { Network::default() } else { setup.workload.network.clone() };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
