@@ -5,6 +5,7 @@
 
 pub mod draft;
 mod founding;
+pub mod http;
 mod layout;
 mod ports;
 mod process;
@@ -274,9 +275,8 @@ impl Local {
 
     /// The body of a successful answer to `GET path`.
     pub fn get(&self, node: Node, path: &str) -> Result<String> {
-        let request = ureq::get(self.url(node) + path).config();
-        let request = request.proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build();
-        Ok(request.call()?.body_mut().read_to_string()?)
+        let request = http::CLIENT.get(self.url(node) + path).timeout(HTTP_TIMEOUT);
+        Ok(String::from_utf8(http::body(request)?)?)
     }
 
     fn signal(&mut self, node: Node, signal: Signal) -> Result<()> {

@@ -9,10 +9,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::Invite;
+use harbormint_transport::http::tls::client_for;
+use reqwest::{Client, RequestBuilder};
 use serde_json::Value;
-use ureq::Agent;
 
-use crate::{Launch, Local, Node, PATIENCE, arguments, poll, process::Process};
+use crate::{Launch, Local, Node, PATIENCE, arguments, http, poll, process::Process};
 
 /// A shop's process. Dropping it is `kill -9`.
 pub struct LocalShop {
@@ -33,7 +34,7 @@ pub struct ShopApi {
     pub url: String,
     /// The API key.
     pub key: String,
-    agent: Agent,
+    client: Client,
 }
 
 impl LocalShop {
@@ -47,11 +48,10 @@ impl LocalShop {
             "--invite" = invite.to_string(),
             "--listen" = address.to_string(),
         };
-        let agent = Agent::config_builder().proxy(None).http_status_as_error(false);
-        let agent = agent.timeout_recv_response(Some(PATIENCE)).build().into();
+        let client = client_for([]).read_timeout(PATIENCE).build()?;
         let mut shop = Self {
             launch: Launch::new(local.program(), arguments),
-            api: ShopApi { url: format!("http://{address}"), key: String::new(), agent },
+            api: ShopApi { url: format!("http://{address}"), key: String::new(), client },
             log: local.layout().log(Node::Reserve).with_file_name("shop.log"),
             folder,
             running: None,
@@ -88,7 +88,8 @@ impl LocalShop {
     pub fn restart(&mut self) -> Result<u32> {
         self.kill();
         let process = self.running.insert(Process::start(&self.launch, self.log.clone())?);
-        let is_ready = || self.api.agent.get(format!("{}/ready", self.api.url)).call().is_ok();
+        let is_ready =
+            || http::send(self.api.client.get(format!("{}/ready", self.api.url))).is_ok();
         poll(|| process.check_running().map(|()| is_ready())).context("the shop")?;
         Ok(process.id())
     }
@@ -119,16 +120,16 @@ fn copy_as_image(from: &Path, to: &Path) -> Result<()> {
 impl ShopApi {
     /// `GET path`.
     pub fn get(&self, path: &str) -> Result<Value> {
-        let call = self.agent.get(format!("{}{path}", self.url));
-        let mut answer = call.header("authorization", format!("Bearer {}", self.key)).call()?;
-        Ok(answer.body_mut().read_to_string()?.parse()?)
+        self.send(self.client.get(format!("{}{path}", self.url)))
     }
 
     /// `POST path`, perhaps with an idempotency key.
     pub fn post(&self, path: &str, once: Option<&str>, body: &Value) -> Result<Value> {
-        let call = self.agent.post(format!("{}{path}", self.url)).content_type("application/json");
-        let call = call.header("authorization", format!("Bearer {}", self.key));
-        let call = once.into_iter().fold(call, |call, key| call.header("idempotency-key", key));
-        Ok(call.send(body.to_string())?.body_mut().read_to_string()?.parse()?)
+        let call = self.client.post(format!("{}{path}", self.url)).json(body);
+        self.send(once.into_iter().fold(call, |call, key| call.header("idempotency-key", key)))
+    }
+
+    fn send(&self, call: RequestBuilder) -> Result<Value> {
+        Ok(serde_json::from_slice(&http::send(call.bearer_auth(&self.key))?.1)?)
     }
 }

@@ -18,6 +18,7 @@ use axum::{
     http::{HeaderMap, Method, StatusCode, Uri},
 };
 use harbormint_client::amendments::follow_mint;
+use harbormint_devnet::http;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Board, HttpReserve, Refusal, Transfer};
 use harbormint_testkit::local::{Layout, Local, Node, seeded};
@@ -127,7 +128,7 @@ fn last_name(local: &Local) -> String {
 }
 
 pub fn get(url: &str) -> Option<Vec<u8>> {
-    ureq::get(url).config().proxy(None).build().call().ok()?.body_mut().read_to_vec().ok()
+    http::get(url).ok()
 }
 
 #[test]

@@ -20,6 +20,7 @@ use axum::{
     routing::{any, get, post},
 };
 use futures::future::join_all;
+use harbormint_devnet::http;
 use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals};
 use harbormint_guardian_server::secrets::read_keys;
 use harbormint_protocol::*;
@@ -438,8 +439,7 @@ fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
         local.guardians().for_each(|node| local.start(node).unwrap());
         for node in local.guardians() {
             let report = format!("/report/{}", Nonce([0; 32]));
-            let reports =
-                || ureq::get(local.url(node) + &report).config().proxy(None).build().call();
+            let reports = || http::get(&(local.url(node) + &report));
             let is_halted = |it: Status| matches!(it.phase, Phase::Halted { .. });
             wait_until(|| local.status(node).is_ok_and(is_halted) && reports().is_ok());
         }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use harbormint_client::Answer;
+use harbormint_devnet::http;
 use harbormint_guardian::Phase;
 use harbormint_protocol::*;
 use harbormint_testkit::local::{Layout, Local, Node, seeded};
@@ -78,14 +79,7 @@ fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
         carry(local, "--rotate-keys --notice 3s");
         wait_until(|| [guardian(0), GATEWAY].iter().all(|node| local.get(*node, "/ready").is_ok()));
         // The third link activates them. Until her gateway has it, Alice would ask for the old keys.
-        wait_until(|| {
-            ureq::get(local.url(GATEWAY) + "/amendments/3")
-                .config()
-                .proxy(None)
-                .build()
-                .call()
-                .is_ok()
-        });
+        wait_until(|| http::get(&(local.url(GATEWAY) + "/amendments/3")).is_ok());
         assert_eq!(wallet("alice", "deposit 20").unwrap()["balance"]["spendable"], 20);
         until_shown(local, &[], "works with new keys, after an overdraft");
     });

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use harbormint_devnet::http;
 use harbormint_testkit::local::{Local, Node};
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -170,10 +171,9 @@ async fn until(what: &str, holds: impl Fn() -> bool) {
 
 /// The status code and text of `/ready`, or 0 if there is no answer.
 fn ready(local: &Local, node: Node) -> (u16, String) {
-    let request = ureq::get(local.url(node) + "/ready").config();
-    let response = request.proxy(None).http_status_as_error(false).build().call();
-    let Ok(mut response) = response else { return Default::default() };
-    (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    let answer = http::send(http::CLIENT.get(local.url(node) + "/ready"));
+    let (status, body) = answer.unwrap_or_default();
+    (status, String::from_utf8(body).unwrap())
 }
 
 /// The exit code and text of `harbormint status`.

@@ -1,5 +1,6 @@
 //! A seal ends its era also where the reserve cannot tell the guardians of it.
 
+use harbormint_devnet::http;
 use harbormint_guardian::Wait;
 use harbormint_protocol::{Era, Motion, encode};
 use harbormint_reserve::Board;
@@ -43,8 +44,8 @@ fn one_sealed_guardian_seals_those_that_still_serve_and_a_forged_seal_is_refused
 
         let mut forged = encode(&member.reserve.minutes().await.unwrap().eras);
         *forged.last_mut().unwrap() ^= 1;
-        let call = ureq::post(local.url(guardian(1)) + "/eras").config().proxy(None).build();
-        assert!(matches!(call.send(&forged[..]), Err(ureq::Error::StatusCode(400))));
+        let call = http::CLIENT.post(local.url(guardian(1)) + "/eras").body(forged);
+        assert_eq!(http::send(call).unwrap().0, 400);
     });
 }
 

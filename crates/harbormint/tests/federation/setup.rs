@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::PermissionsExt,
 };
 
+use harbormint_devnet::http;
 use harbormint_guardian_server::secrets;
 use harbormint_protocol::{Federation, GuardianCode, GuardianId};
 use harbormint_seeds as seeds;
@@ -139,7 +140,7 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
     fs::set_permissions(shell.path("backup"), Permissions::from_mode(0o600)).unwrap();
     let is_live = |site| {
         let ready = format!("http://{}/ready", ports.guardian(GuardianId(site))[2]);
-        ureq::get(ready).config().proxy(None).build().call().is_ok()
+        http::get(&ready).is_ok()
     };
     let rebuilt = guardian(from_backup, 3, &[]);
     wait_until(|| is_live(3));

@@ -8,6 +8,7 @@ use std::{
     thread,
 };
 
+use harbormint_devnet::http;
 use harbormint_protocol::GuardianId;
 use harbormint_testkit::local::Node;
 
@@ -39,10 +40,9 @@ fn guardians_and_gateways_refuse_another_version_and_serve_on() {
         }
         wait_until(|| logs(&path, "a caller", OF_A_PEER));
 
-        let call = ureq::post(local.url(Node::Gateway(0)) + "/check");
-        let call = call.header("harbormint-version", "2").config().proxy(None);
-        let mut refusal = call.http_status_as_error(false).build().send_empty().unwrap();
-        let problem = refusal.body_mut().read_to_string().unwrap();
+        let call = http::CLIENT.post(local.url(Node::Gateway(0)) + "/check");
+        let (_, problem) = http::send(call.header("harbormint-version", "2")).unwrap();
+        let problem = String::from_utf8(problem).unwrap();
         assert!(problem.contains("gateway speaks protocol version 1, and its caller version 2"));
 
         // Guardian 3 runs another version. All others dial it.

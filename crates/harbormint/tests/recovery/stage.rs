@@ -10,6 +10,7 @@ use std::{
 
 use commonware_runtime::Runner as _;
 use harbormint_client::{Config, Quorum};
+use harbormint_devnet::http;
 use harbormint_guardian::{Checkpoint, Phase, Status};
 use harbormint_guardian_server::initialize_from;
 use harbormint_ledger::Books;
@@ -129,9 +130,9 @@ impl Stage {
 
     /// The status code and text of `/ready`.
     pub fn ready(&self, guardian: u8) -> Option<(u16, String)> {
-        let request = ureq::get(self.local.url(node(guardian)) + "/ready").config();
-        let mut response = request.proxy(None).http_status_as_error(false).build().call().ok()?;
-        Some((response.status().as_u16(), response.body_mut().read_to_string().ok()?))
+        let request = http::CLIENT.get(self.local.url(node(guardian)) + "/ready");
+        let (status, body) = http::send(request).ok()?;
+        Some((status, String::from_utf8(body).ok()?))
     }
 
     /// Fails if it takes too long, or if any guardian ends meanwhile.

@@ -1,5 +1,6 @@
 //! Operators amend a running mint, and everybody follows from the invite of its first day.
 
+use harbormint_devnet::http;
 use harbormint_protocol::GuardianId;
 
 use super::*;
@@ -27,8 +28,7 @@ pub fn carry(local: &Local, options: &[&str]) {
 /// Waits until the server at `url` shows the amendment with this number.
 fn wait_for_link(url: &str, number: u64) {
     let is_shown = || {
-        let call =
-            ureq::get(format!("{url}/amendments/{number}")).config().proxy(None).build().call();
+        let call = http::get(&format!("{url}/amendments/{number}"));
         call.is_ok() || {
             thread::sleep(Duration::from_millis(100));
             false

@@ -18,6 +18,7 @@ use axum::{
     http::{HeaderMap, StatusCode},
     routing::post,
 };
+use harbormint_devnet::http;
 use harbormint_devnet::{LocalShop, ShopApi, poll};
 use harbormint_protocol::{FederationId, Token};
 use harbormint_wallet::Wallet;
@@ -278,10 +279,9 @@ fn the_metrics_show_what_is_stuck_and_only_at_their_own_port() {
     let (mut local, alice, _) = euros(folder.path());
     let (mut shop, token) = (LocalShop::new(&local).unwrap(), alice.token("send 0.07"));
     let (api, private) = (&shop.api.clone(), local.ports().web_wallet());
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let read = |url: &str| {
-        agent.get(format!("{url}/metrics")).call().unwrap().body_mut().read_to_string().unwrap()
-    };
+
+    let read =
+        |url: &str| String::from_utf8(http::get(&format!("{url}/metrics")).unwrap()).unwrap();
     let shows = |sample: &str| {
         let line = format!("\nharbormint_shop_{sample}\n");
         poll(|| Ok(read(&format!("http://{private}")).contains(&line))).expect(sample);

@@ -1,6 +1,7 @@
 //! When a webhook is tried again, by which way, and how it is signed.
 
 use axum::{extract::Request, response::Response};
+use harbormint_devnet::http;
 use tokio::runtime::Runtime;
 
 use super::*;
@@ -65,11 +66,10 @@ fn a_webhook_heeds_a_pause_outlasts_restarts_and_is_given_up_by_age() {
 
     restart_ahead(&mut shop, "+4d");
     poll(|| Ok(standing(&shop).1.is_none())).unwrap();
-    let metrics =
-        || ureq::get(format!("http://{private}/metrics")).config().proxy(None).build().call();
+    let metrics = || http::get(&format!("http://{private}/metrics"));
     let has_given_up = |count: u8| {
         let line = format!("\nharbormint_shop_webhooks_given_up_total {count}\n");
-        poll(|| Ok(metrics()?.body_mut().read_to_string()?.contains(&line))).unwrap();
+        poll(|| Ok(String::from_utf8(metrics()?)?.contains(&line))).unwrap();
     };
     has_given_up(1);
     *receiver.answer.lock().unwrap() = (410, "");
