@@ -17,6 +17,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [signature-scheme](signature-scheme.md): why a note bears a threshold blind BLS signature.
 - [bulletins](bulletins.md): one kind of signed message for all that a guardian says.
 - [recovery-tags](recovery-tags.md): how the ledger finds a request again.
+- [a-tree-without-circles](a-tree-without-circles.md): giving each stage its own state, and what a count of circles missed.
 - [ordering](ordering.md): lanes, and one long-lived Simplex engine.
 - [engines](engines.md): Simplex against AlephBFT, in the real system.
 - [waits](waits.md): every wait in ordering, and what ends it.
