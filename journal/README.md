@@ -72,8 +72,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
 - [review-of-paying-once](review-of-paying-once.md): what a separate review found in the new payments, and which impossible cases stand.
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
-- [a-payee-with-no-note](a-payee-with-no-note.md): where an empty shop reissues its first token, and the second tag that would end the rest.
-- [what-a-wallet-cannot-know](what-a-wallet-cannot-know.md): why no words restore a token that was never reissued.
+- [a-payee-with-no-note](a-payee-with-no-note.md): why a request can take a second tag.
+- [what-a-wallet-cannot-know](what-a-wallet-cannot-know.md): why no words restore a token that was never reissued, and what it would take for a final one.
 - [the-shops-books](the-shops-books.md): books that go back in time, refunds with no amount, and wage files in doubt.
 - [web-wallet-crowd](web-wallet-crowd.md): many payments at once in Node.
 - [web-wallet-records](web-wallet-records.md): calls that cost the same after 100,000 operations, and the curve in WebAssembly.

@@ -21,7 +21,7 @@ A payer who is offline, or has an earlier release, sends a token. Its money must
 Only the first and the last were built. The third was the last one's first step, and its test lost a token of 11 when the shop died between cashing and sweeping.
 
 **What is left.** A shop that holds nothing cannot pay for a pointer. If its folder is lost in the second between cashing and sweeping, and the payer never delivers again, that token is stranded.
-A wallet in person reissues the token in its series first, and takes the tag afterwards. That strands nothing, but two copies can then both keep a payment. We chose the risk that needs two lost devices, and [later the other](a-payee-with-no-note.md).
+A wallet in person reissues the token in its series first, and takes the tag afterwards. That strands nothing, but two copies can then both keep a payment. We chose the risk that needs two lost devices, until [a second tag](a-payee-with-no-note.md) ended both.
 A first page that follows from the words alone would need no pointer. But two images would then give one salt to two orders, and the payment of one would mark the other as paid.
 
 **A page lasts 10 s.** We first let it last until it was full. A snapshot of a running machine would then have gone on in the same page, with the same result as above.

@@ -18,7 +18,7 @@ Its model found a new loss: the payee's store goes between the two requests, and
 | Always reissue in the series first, and claim the tag afterwards | No money is stranded, but a second payment can come between the two. |
 | A pointer in somebody's series before each request under a fixed tag | Chosen. It takes as many requests as a sweep. |
 
-A request must hand something in, so a payee with no note cannot file a pointer first. It alone takes the third option. A cheque is written only online, behind its payer's pointer.
+A request must hand something in, so a payee with no note cannot file a pointer first. It alone took the third option, until [a second tag](a-payee-with-no-note.md) replaced payees' pointers. The model and the costs below are from before that. A cheque is written only online, behind its payer's pointer.
 
 `python3 lab/models/pay_once.py` tries every order of events, with two devices on one seed, a lost device, a store that goes back, take-backs and a rotation. It takes a minute.
 

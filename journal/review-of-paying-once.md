@@ -25,7 +25,7 @@ The salt's mark shows only that a shop takes cheques. Stamps, pointers and pages
 [`test_payments.py`](../lab/blackbox/README.md#payments-among-copies) passed 20 runs of 20, on 17 seeds. At a load of 100 to 300 on 32 cores a run took 70 to 330 s, with a median of 113.
 An earlier version failed on two of eleven seeds by its own mistake: it expected a shop to start on a wallet that knows that it is a copy.
 
-With a web wallet that draws its roots at random, the test fails as it should. It leaves two things out. Each price is one note, so no token is partly spent. A payee with no note is not killed while it takes an open token, since both known issues would then show.
+With a web wallet that draws its roots at random, the test fails as it should. Each price is one note, so no token is partly spent. Until [the second tag](a-payee-with-no-note.md), it also spared a payee with no note its kills.
 
 A script paid 39 requests with a wallet or JavaScript shop of `1de76c81` on one side, at a fee of 1. Payers were online, offline or killed, and about two thirds of the old wallets were upgraded halfway. Each request was paid once, and the words found all money.
 
@@ -48,4 +48,4 @@ A script paid 39 requests with a wallet or JavaScript shop of `1de76c81` on one 
 | 255 and 281 | The same for doubted tokens, and for a second payment online. An offline heir cannot know, so the test asserts that money leaves once. Another device's accounts are found on request, and not unasked. |
 | 303 | It asks for `unknown`, and no longer for `paid`, since the truth is lost. |
 | 744 | It asks for three prices from 6,000, and from 600 only that the fee keeps to 1%. |
-| 802, and the rest of 644 and 281 | Tests of the default, as above. The final token that the words do not restore [joined them later](what-a-wallet-cannot-know.md). |
+| 802, and the rest of 644 and 281 | Tests of the default, as above. The final token that the words do not restore is still expected to fail. |

@@ -12,6 +12,6 @@
 | The same, and then claim the tag, as a wallet does in person | Two running copies can each keep a payment. The wallet's stored claim knows only tags that follow from a payer's root, and a shop would have to know its token by the stamp, not by the inputs. |
 | Refuse tokens until the shop has a note | A new shop cannot sell to an offline payer. |
 
-**The fix** is the second, in [a series that all copies of the shop share](../a-payee-with-no-note.md). That needs no stored claim.
+**The fix** is none of these: the request takes [a second tag](../a-payee-with-no-note.md), under which a restore finds its pointer.
 
 **The test** is `the_words_find_a_token_at_whatever_moment_a_shop_with_no_note_is_lost`, in the wallet's `cashing.rs`.

@@ -28,8 +28,6 @@ export const SHARED_COUNTER_STEP = 32;
 export const RESTORE_GAP_TAGS = 100;
 export const PAGE_SALTS_MAX = 1024;
 export const SERIES_COUNT = 1024;
-/** No device draws the last. A shop with no note reissues tokens there. */
-export const LANDING_SERIES = SERIES_COUNT - 1;
 export const SERIES_LENGTH = 2 ** 32;
 
 // Shared by all wallets, so that guardians cannot tell them apart. See `docs/wallet.md`.

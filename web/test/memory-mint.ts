@@ -195,10 +195,12 @@ export class MemoryMint {
       const isBarred = (isClosed || this.#retired.has(keyset)) && outputs.length > 0;
       const overdraws =
         worth(notes) > (this.left ?? total) || notes.some((it) => this.drained.has(it.keyset));
-      if (isSpent || this.records.has(tag) || isBarred || overdraws) {
+      const second = inputs.kind === "withSecondTag" ? inputs.value : undefined;
+      const isTagUsed = this.records.has(tag) || (!!second && this.records.has(second.tag));
+      if (isSpent || isTagUsed || isBarred || overdraws) {
         const barred = isClosed ? Code.keysetClosed : Code.keysetRetired;
         const closed = isBarred ? barred : Code.overdraft;
-        const otherwise = this.records.has(tag) ? Code.tagUsed : closed;
+        const otherwise = isTagUsed ? Code.tagUsed : closed;
         const fact = { id, conflict: isSpent ? Code.spent : otherwise };
         if (fact.conflict === Code.overdraft) handedIn.forEach((it) => this.unpaid.add(it));
         const attestations = this.#sign({ kind: "refused", value: fact });
@@ -209,6 +211,11 @@ export class MemoryMint {
       const denominations = outputs.map(({ denomination }) => denomination);
       this.records.set(tag, { ...summary, acceptance, keyset, denominations });
       if (inputs.kind === "withMemo") this.memos.set(tag, inputs.value.memo);
+      if (second) {
+        const stub = { inputsDigest: "00".repeat(32), denominations: [] };
+        this.records.set(second.tag, { ...this.records.get(tag)!, ...stub });
+        for (const it of [tag, second.tag]) this.memos.set(it, second.memo);
+      }
       if (inputs.kind === "restoring") {
         const id = hash("restore-notice", hexToBytes(tag)).slice(0, 32);
         this.notices.push({ id, mac: inputs.value.mac });

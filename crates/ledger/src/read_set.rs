@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes, BytesMut};
 use harbormint_protocol::{
-    Acceptance, Conflict, FederationId, LedgerKey, Memo, Position, Record, Refusal, RequestId,
-    ShownReceipt, Summary, Tag, decode, encode, limits::OUTPUTS_MAX,
+    Acceptance, Conflict, Digest, FederationId, LedgerKey, Memo, Position, Record, Refusal,
+    RequestId, ShownReceipt, Summary, Tag, decode, encode, limits::OUTPUTS_MAX,
 };
 
 use crate::Accepted;
@@ -46,8 +46,20 @@ pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<L
 pub fn redemption_in(mut value: &[u8]) -> Option<Acceptance> {
     let record =
         (value.len() <= FILED_BYTES_MAX).then(|| Record::deserialize(&mut value).ok())??;
-    record.acceptance.payout.map(|_| record.acceptance)
+    record
+        .acceptance
+        .payout
+        .filter(|_| record.inputs_digest != NO_INPUTS)
+        .map(|_| record.acceptance)
 }
+
+/// What is filed under a request's second tag. It lists no inputs or outputs, so that nobody counts those twice.
+/// Its acceptance is whole, since a guardian states that to whoever watches the request by this tag.
+pub(crate) fn stub_of(record: &Record) -> Record {
+    Record { inputs_digest: NO_INPUTS, denominations: Vec::new(), ..*record }
+}
+
+const NO_INPUTS: Digest = Digest([0; 32]);
 
 /// What is filed under a redemption's id.
 pub(crate) fn redemption_value(Acceptance { id, position, .. }: Acceptance) -> Bytes {
@@ -81,11 +93,16 @@ impl ReadSet {
         keys.zip(&mut self.values).filter(|(_, value)| value.is_none())
     }
 
-    /// The double-spend check: where a request stands, given the keys of its tag and its inputs.
+    /// The double-spend check: where a request stands, given the keys of its tags and its inputs.
     ///
     /// Only [`Books::apply`](crate::Books::apply) turns `Open` into accepted, and it marks the
     /// inputs as spent before it judges the next request.
-    pub fn judge(&self, id: RequestId, tag: &LedgerKey, inputs: &[LedgerKey]) -> RequestStatus {
+    pub fn judge(
+        &self,
+        id: RequestId,
+        (tag, second_tag): (&LedgerKey, Option<LedgerKey>),
+        inputs: &[LedgerKey],
+    ) -> RequestStatus {
         // The record comes first, or a request sent again would lose to itself.
         if let Some(acceptance) = self.acceptance(id, tag) {
             return RequestStatus::Accepted(acceptance);
@@ -94,7 +111,7 @@ impl ReadSet {
         if inputs.iter().any(|key| self.holds(key)) {
             return RequestStatus::Refused(Refusal { id, conflict: Conflict::InputSpent });
         }
-        if self.holds(tag) {
+        if self.holds(tag) || second_tag.is_some_and(|key| self.holds(&key)) {
             return RequestStatus::Refused(Refusal { id, conflict: Conflict::TagUsed });
         }
         RequestStatus::Open

@@ -22,6 +22,8 @@ pub struct Names {
     pub input_keys: Vec<LedgerKey>,
     /// See [`Tag::ledger_key`].
     pub tag_key: LedgerKey,
+    /// That of [`Inputs::second_tag`].
+    pub second_tag_key: Option<LedgerKey>,
 }
 
 /// Inputs, encoded without the signatures that show them to be genuine.
@@ -43,6 +45,7 @@ impl Names {
             id: RequestId(id.0),
             inputs_digest,
             tag_key: keys.next().expect("each request has a tag"),
+            second_tag_key: request.inputs.second_tag().map(|tag| tag.ledger_key()),
             input_keys: match request.inputs.notes() {
                 [] => request.inputs.ledger_keys(),
                 notes => keys.by_ref().take(notes.len()).collect(),
@@ -60,6 +63,7 @@ impl Inputs {
             Self::Salted(..) => "harbormint/1/inputs/salted",
             Self::Restoring(..) => "harbormint/1/inputs/restoring",
             Self::WithMemo(..) => "harbormint/1/inputs/memo",
+            Self::WithSecondTag(..) => "harbormint/1/inputs/second-tag",
             Self::Deposit(_) => DEPOSIT_DOMAIN,
         };
         (domain, Unsigned(self))
@@ -81,6 +85,7 @@ impl BorshSerialize for Unsigned<'_> {
             Inputs::Salted(_, salt) => salt.serialize(writer),
             Inputs::Restoring(_, salt, mac) => (salt, mac).serialize(writer),
             Inputs::WithMemo(_, salt, memo) => (salt, memo).serialize(writer),
+            Inputs::WithSecondTag(_, salt, memo, tag) => (salt, memo, tag).serialize(writer),
         }
     }
 }

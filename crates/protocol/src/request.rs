@@ -40,6 +40,10 @@ pub enum Inputs {
     Restoring(Vec<Note>, Salt, NoticeMac),
     /// Notes, a salt, and a [`Memo`] for the ledger to keep.
     WithMemo(Vec<Note>, Salt, Memo),
+    /// The same, and a second tag that the request uses up, and under which the memo is kept too.
+    ///
+    /// So one request can take a tag that a payment fixes, and one that a restore will ask for.
+    WithSecondTag(Vec<Note>, Salt, Memo, Tag),
 }
 
 /// What a request asks for.
@@ -136,7 +140,7 @@ impl Request {
         Some(RestoreNotice { id: self.terms.tag.notice_id(), mac })
     }
 
-    /// The keys that must sign the id: the tag, then each note's serial or the deposit's claim key.
+    /// The keys that must sign the id: the tag, each note's serial or the deposit's claim key, and any second tag.
     pub fn signers(&self) -> Vec<PublicKey> {
         self.signer_keys().collect()
     }
@@ -144,7 +148,8 @@ impl Request {
     pub(crate) fn signer_keys(&self) -> impl Iterator<Item = PublicKey> {
         let serials = self.inputs.notes().iter().map(|note| PublicKey(note.serial.0));
         let claim = if let Inputs::Deposit(it) = &self.inputs { Some(it.fact.claim) } else { None };
-        [PublicKey(self.terms.tag.0)].into_iter().chain(serials).chain(claim)
+        let last = claim.or(self.inputs.second_tag().map(|tag| PublicKey(tag.0)));
+        [PublicKey(self.terms.tag.0)].into_iter().chain(serials).chain(last)
     }
 
     /// Makes any request. `keys` are those of its [`signers`](Self::signers).
@@ -172,14 +177,23 @@ impl Inputs {
             Self::Notes(notes)
             | Self::Salted(notes, _)
             | Self::Restoring(notes, ..)
-            | Self::WithMemo(notes, ..) => notes,
+            | Self::WithMemo(notes, ..)
+            | Self::WithSecondTag(notes, ..) => notes,
             Self::Deposit(_) => &[],
         }
     }
 
     /// What the ledger is to keep beside the record.
     pub fn memo(&self) -> Option<Memo> {
-        if let Self::WithMemo(_, _, memo) = self { Some(*memo) } else { None }
+        match self {
+            Self::WithMemo(_, _, memo) | Self::WithSecondTag(_, _, memo, _) => Some(*memo),
+            _ => None,
+        }
+    }
+
+    /// The tag that acceptance uses up besides the request's own.
+    pub fn second_tag(&self) -> Option<Tag> {
+        if let Self::WithSecondTag(.., tag) = self { Some(*tag) } else { None }
     }
 
     /// What acceptance adds to the spent set.
@@ -188,7 +202,8 @@ impl Inputs {
             Self::Notes(notes)
             | Self::Salted(notes, _)
             | Self::Restoring(notes, ..)
-            | Self::WithMemo(notes, ..) => {
+            | Self::WithMemo(notes, ..)
+            | Self::WithSecondTag(notes, ..) => {
                 notes.iter().map(|note| note.serial.ledger_key()).collect()
             }
             Self::Deposit(deposit) => vec![deposit.fact.transfer.ledger_key()],
@@ -201,7 +216,8 @@ impl Inputs {
             Self::Notes(notes)
             | Self::Salted(notes, _)
             | Self::Restoring(notes, ..)
-            | Self::WithMemo(notes, ..) => {
+            | Self::WithMemo(notes, ..)
+            | Self::WithSecondTag(notes, ..) => {
                 notes.iter().map(|note| note.denomination.amount()).try_sum()
             }
             Self::Deposit(deposit) => Ok(deposit.fact.amount),

@@ -3,11 +3,12 @@
 //! A cheque or a token is *cashed* under its request's tag, of which the ledger accepts one. Every
 //! copy of the shop makes the same request for it, and so finds the same notes. That takes no counter
 //! and writes nothing, so any number can be under way. The notes are then [swept](Wallet::sweep)
-//! into the wallet's series, many in one request. A shop with no note first lands a token: see `landing.rs`.
+//! into the wallet's series, many in one request.
 
 use std::{slice, sync::Arc};
 
 use harbormint_client::{Answer, Issued, Mint};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Amount, Cheque, Conflict, Denomination, Digest, Inputs, KeysetId, OutputSecret, Pasted, Payee,
     PaymentRequest, Payout, Record, Request, Summary, Tag, Terms, TextError, TextKind, Token,
@@ -17,13 +18,13 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     AnyToken, Error, GenuineToken, Kind, Network, ShopRefusal, Status, Takings, Wallet,
-    accounts::account_of, change::fewest, finish::foreign, keysets::successor, landing::Landed,
-    locked, network::aside, operation::Place, wallet::check_amount,
+    accounts::account_of, change::fewest, counters::Counters, finish::foreign, keysets::successor,
+    locked, network::aside, pointers::pointers_of, search::Past, wallet::check_amount,
 };
 
 /// A cheque or a token for one of this shop's requests, which the mint will accept or refuse for good.
 pub struct Tender {
-    pub(crate) payee: Payee,
+    payee: Payee,
     form: Form,
     amount: Amount,
     token_id: Digest,
@@ -55,14 +56,6 @@ impl Tender {
     pub fn token_id(&self) -> Digest {
         self.token_id
     }
-
-    /// A token's inputs follow from it alone, whichever keyset its new notes are in.
-    fn is_in(&self, record: &Record) -> bool {
-        match &self.form {
-            Form::Cheque(_, request) => record.acceptance.id == request.id(self.payee.federation),
-            Form::Token(_, inputs) => record.inputs_digest == inputs.digest(),
-        }
-    }
 }
 
 impl Wallet {
@@ -89,11 +82,6 @@ impl Wallet {
         tender: &Tender,
     ) -> Result<Result<Takings, ShopRefusal>, Error> {
         let network = &network.for_bulk();
-        if self.had_landed(network, tender.payee.tag()).await?
-            && self.paid_by(network, tender).await? == PaidBy::Another
-        {
-            return Ok(Err(ShopRefusal::Late));
-        }
         let (cheque, request) = match &tender.form {
             Form::Cheque(cheque, request) => (cheque.clone(), request),
             Form::Token(token, inputs) => return self.claim(network, tender, token, inputs).await,
@@ -121,15 +109,10 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         tender: &Tender,
     ) -> Result<PaidBy, Error> {
-        let (network, tag) = (&network.for_bulk(), tender.payee.tag());
-        let record = network.find(&[tag], None).await?.pop().flatten();
-        if record.as_ref().is_some_and(|it| tender.is_in(it)) {
-            return Ok(PaidBy::This);
-        }
-        let landed = self.landings(network).await?.by_tag.remove(&tag).map(|(_, record)| record);
-        Ok(match landed.or(record) {
+        let network = &network.for_bulk();
+        Ok(match network.find(&[tender.payee.tag()], None).await?.pop().flatten() {
             None => PaidBy::Nothing,
-            Some(record) if tender.is_in(&record) => PaidBy::This,
+            Some(record) if self.is_cashed_in(network, tender, &record).await? => PaidBy::This,
             Some(_) => PaidBy::Another,
         })
     }
@@ -141,11 +124,30 @@ impl Wallet {
         requests: &[PaymentRequest],
     ) -> Result<Vec<bool>, Error> {
         let tags = Vec::from_iter(requests.iter().map(|it| it.terms().payee.tag()));
-        let network = &network.for_bulk();
-        let (records, landed) =
-            tokio::try_join!(network.find(&tags, None), self.landings(network))?;
-        let each = tags.iter().zip(records);
-        Ok(each.map(|(tag, record)| record.is_some() || landed.by_tag.contains_key(tag)).collect())
+        Ok(network.for_bulk().find(&tags, None).await?.iter().map(Option::is_some).collect())
+    }
+
+    /// Whether the `record` under its request's tag is that of `tender`, in whichever keyset.
+    async fn is_cashed_in(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+        record: &Record,
+    ) -> Result<bool, Error> {
+        let (payee, tag) = (tender.payee, tender.payee.tag());
+        Ok(match &tender.form {
+            Form::Cheque(_, request) => record.acceptance.id == request.id(payee.federation),
+            Form::Token(_, inputs) if record.inputs_digest == inputs.digest() => true,
+            // A second tag changes the digest. A cheque can copy the memo, but not the outputs.
+            Form::Token(..) => {
+                let accepted = vec![(tag, record.acceptance.position)];
+                let stamp = self.keys.stamp(tag, tender.token_id).salt;
+                pointers_of(network, &self.keys, accepted).await?[0]
+                    .is_some_and(|it| it.salt == stamp)
+                    && Past::payment(payee, tag, record.clone())
+                        .is_claim_by(&self.federation, &self.keys)
+            }
+        })
     }
 
     /// The guardians give no final answer to a request that is not valid, so this makes all their checks.
@@ -173,18 +175,14 @@ impl Wallet {
         token.notes.sort_unstable_by_key(|owned| owned.note.serial);
         let amount = GenuineToken::verify(&self.federation, token.clone())?.amount();
         check_amount(amount)?;
-        let (token_id, inputs) = (token.id(), self.stamped(payee.tag(), token.id(), &token));
+        let (tag, token_id) = (payee.tag(), token.id());
+        let salt = self.keys.claim_salt(tag, token_id);
+        let memo = self.keys.memo(salt, Some(self.keys.stamp(tag, token_id)));
+        let inputs = Inputs::WithMemo(token.plain_notes(), salt, memo);
         Ok(Tender { payee, form: Form::Token(token, inputs), amount, token_id })
     }
 
-    /// The inputs by which every copy hands in `notes`, for the token that pays the request with this `tag`.
-    fn stamped(&self, tag: Tag, token_id: Digest, notes: &Token) -> Inputs {
-        let salt = self.keys.claim_salt(tag, notes.id());
-        let memo = self.keys.memo(salt, Some(self.keys.stamp(tag, token_id)));
-        Inputs::WithMemo(notes.plain_notes(), salt, memo)
-    }
-
-    /// Has the ledger take a token for its request, where a restore finds the new notes.
+    /// Reissues a token under its request's tag, behind a pointer or as its own.
     async fn claim(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -192,70 +190,65 @@ impl Wallet {
         token: &Token,
         inputs: &Inputs,
     ) -> Result<Result<Takings, ShopRefusal>, Error> {
-        let directly = || self.reissue_at(network, tender, Place::Fixed, (token, inputs));
-        let noteless_turn = self.point_to_page(network, tender.payee.salt).await?;
-        let mut refusal = None;
-        if noteless_turn.is_none() {
-            match directly().await? {
-                Ok(takings) => return Ok(Ok(takings)),
-                // A copy with no note may have landed it.
-                Err(why) => refusal = Some(why),
-            }
-        }
-        let landed = match (self.land(network, tender, (token, inputs)).await?, refusal) {
-            (Landed::This(takings), _) => takings,
-            (Landed::Another, _) => return Ok(Err(ShopRefusal::Late)),
-            (Landed::Impossible, Some(why)) => return Ok(Err(why)),
-            // This can only repeat a copy's request, behind that copy's pointer.
-            (Landed::Impossible, None) => return directly().await,
+        let Some(_turn) = self.point_to_page(network, tender.payee.salt).await? else {
+            let claimed = self.submit_claim(network, tender, (token, inputs), None).await?;
+            return Ok(claimed.expect("it has no second tag"));
         };
-        let takings = match &landed.token {
-            AnyToken::Open(notes) if !notes.notes.is_empty() => {
-                let inputs = self.stamped(tender.payee.tag(), tender.token_id, notes);
-                let claimed = self.reissue_at(network, tender, Place::Fixed, (notes, &inputs));
-                claimed.await?.unwrap_or(landed)
+        // With no note to file a pointer, the request takes a counter's tag as its second.
+        let Inputs::WithMemo(notes, salt, memo) = inputs else { return Err(foreign()) };
+        loop {
+            let counter =
+                self.begin_several(|| Ok(self.store.count(Counters::take_contested)?))?;
+            let key = self.keys.tag(counter);
+            let inputs = Inputs::WithSecondTag(notes.clone(), *salt, *memo, Tag::of(&key));
+            let claimed = self.submit_claim(network, tender, (token, &inputs), Some(&key)).await?;
+            // A copy's request may have paid, and left the counter free.
+            if network.find(&[Tag::of(&key)], None).await?.iter().any(Option::is_some) {
+                self.begin_several(|| {
+                    Ok(self.store.count_with(counter, Counters::mark_recorded)?)
+                })?;
             }
-            _ => landed,
-        };
-        // The tokens that wait for their turn then find a note for their pointers.
-        if noteless_turn.is_some() {
-            self.sweep(network, slice::from_ref(&takings)).await?;
+            let Some(claimed) = claimed else { continue };
+            // The tokens that wait for their turn then find a note for their pointers.
+            if let Ok(takings) = &claimed {
+                self.sweep(network, slice::from_ref(takings)).await?;
+            }
+            return Ok(claimed);
         }
-        Ok(Ok(takings))
     }
 
-    /// Reissues a token's notes, or those that it has bought, at this `place`.
-    /// [`ShopRefusal::Late`] means that another request is there.
-    pub(crate) async fn reissue_at(
+    /// `None` means that the mint may have refused it for its `second` tag.
+    async fn submit_claim(
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         tender: &Tender,
-        place: Place,
         (token, inputs): (&Token, &Inputs),
-    ) -> Result<Result<Takings, ShopRefusal>, Error> {
-        let tag_key = match place {
-            Place::Series(counter) => self.keys.tag(counter),
-            _ => self.keys.payee_key(tender.payee.salt),
-        };
-        let (tag, amount) = (Tag::of(&tag_key), inputs.amount()?);
-        let terms_for = |keyset, notes| self.claim_terms((place, tag), inputs, keyset, notes);
+        second: Option<&SigningKey>,
+    ) -> Result<Option<Result<Takings, ShopRefusal>>, Error> {
+        let (tag, tag_key) = (tender.payee.tag(), self.keys.payee_key(tender.payee.salt));
         let (mut keyset, mut is_closed) = (self.federation.active_keyset().id(), false);
         let is_tag_free = loop {
             let fee = self.federation.keyset(keyset).ok_or_else(foreign)?.note_fee();
-            let notes = if is_closed { Vec::new() } else { fewest(amount, fee) };
-            let (terms, secrets) = terms_for(keyset, notes).await?;
+            let notes = if is_closed { Vec::new() } else { fewest(tender.amount, fee) };
+            let (terms, secrets) = self.claim_terms(tender, inputs.digest(), keyset, notes).await;
             let keys = [&tag_key].into_iter().chain(token.notes.iter().map(|owned| &owned.key));
-            let request = Request::signed(self.federation.id(), inputs.clone(), terms, keys);
+            let request =
+                Request::signed(self.federation.id(), inputs.clone(), terms, keys.chain(second));
             let conflict = match network.submit(&request).await? {
                 Answer::Issued(issued) => {
                     return self
                         .keep_claim(tender, request.summary(), secrets, issued)
                         .await
-                        .map(Ok);
+                        .map(|takings| Some(Ok(takings)));
                 }
                 Answer::Refused(refusal) => refusal.fact.conflict,
             };
             match (conflict, successor(&self.federation, keyset)) {
+                (Conflict::TagUsed, _)
+                    if second.is_some() && network.find(&[tag], None).await?[0].is_none() =>
+                {
+                    return Ok(None);
+                }
                 (Conflict::TagUsed, _) => break false,
                 (Conflict::InputSpent, _) => {
                     let spent = network.which_are_spent(inputs.notes()).await?;
@@ -270,37 +263,39 @@ impl Wallet {
             }
         };
         if is_tag_free {
-            return Ok(Err(ShopRefusal::Spent));
+            return Ok(Some(Err(ShopRefusal::Spent)));
         }
         // It may have been cashed before the mint's keys changed.
         let record = network.record(tag).await?;
-        if record.inputs_digest != inputs.digest() {
-            return Ok(Err(ShopRefusal::Late));
+        if !self.is_cashed_in(network, tender, &record).await? {
+            return Ok(Some(Err(ShopRefusal::Late)));
         }
-        let (terms, secrets) = terms_for(record.keyset, record.denominations).await?;
+        let (terms, secrets) = self
+            .claim_terms(tender, record.inputs_digest, record.keyset, record.denominations)
+            .await;
         let summary = Summary { inputs_digest: record.inputs_digest, terms };
         let issued = network.collect(&summary).await?;
-        self.keep_claim(tender, summary, secrets, issued).await.map(Ok)
+        self.keep_claim(tender, summary, secrets, issued).await.map(|takings| Some(Ok(takings)))
     }
 
     /// With no `notes`, all of the token is paid to a fresh account of the shop's, which is free.
     async fn claim_terms(
         &self,
-        (place, tag): (Place, Tag),
-        inputs: &Inputs,
+        tender: &Tender,
+        digest: Digest,
         keyset: KeysetId,
         mut notes: Vec<Denomination>,
-    ) -> Result<(Terms, Vec<OutputSecret>), Error> {
-        let (digest, amount) = (inputs.digest(), inputs.amount()?);
+    ) -> (Terms, Vec<OutputSecret>) {
+        let tag = tender.payee.tag();
         let account = || account_of(&self.keys.payout(digest));
-        let payout = notes.is_empty().then(|| Payout { account: account(), amount });
+        let payout = notes.is_empty().then(|| Payout { account: account(), amount: tender.amount });
         notes.sort_unstable();
-        let secrets = self.keys.outputs_at((place, tag), digest, notes);
+        let secrets = self.keys.claimed(tag, digest, notes);
         let blind = move || {
             let outputs = secrets.iter().map(OutputSecret::output).collect();
             (Terms { tag, keyset, outputs, payout }, secrets)
         };
-        Ok(aside(blind).await)
+        aside(blind).await
     }
 
     async fn keep_claim(

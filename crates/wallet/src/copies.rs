@@ -4,9 +4,7 @@ use harbormint_client::Mint;
 use harbormint_protocol::Tag;
 use harbormint_reserve::{Accounts, Reserve};
 
-use crate::{
-    Error, Network, Wallet, counters::Counters, operation::Place, ownership::Event, store::State,
-};
+use crate::{Error, Network, Wallet, counters::Counters, ownership::Event, store::State};
 
 impl Wallet {
     /// Finds out whether an exact copy, such as a disk image, has gone on without these files.
@@ -39,11 +37,11 @@ impl Wallet {
     }
 
     fn in_flight_under(&self, counter: u64) -> Result<usize, Error> {
-        let pending = self.pending()?;
+        let (pending, tag) = (self.pending()?, Tag::of(&self.keys.tag(counter)));
         Ok(pending
             .iter()
             .flat_map(|op| &op.in_flight)
-            .filter(|it| it.place == Place::Series(counter))
+            .filter(|it| it.request.terms.tag == tag || it.request.inputs.second_tag() == Some(tag))
             .count())
     }
 

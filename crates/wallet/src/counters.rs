@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use crate::Host;
 use crate::limits::{
-    COUNTER_GAP_MAX, FRESH_COUNTERS_MIN, LANDING_SERIES, OWN_COUNTER_GAP_MAX, SHARED_COUNTER_STEP,
+    COUNTER_GAP_MAX, FRESH_COUNTERS_MIN, OWN_COUNTER_GAP_MAX, SERIES_COUNT, SHARED_COUNTER_STEP,
 };
 
 /// Where a device stands in its series. New words start at the default, in series 0.
@@ -37,7 +37,7 @@ const SERIES_BITS: u32 = 32;
 impl Counters {
     /// The start of a random series that is not `taken`. Series 0 is left to the first device.
     pub fn draw(host: &Host, taken: &BTreeSet<u64>) -> Self {
-        let free = Vec::from_iter((1..LANDING_SERIES).filter(|series| !taken.contains(series)));
+        let free = Vec::from_iter((1..SERIES_COUNT).filter(|series| !taken.contains(series)));
         let drawn = (host.random::<u32>() as usize).checked_rem(free.len());
         let first = first_of(drawn.map_or(0, |at| free[at]));
         Self { next: first, recorded: first }
@@ -126,7 +126,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::limits::{ABSENT_TAGS_MIN, SERIES_COUNT};
+    use crate::limits::ABSENT_TAGS_MIN;
 
     proptest! {
         /// Of 100 steps one is an own request, and one brings a late receipt. The rest are a payer's.

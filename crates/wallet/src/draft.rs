@@ -52,8 +52,8 @@ impl Wallet {
     pub(crate) fn draft(
         &self,
         operation: &mut Operation,
-        mut inputs: Inputs,
-        wanted: Wanted,
+        inputs: Inputs,
+        mut wanted: Wanted,
     ) -> Result<(), Error> {
         self.part_from_original()?;
         // A token pays once: no other operation can make a request with this salt, and share its receipt.
@@ -64,15 +64,13 @@ impl Wallet {
         {
             salt.0[..8].copy_from_slice(&had[..8]);
         }
-        if let Some((is_fixed, stamp)) = self.stamp_for(operation)? {
-            inputs = self.pointing(inputs.notes(), Some(stamp));
-            if is_fixed {
-                return self.draft_as(operation, (Place::Fixed, salt), inputs, wanted);
-            }
-        }
         let is_contested = operation.kind.is_contested();
         let take = if is_contested { Counters::take_contested } else { Counters::take_own };
         let counter = self.store.count(take)?;
+        if let Some(inputs) = self.claiming(operation, inputs.notes(), (counter, salt))? {
+            wanted.notes.sort_unstable();
+            return self.draft_exactly(operation, Place::Fixed, inputs, wanted);
+        }
         if matches!(operation.kind, Kind::Restore(_)) {
             salt = self.keys.restore_salt(counter, self.store.host.random());
         }
@@ -138,6 +136,10 @@ impl Wallet {
             witnesses.push(self.keys.claim(signed.transfer.nonce).sign(&id.0));
         }
         witnesses.extend(self.witnesses(inputs.notes(), id)?);
+        if inputs.second_tag().is_some() {
+            let counter = self.counter_at(operation, place)?.ok_or_else(foreign)?;
+            witnesses.push(self.keys.tag(counter).sign(&id.0));
+        }
         let request = Request { inputs, terms, witnesses };
         // A request that no guardian would take could never be refused either, nor its notes freed.
         request.check_shape(&self.federation)?;

@@ -209,6 +209,7 @@ impl Wallet {
             sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
                 Outcome::Issued(issued) => self.keep(op, sent, issued),
                 Outcome::TagUsed => self.redraft(op, sent),
+                Outcome::RequestPaid => Ok(()),
                 Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
                 Outcome::Superseded(keyset) => self.move_request(op, sent, keyset),
                 Outcome::Void => self.meet_void_notes(op, &sent.request.inputs),
@@ -275,7 +276,7 @@ impl Wallet {
         }
         let id = issued.receipt.fact.id;
         operation.receipts.push(issued.receipt);
-        if let Place::Series(counter) = place {
+        if let Some(counter) = self.counter_at(operation, place)? {
             self.store.count_with(counter, Counters::mark_recorded)?;
         }
         match operation.kind {
@@ -300,8 +301,7 @@ impl Wallet {
     /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { place, request: Request { inputs, terms, .. } } = sent;
-        // A token's next step reads what is under its fixed tag.
-        let Place::Series(counter) = place else { return Ok(()) };
+        let Some(counter) = self.counter_at(operation, place)? else { return Ok(()) };
         self.meet_used_tag(counter)?;
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
@@ -440,7 +440,10 @@ impl Wallet {
 /// The mint's final word on a request.
 pub(crate) enum Outcome {
     Issued(Issued),
+    /// A counter's tag is.
     TagUsed,
+    /// A token's request may have been paid. The next step reads what is under its tag.
+    RequestPaid,
     Closed(Conflict),
     /// Its keyset is retired or closed, and this one came next.
     Superseded(KeysetId),
@@ -479,6 +482,10 @@ async fn outcome(
     InFlight { place, request }: &InFlight,
 ) -> Result<Outcome, Error> {
     let tag_used = async |spent| {
+        if let Some(second) = request.inputs.second_tag() {
+            let is_used = network.find(&[second], None).await?.iter().any(Option::is_some);
+            return Ok(if is_used { Outcome::TagUsed } else { Outcome::RequestPaid });
+        }
         let is_fixed = *place == Place::Fixed;
         if !is_fixed && !kind.is_payment() {
             return Ok(Outcome::TagUsed);
@@ -489,7 +496,7 @@ async fn outcome(
             && record.keyset != request.terms.keyset;
         Ok::<_, Error>(match is_copy {
             true => Outcome::Copied(record),
-            false if is_fixed && !kind.is_incoming() => Outcome::Taken(spent),
+            false if is_fixed => Outcome::Taken(spent),
             false => Outcome::TagUsed,
         })
     };

@@ -36,7 +36,6 @@ mod json;
 mod key_tags;
 mod keyed;
 mod keysets;
-mod landing;
 mod leaps;
 pub mod limits;
 #[cfg(test)]

@@ -46,8 +46,6 @@ pub const ABSENT_TAGS_MIN: u64 = 100;
 
 /// Series of counters. A restore asks for the first tag of each, and a device draws one of them.
 pub const SERIES_COUNT: u64 = 1024;
-/// No device draws the last. A shop with no note reissues tokens there.
-pub const LANDING_SERIES: u64 = SERIES_COUNT - 1;
 
 /// Questions that are under way together, when there are many to ask.
 pub const QUESTIONS_AT_ONCE_MAX: usize = 32;

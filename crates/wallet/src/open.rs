@@ -121,7 +121,6 @@ fn load(store: Store, folder: &Path) -> Result<Wallet, Error> {
         seed,
         invite_gateways: gateways,
         spending: Default::default(),
-        landed_earlier: Default::default(),
         finishing: Default::default(),
         pages: Default::default(),
     })

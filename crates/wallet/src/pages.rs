@@ -99,7 +99,7 @@ impl Wallet {
         self.finish_change(network).await?;
         loop {
             self.check_ownership(network).await?;
-            let Some((change, _)) = self.cheapest_change()? else { return Ok(Some(turn)) };
+            let Some(change) = self.cheapest_change()? else { return Ok(Some(turn)) };
             match self
                 .prepare(network, change, Some(Pointer { salt, ..Pointer::to_tag(Tag([0; 32])) }))
                 .await

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Denomination, Inputs, Memo, Note, Position, Salt, Tag};
+use harbormint_protocol::{Inputs, Memo, Note, Position, Salt, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -28,37 +28,16 @@ impl Wallet {
         Ok(request.map(|it| self.keys.pointer_for(&it).nonce).unwrap_or_default())
     }
 
-    /// The cheapest request that can carry a memo: the smallest note, for the fewest. With it comes its fee.
-    pub(crate) fn cheapest_change(&self) -> Result<Option<(Plan, Amount)>, Error> {
+    /// The cheapest request that can carry a memo: the smallest note, for the fewest.
+    pub(crate) fn cheapest_change(&self) -> Result<Option<Plan>, Error> {
         if self.may_pay().is_err() || self.has_met_closed_keyset()? {
             return Ok(None);
         }
         let keysets = self.sound_keysets()?;
         let smallest = self.store.tally_held(&keysets)?.denominations().next();
         let Some(smallest) = smallest else { return Ok(None) };
-        self.change_of_smallest(self.exact(&keysets, Tally::from_iter([smallest]))?)
-    }
-
-    /// The same with the smallest of these `notes` that buys another, if any does.
-    pub(crate) fn change_of_smallest(
-        &self,
-        notes: Vec<Note>,
-    ) -> Result<Option<(Plan, Amount)>, Error> {
-        let Some(note) = notes.into_iter().min_by_key(|it| self.rank(it.denomination)) else {
-            return Ok(None);
-        };
-        let budget = note.denomination.amount();
-        let plan = Plan { inputs: vec![note], outputs: fewest(budget, self.fee()) };
-        Ok(Some((plan, self.fee_for_fewest(budget)?)))
-    }
-
-    /// A claim with no output cannot be told from a forged one, so notes that buy none come last.
-    pub(crate) fn rank(&self, denomination: Denomination) -> (bool, Denomination) {
-        (denomination.amount() <= self.fee().0, denomination)
-    }
-
-    pub(crate) fn fee_for_fewest(&self, budget: Amount) -> Result<Amount, Error> {
-        Ok(budget.try_sub(Tally::from_iter(fewest(budget, self.fee())).worth()?)?)
+        let inputs = self.exact(&keysets, Tally::from_iter([smallest]))?;
+        Ok(Some(Plan { inputs, outputs: fewest(smallest.amount(), self.fee()) }))
     }
 }
 

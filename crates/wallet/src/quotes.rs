@@ -18,15 +18,6 @@ use crate::{
 impl Wallet {
     /// The most that the mint would take for reissuing `token`, if none of it is spent.
     pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
-        let for_tag = match token {
-            AnyToken::Open(token) => self.quote_claim(token)?,
-            AnyToken::Locked(_) => Amount::ZERO,
-        };
-        Ok(self.quote_reissue(token)?.try_add(for_tag)?)
-    }
-
-    /// The part of that which the token's own requests take.
-    pub(crate) fn quote_reissue(&self, token: &AnyToken) -> Result<Amount, Error> {
         let (mut notes, mut held) = (token.plain_notes(), self.store.tally(State::Held)?);
         notes.sort_unstable_by_key(|note| note.serial);
         let mut unpadded = Amount::ZERO;

@@ -62,7 +62,7 @@ impl Wallet {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
         self.refuse_repeat(&token.plain_notes())?;
-        let fee = self.quote_reissue(&AnyToken::Open(token.clone()))?;
+        let fee = self.quote_receive(&AnyToken::Open(token.clone()))?;
         let claim = self.claim_for(token)?;
         let request = match claim.map(|claim| claim.root.salt) {
             Some(salt) => (shown.filter(|it| it.terms().payee.salt == salt).cloned())

@@ -1,8 +1,7 @@
 //! Taking an open token under the tag that its request fixes, so that its payer cannot pay again.
 //!
-//! A payer who is offline hands over its root with the token. The payee then files a pointer with a note
-//! of its own, and reissues the token under the root's tag. A payee with no note reissues the token in
-//! its series, which is the pointer, and takes the tag afterwards. `docs/payments.md` has the rules.
+//! A payer who is offline hands over its root with the token. The payee reissues the token under the root's
+//! tag, with a counter's tag as the second, where a restore finds the pointer. `docs/payments.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_client::Mint;
@@ -11,27 +10,19 @@ use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
     Cause, Error, Kind, Network, Operation, Pointer, Status, Wallet,
-    draft::Wanted,
-    finish::outcomes,
     operation::Place,
-    plan::{Plan, restock},
     pointers::pointers_of,
     search::{Past, RebuiltLock},
     store::State,
-    wallet::worth,
 };
 
-/// What an operation that receives such a token has yet to do about the tag.
+/// The tag that an operation which receives such a token has yet to take.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Claim {
     pub root: TokenRoot,
     token_id: Digest,
-    /// What the member was quoted for the request that hands in a note of its own.
-    fee_max: Amount,
-    /// The number of the change that makes that request.
-    pub change: Option<u64>,
-    /// The token is reissued in the series, and the change takes the tag.
-    is_in_series: bool,
+    /// That of its last request's second tag.
+    pub counter: u64,
 }
 
 impl Claim {
@@ -45,35 +36,36 @@ impl Wallet {
     pub(crate) fn claim_for(&self, token: &Token) -> Result<Option<Claim>, Error> {
         let is_ours = |it: &TokenRoot| self.keys.payee_key(it.salt).public() == it.key;
         let Some(root) = token.root.filter(is_ours) else { return Ok(None) };
-        if self.has_had(&token.plain_notes())? {
-            return Ok(None);
-        }
-        let fee_max = match self.cheapest_change()? {
-            Some((_, fee)) => fee,
-            None => {
-                let held = self.store.tally(State::Held)?;
-                let bought = restock(token.amount()?, &held, self.fee()).into_iter();
-                let bought = bought.min_by_key(|it| self.rank(*it));
-                self.fee_for_fewest(bought.map_or(Amount::ZERO, |it| it.amount()))?
-            }
-        };
-        Ok(Some(Claim { root, token_id: token.id(), fee_max, change: None, is_in_series: false }))
+        let claim = Claim { root, token_id: token.id(), counter: 0 };
+        Ok((!self.has_had(&token.plain_notes())?).then_some(claim))
     }
 
-    /// What taking the tag adds to the fee for `token`.
-    pub(crate) fn quote_claim(&self, token: &Token) -> Result<Amount, Error> {
-        Ok(self.claim_for(token)?.map_or(Amount::ZERO, |claim| claim.fee_max))
-    }
-
-    /// Whether the next request of `operation` goes under a fixed tag, and the stamp for its memo.
-    pub(crate) fn stamp_for(
+    /// The inputs by which `operation` hands in `notes` under its request's tag, if it has that to take.
+    pub(crate) fn claiming(
         &self,
         operation: &Operation,
-    ) -> Result<Option<(bool, Pointer)>, Error> {
-        if operation.kind != Kind::Receive || !operation.receipts.is_empty() {
-            return Ok(None);
-        }
-        Ok(self.store.claim(operation.number)?.map(|it| (!it.is_in_series, self.stamp(&it))))
+        notes: &[Note],
+        (counter, salt): (u64, Salt),
+    ) -> Result<Option<Inputs>, Error> {
+        let claim = self.store.claim(operation.number)?;
+        let Some(claim) = claim.filter(|_| operation.receipts.is_empty()) else { return Ok(None) };
+        self.store.save_claim(operation.number, &Claim { counter, ..claim })?;
+        let mut notes = notes.to_vec();
+        notes.sort_unstable_by_key(|note| note.serial);
+        let memo = self.keys.memo(salt, Some(self.stamp(&claim)));
+        Ok(Some(Inputs::WithSecondTag(notes, salt, memo, Tag::of(&self.keys.tag(counter)))))
+    }
+
+    /// The counter that a request of `operation` at this `place` takes, for its tag or its second.
+    pub(crate) fn counter_at(
+        &self,
+        operation: &Operation,
+        place: Place,
+    ) -> Result<Option<u64>, Error> {
+        Ok(match place {
+            Place::Series(counter) => Some(counter),
+            Place::Fixed => self.store.claim(operation.number)?.map(|claim| claim.counter),
+        })
     }
 
     /// The next step of an `operation` that has a `claim`, and no request in flight.
@@ -81,14 +73,11 @@ impl Wallet {
         &self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
-        mut claim: Claim,
+        claim: Claim,
     ) -> Result<(), Error> {
         let (number, tag) = (operation.number, claim.tag());
         let notes = self.store.notes_of(number, State::Received)?;
         if !operation.receipts.is_empty() || operation.lost > Amount::ZERO {
-            if claim.is_in_series && !operation.receipts.is_empty() {
-                self.make_claims_change(network, number, &mut claim).await?;
-            }
             return Ok(self.store.remove_claim(number)?);
         }
         let (tags, serials) = ([tag], Vec::from_iter(notes.iter().map(|note| note.serial)));
@@ -107,59 +96,7 @@ impl Wallet {
         if spent.contains(&true) {
             return self.commit(operation, |op| self.release(op, &Inputs::Notes(notes), &spent));
         }
-        if !claim.is_in_series && !self.make_claims_change(network, number, &mut claim).await? {
-            self.store.save_claim(number, &Claim { change: None, is_in_series: true, ..claim })?;
-        }
         self.draft_or_end(operation, &notes)
-    }
-
-    /// Files the pointer, or takes the tag of a token that is reissued. Returns whether the mint accepts that.
-    async fn make_claims_change(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        number: u64,
-        claim: &mut Claim,
-    ) -> Result<bool, Error> {
-        let begun = claim.change.map(|change| self.store.operation(change)).transpose()?.flatten();
-        // No other device has the notes that the token has just bought.
-        let cheapest = match claim.is_in_series {
-            true => self.change_of_smallest(self.store.notes_of(number, State::Held)?)?,
-            false => self.cheapest_change()?,
-        };
-        let mut change = match (begun, cheapest) {
-            (Some(change), _) => change,
-            // The token's own request can stand in for a pointer, but nothing can for the claim.
-            (None, Some((plan, fee))) if claim.is_in_series || fee <= claim.fee_max => {
-                self.begin_several(|| self.add_claims_change(number, claim, plan))?
-            }
-            (None, _) => return Ok(false),
-        };
-        while !change.in_flight.is_empty() {
-            let outcomes = outcomes(network, &change).await?;
-            self.apply(&mut change, outcomes)?;
-        }
-        // A pointer that an accepted loss may have taken leads no restore to the tag.
-        change.receipts.first().map_or(Ok(false), |receipt| Ok(!self.is_before_loss(receipt)?))
-    }
-
-    fn add_claims_change(
-        &self,
-        number: u64,
-        claim: &mut Claim,
-        Plan { inputs, outputs }: Plan,
-    ) -> Result<Operation, Error> {
-        self.add(Kind::Change, worth(&inputs)?, |change| {
-            claim.change = Some(change.number);
-            self.store.save_claim(number, claim)?;
-            let (salt, wanted) = (Salt(self.store.host.random()), Wanted::notes(outputs));
-            if claim.is_in_series {
-                let inputs = self.set_aside(change, &inputs, Some(self.stamp(claim)))?;
-                self.draft_as(change, (Place::Fixed, salt), inputs, wanted)
-            } else {
-                let inputs = self.set_aside(change, &inputs, Some(Pointer::to_tag(claim.tag())))?;
-                self.draft(change, inputs, wanted)
-            }
-        })
     }
 
     /// The request has been paid: by this token, by another, or by a lock from its payer's other device.

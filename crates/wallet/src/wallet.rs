@@ -27,9 +27,6 @@ pub struct Wallet {
     pub(crate) invite_gateways: Vec<String>,
     /// Held by a call that spends while others may use the wallet.
     pub(crate) spending: Mutex<()>,
-    /// See [`Self::had_landed`].
-    pub(crate) landed_earlier:
-        tokio::sync::OnceCell<std::collections::BTreeSet<harbormint_protocol::Tag>>,
     /// The same for each operation that several calls may be finishing.
     pub(crate) finishing: parking_lot::Mutex<BTreeMap<u64, Arc<Mutex<()>>>>,
     pub(crate) pages: parking_lot::Mutex<Pages>,

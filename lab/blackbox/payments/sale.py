@@ -32,8 +32,6 @@ class Sale:
         self.door, self.payees_kind = Door(), kinds[1]
         url = self.door.url if at_shop else None
         self.request = self.payee.devices[0].request(self.price, url)
-        # The payee's devices whose notes no other can have spent.
-        self.funded = set(self.payee.devices if self.savings else [])
         # All that the payer's devices have shown or posted.
         self.tokens: list[str] = []
         # The shop's signatures and the locked tokens. Each is some device's word that it is paid.
@@ -66,12 +64,8 @@ class Sale:
             kind = self.chance.choice(KINDS)
             device = source.copy(is_image=False) if how == "copy and restore" else kind(member)
             device.restore()
-            if member is self.payee:
-                self.funded = {device} if self.savings else set()
         else:
             device = source.copy(is_image=how == "image")
-            if how == "image" and source in self.funded:
-                self.funded.add(device)
         self.log.append(f"{device.name}: {how} of {source.name}")
 
     def pay(self) -> None:
@@ -109,7 +103,7 @@ class Sale:
                 self.receive(payee, token, cut, is_offline)
 
     def receive(self, payee: Device, token: str, cut: Cut | None, is_offline: bool) -> None:
-        cut, options = self.use(payee, token, cut), ["--offline"] if is_offline else []
+        options = ["--offline"] if is_offline else []
         said = payee.run("receive", token, *options, cut=cut)
         self.note(payee, f"receive {self.label(token)} {options}", cut, said)
         self.is_said_paid |= status(said) in ("done", "unknown") or code(said) == PAID_BEFORE
@@ -117,15 +111,9 @@ class Sale:
     def deliver(self, shop: Device, body: bytes, cut: Cut | None) -> Any:
         token = json.loads(body)["token"]
         self.tokens += [] if token in self.tokens else [token]
-        cut = self.use(shop, token, cut)
         said = self.note(shop, f"take {self.label(token)}", cut, shop.take_delivery(body, cut))
         self.finals |= {said["signature"]} if status(said) == "paid" else set()
         return said
-
-    def use(self, payee: Device, token: str, cut: Cut | None) -> Cut | None:
-        """A payee with no note cannot point to an open token first, so then it is not killed."""
-        self.funded &= {payee}
-        return cut if self.funded or not token.startswith("hmtoken") else None
 
     def take_back(self) -> None:
         payer, cut = self.draw(self.payer), self.cut()
@@ -135,8 +123,6 @@ class Sale:
 
     def resume(self, member: Member) -> None:
         device = self.draw(member)
-        if member is self.payee:
-            self.funded &= {device}
         with self.door.opened(self.draw_shop(device)):
             self.note(device, "resume", None, device.resume())
 

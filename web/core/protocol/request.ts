@@ -23,6 +23,7 @@ const Inputs = oneOf({
   salted: struct({ notes: list(Note), salt: Salt }),
   restoring: struct({ notes: list(Note), salt: Salt, mac: NoticeMac }),
   withMemo: struct({ notes: list(Note), salt: Salt, memo: Memo }),
+  withSecondTag: struct({ notes: list(Note), salt: Salt, memo: Memo, tag: bytes32 }),
 });
 const Output = struct({ denomination: Denomination, blinded: G1 });
 const Terms = struct({
@@ -65,6 +66,8 @@ export function inputsDigest(inputs: Inputs): Hex {
       return hash("inputs/restoring", spends, Salt.write(value.salt), NoticeMac.write(value.mac));
     case "withMemo":
       return hash("inputs/memo", spends, Salt.write(value.salt), Memo.write(value.memo));
+    case "withSecondTag":
+      return hash("inputs/second-tag", spends, hexToBytes(value.salt + value.memo + value.tag));
   }
 }
 

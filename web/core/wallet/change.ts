@@ -26,20 +26,6 @@ export function including(amount: bigint, budget: bigint, fee: bigint): number[]
   return rest < 0n ? fewest(budget, fee) : [...fewest(amount), ...fewest(rest, fee)];
 }
 
-/** The fee for reissuing a note by itself. One that buys no other is all fee. */
-export function costToRenew({ denomination }: Coin, fee: bigint): bigint {
-  return fewest(value(denomination), fee).reduce(
-    (left, it) => left - value(it),
-    value(denomination),
-  );
-}
-
-/** The smallest that buys another, if any does. A claim with no output cannot be told from a forged one. */
-export function noteToClaimWith<T extends Coin>(notes: T[], fee: bigint): T | undefined {
-  const sorted = ascending(notes);
-  return sorted.find(({ denomination }) => value(denomination) > fee) ?? sorted[0];
-}
-
 /** The notes that come nearest to `amount` from below. They are exact if any choice is. */
 export function upTo<T extends Coin>(notes: T[], amount: bigint): T[] {
   return ascending(notes)

@@ -8,8 +8,8 @@
 import {
   COUNTER_GAP_MAX,
   FRESH_COUNTERS_MIN,
-  LANDING_SERIES,
   OWN_COUNTER_GAP_MAX,
+  SERIES_COUNT,
   SERIES_LENGTH,
   SHARED_COUNTER_STEP,
 } from "../limits.ts";
@@ -28,7 +28,7 @@ export function startOf(series: number): Counters {
 
 /** The start of a random series that is not taken. Series 0 is left to the first device. */
 export function drawSeries(taken: Set<number>): Counters {
-  const all = Array.from({ length: LANDING_SERIES - 1 }, (_, i) => i + 1);
+  const all = Array.from({ length: SERIES_COUNT - 1 }, (_, i) => i + 1);
   const free = all.filter((series) => !taken.has(series));
   return startOf(free[crypto.getRandomValues(new Uint32Array(1))[0]! % free.length] ?? 0);
 }

@@ -14,7 +14,6 @@ import { openCheque, type SignedDraft } from "./cheques.ts";
 import type { Context } from "./context.ts";
 import { knowsAllOf } from "./earlier-requests.ts";
 import { bodyUnder } from "./fixed-records.ts";
-import { landingFor } from "./landing.ts";
 import type { Operation } from "./operation.ts";
 import { isMarked, NAME, operationsNamed } from "./past.ts";
 import { at, begin, type Held, type Purse } from "./purse.ts";
@@ -99,8 +98,7 @@ export class Shop {
     if (taken.search || (!isThis && operation.problem)) return this.#decide(offer, hasTurn);
     if (isThis && !operation.problem) return { ...this.#paid(offer), operation };
     const code = operation.problem?.code;
-    const isLate = !isThis || code === Code.alreadyPaid;
-    const refusal = offer.cheque && STALE.includes(code!) ? "stale" : isLate ? "late" : "spent";
+    const refusal = offer.cheque && STALE.includes(code!) ? "stale" : isThis ? "spent" : "late";
     return this.#refuse(offer, refusal, hasTurn, isThis);
   }
 
@@ -115,17 +113,15 @@ export class Shop {
     ];
     const [{ key: tag, salt }, digest] = [asked.payee, digestOf(asked)];
     const [first, same] = operationsNamed(purse, [NAME.answered(digest), NAME.received(tokenId)]);
-    const marks = [secrets.stamp(tag, tokenId), secrets.deliveryMark(digest, tokenId)];
     if (first?.tokenId === tokenId) return first;
-    if (marks.some((mark) => isMarked(purse, mark))) return "paid";
+    if (isMarked(purse, secrets.deliveryMark(digest, tokenId))) return "paid";
     if (same?.asked?.payee.salt === salt) return same;
     const searching = purse.operations.find(({ search }) => search);
     if (searching) return searching;
     if (!offer.isCashed) {
       if (first) return first;
       const isKnown = takesCheques(asked.payee) || knowsAllOf(secrets, purse, asked);
-      if (!offer.isOpen(asked) || isExpired(asked) || !isKnown || isMarked(purse, tag))
-        return "late";
+      if (!offer.isOpen(asked) || isExpired(asked) || !isKnown) return "late";
     }
     if (amount !== asked.amount) return amount < asked.amount ? "too_little" : "too_much";
     if (!hasTurn) return undefined;
@@ -143,32 +139,32 @@ export class Shop {
     hasTurn: boolean,
     wasTried = false,
   ): Promise<Delivery> {
-    const [{ context }, { terms, cheque, tokenId, notes = [] }] = [this, offer];
+    const [{ context }, { terms, cheque, tokenId }] = [this, offer];
     const tag = terms.payee.key;
     const answer = (status: Refusal | "pending") => ({ answer: { status }, terms });
     if (status === "too_much" || offer.amount < terms.amount) return answer(status);
     try {
       const [record] = await context.gateways.records([tag]);
-      if (record && record.acceptance.id === cheque?.id)
+      if (!record) return answer((await this.#mayHavePaidEarlier(offer)) ? "unknown" : status);
+      if (record.acceptance.id === cheque?.id)
         return wasTried
           ? this.#paid(offer)
           : await this.#decide({ ...offer, isCashed: true }, hasTurn);
-      const own = context.secrets.stamp(tag, tokenId);
-      if (record && (await bodyUnder(context, tag, record))?.salt === own) return this.#paid(offer);
-      // A token that has landed is spent, whatever the tag holds.
-      const spent = await context.gateways.spent(notes.map(({ serial }) => serial));
-      const isAllSpent = spent.size > 0 && spent.size === notes.length;
-      if (isAllSpent) {
-        const { stamp } = await landingFor(context, tag, await context.gateways.spentBy(spent));
-        if (stamp) return stamp === own ? this.#paid(offer) : answer("late");
-      }
-      if (record) return answer("late");
-      // An earlier release may have taken it, in another store. It took all or none.
-      return answer(isAllSpent && !takesCheques(terms.payee) ? "unknown" : status);
+      const body = await bodyUnder(context, tag, record);
+      return body?.salt === context.secrets.stamp(tag, tokenId)
+        ? this.#paid(offer)
+        : answer("late");
     } catch (error) {
       ignoreSilence(error);
       return answer("pending");
     }
+  }
+
+  /** Whether an earlier release may have taken this token, in another store. It took all or none. */
+  async #mayHavePaidEarlier({ terms, notes }: Offer): Promise<boolean> {
+    if (!notes || takesCheques(terms.payee)) return false;
+    const spent = await this.context.gateways.spent(notes.map(({ serial }) => serial));
+    return spent.size === notes.length;
   }
 
   #paid({ terms, tokenId }: Offer): Delivery {

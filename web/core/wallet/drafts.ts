@@ -11,7 +11,7 @@ import { fewest, including } from "./change.ts";
 import type { Context } from "./context.ts";
 import { takeAfter, takeContested, takeOwn } from "./counters.ts";
 import { placeOfPayment } from "./fixed-records.ts";
-import { memoOf, NO_STAMP, type Body } from "./memos.ts";
+import { memoOf, type Body } from "./memos.ts";
 import { isAllOrNothing, isPayment, paidOut, type Operation } from "./operation.ts";
 import type { Outline, Place } from "./outputs.ts";
 import { bySoundness } from "./overdrafts.ts";
@@ -56,10 +56,8 @@ export function nextDraft(
   const owed = owedOf(operation, total);
   // Where change is free, a redemption shows nothing of what the wallet holds.
   const kept = operation.payout && noteFee === 0n ? [] : purse.notes;
-  const { claim } = operation;
-  const setAside = claim && claim.stage !== "pointed" ? claim.feeMax : 0n;
   const feeLeft =
-    operation.feeQuoted && operation.feeQuoted - operation.fee - (deposit ? noteFee : setAside);
+    operation.feeQuoted && operation.feeQuoted - operation.fee - (deposit ? noteFee : 0n);
   // A request that locks notes has no other outputs, since a restore could not tell which are which.
   const isLocking = operation.payee || operation.step === "signing";
   const cut = operation.isCut ? including(operation.amount, total, noteFee) : undefined;
@@ -70,14 +68,6 @@ export function nextDraft(
   // Notes that are too few to buy a new one can still be paid out, which costs no fee.
   const paid = denominations.length === 0 && operation.step !== "spending" && !cut ? total : owed;
   const recipe = { keyset, source, denominations, paid };
-  return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
-}
-
-/** A claim's request for the wallet's own note, which is its padding. */
-export function renewal(context: Context, purse: Purse, operation: Operation): Draft {
-  const [{ keysets, noteFee }, source] = [context.mint, operation.padding!];
-  const denominations = fewest(worth(source), noteFee);
-  const recipe = { keyset: keysets.active, source, denominations, paid: 0n };
   return compose(context, operation, { ...recipe, ...distinction(context, purse, operation) });
 }
 
@@ -170,7 +160,8 @@ function compose(context: Context, operation: Operation, recipe: Recipe): Draft 
   const account = () =>
     operation.payout?.account ?? publicKey(context.secrets.payout(inputsDigest(inputs)));
   return {
-    ...(fixed ? { fixed } : { counter }),
+    ...(fixed && { fixed }),
+    ...(counter !== undefined && { counter }),
     salt,
     keyset,
     inputs,
@@ -200,16 +191,15 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
   }
   // A lock or a pointer must not stand out by having a memo.
   if (recipe.paid > 0n && !body) return { kind: "salted", value: { notes, salt } };
-  return { kind: "withMemo", value: { notes, salt, memo: memoOf(secrets, salt, body) } };
+  const value = { notes, salt, memo: memoOf(secrets, salt, body) };
+  if (!operation.claim) return { kind: "withMemo", value };
+  return { kind: "withSecondTag", value: { ...value, tag: publicKey(secrets.tag(counter!)) } };
 }
 
 function bodyOf(secrets: Secrets, operation: Operation, { fixed }: Place): Body | undefined {
-  const { claim, padding, tokenId, payee, pointsTo } = operation;
+  const { claim, tokenId, payee, pointsTo } = operation;
   if (!claim) return fixed ? undefined : (payee ?? pointsTo);
-  return {
-    salt: padding && !fixed ? NO_STAMP : secrets.stamp(claim.tag, tokenId!),
-    key: claim.tag,
-  };
+  return { salt: secrets.stamp(claim.tag, tokenId!), key: claim.tag };
 }
 
 function recipeOf(operation: Operation, draft: Draft): Recipe {
@@ -234,11 +224,9 @@ function distinction(
   const salt = nonce + newSalt().slice(nonce.length);
   if (request && step !== "returning")
     return { fixed: placeOfPayment(secrets, request.terms), salt };
-  if (claim?.stage === "pointed" || claim?.stage === "stamped")
-    return { fixed: { tag: claim.tag, secret: claim.secret }, salt };
-  if (claim?.landing !== undefined) return { counter: claim.landing, salt };
   const isContested = (kind === "receive" && !padding) || kind === "send" || kind === "restore";
   const counter = isContested ? takeContested(purse) : takeOwn(purse);
+  if (claim) return { fixed: { tag: claim.tag, secret: claim.secret }, counter, salt };
   return {
     counter,
     salt: kind === "restore" ? secrets.restoreSalt(counter, randomBytes(2)) : salt,

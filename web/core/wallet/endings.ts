@@ -19,7 +19,7 @@ import type { Consequence } from "./steps.ts";
 
 /** Moves an operation on if it has nothing left to hand in. */
 export function conclude(purse: Purse, operation: Operation): void {
-  if (operation.notes.length > 0 || operation.claim) return;
+  if (operation.notes.length > 0) return;
   const gotAny = operation.receipts.length > 0;
   const { unanswered } = operation;
   if (gotAny) voidCheque(operation);

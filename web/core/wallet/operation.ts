@@ -198,7 +198,7 @@ interface Step<Name> {
 /** A step that makes requests. It has no draft between two of them. */
 interface AtMint<Name> extends Step<Name> {
   draft?: Draft;
-  /** The wallet's own notes that the draft hands in: beside a locked token's, or for a claim. */
+  /** The wallet's own notes that the draft hands in beside a locked token's. */
   padding?: Held[];
 }
 

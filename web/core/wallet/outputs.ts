@@ -24,7 +24,7 @@ export interface Fixed {
   isKeyed?: boolean;
 }
 
-/** A request's tag: either that of a counter, or a fixed one. */
+/** A request's tag: that of a counter, or a fixed one. With both, the counter's is its second tag. */
 export interface Place {
   counter?: number;
   fixed?: Fixed;

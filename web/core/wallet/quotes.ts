@@ -5,8 +5,7 @@ import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
-import { costToRenew, fewest, noteToClaimWith, type Coin } from "./change.ts";
-import { soundNotes } from "./claims.ts";
+import { fewest, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
 import { usable, type Need, type Purpose } from "./needs.ts";
@@ -91,28 +90,14 @@ export function quoteDeposit(amount: bigint, purse: Purse, noteFee: bigint): Quo
   return { amount, fee: amount - gained, spendable: balanceOf(purse).spendable + gained };
 }
 
-/** A locked token has a `salt`, and an open one for a request has that one's tag. */
+/** A locked token has a `salt`. */
 export function quoteToken(
-  { notes, salt, requestTag }: { notes: Coin[]; salt?: Hex; requestTag?: object },
+  { notes, salt }: { notes: Coin[]; salt?: Hex },
   purse: Purse,
   mint: Federation,
 ): Quote {
   const padding = salt ? paddingFor(notes, inActiveKeyset(purse, mint), mint.noteFee) : [];
-  const quote = quoteReissue(notes, purse, mint.noteFee, padding);
-  const more = requestTag ? feeToClaim(notes, purse, mint.noteFee) : 0n;
-  if (more === 0n) return quote;
-  return { ...quote, fee: quote.fee + more, saving: more, spendable: quote.spendable - more };
-}
-
-/** A claim renews the wallet's smallest note, which may be one that this token brings. */
-export function feeToClaim(notes: Coin[], purse: Purse, noteFee: bigint): bigint {
-  const outputs = [fewest(worth(notes), noteFee), outputsFor(worth(notes), noteFee, purse.notes)];
-  const choices = [
-    soundNotes(purse)[0],
-    ...outputs.map((it) => noteToClaimWith(coins(it), noteFee)),
-  ];
-  const costs = choices.map((note) => (note ? costToRenew(note, noteFee) : 0n));
-  return costs.reduce((most, it) => (it > most ? it : most), 0n);
+  return quoteReissue(notes, purse, mint.noteFee, padding);
 }
 
 /** For the notes of a token or of a restore, in a wallet that also has `others`. */

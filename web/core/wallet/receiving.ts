@@ -7,7 +7,7 @@ import { tokenId } from "../protocol/payments.ts";
 import { moveTo, type Operation, type OperationOf } from "./operation.ts";
 import { keptRequests, NAME, operationAt, operationsNamed, unseen } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
-import { feeToClaim, quoteReissue, quoteToken } from "./quotes.ts";
+import { quoteReissue, quoteToken } from "./quotes.ts";
 import { refuseRepeat } from "./repeats.ts";
 import type { Opened } from "./tokens.ts";
 
@@ -34,12 +34,7 @@ export function beginReceiving(purse: Purse, token: Incoming, mint: Federation):
   const receiving = begin(purse, { kind, ...fields });
   // A token that the wallet takes back from itself claims nothing, unless it has been delivered.
   if (requestTag && (!own || asked?.deliverTo))
-    receiving.claim = {
-      ...requestTag,
-      stage: "new",
-      mayTakeLock: !!isExpected,
-      feeMax: feeToClaim(notes, purse, mint.noteFee),
-    };
+    receiving.claim = { ...requestTag, mayTakeLock: !!isExpected };
   if (own) {
     Object.assign(beginReturning(purse, own, mint), { notes: [], receivedIn: receiving.number });
     Object.assign(receiving, { returns: own.number });

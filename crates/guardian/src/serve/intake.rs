@@ -173,9 +173,10 @@ fn decide(
     (read_set, supply): &(ReadSet, Supply),
     keyed: Keyed,
 ) -> Answer {
+    let second_tag = keyed.second_tag();
     let Keyed { question, id, tag, inputs } = keyed;
     let sign = |summary| read_set.accepted(federation, summary).map_or(Answer::Wait, Answer::Sign);
-    let mut status = read_set.judge(id, &tag, &inputs);
+    let mut status = read_set.judge(id, (&tag, second_tag), &inputs);
     if let Question::Submit(request) | Question::Inquire(request) = &question {
         status = supply.judge(status, id, request);
     }
@@ -236,7 +237,16 @@ impl Keyed {
     }
 
     fn ledger_keys(&self) -> impl Iterator<Item = LedgerKey> {
-        self.inputs.iter().copied().chain([self.tag])
+        self.inputs.iter().copied().chain([self.tag]).chain(self.second_tag())
+    }
+
+    fn second_tag(&self) -> Option<LedgerKey> {
+        match &self.question {
+            Question::Submit(request) | Question::Inquire(request) => {
+                request.inputs.second_tag().map(|tag| tag.ledger_key())
+            }
+            Question::Watch(..) | Question::Collect(_) => None,
+        }
     }
 }
 

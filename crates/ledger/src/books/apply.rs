@@ -8,7 +8,7 @@ use harbormint_protocol::{
     Verified, VerifiedEntry,
 };
 
-use crate::{Accepted, Books, CursorState, Imbalance, ReadSet, RequestStatus};
+use crate::{Accepted, Books, CursorState, Imbalance, ReadSet, RequestStatus, read_set::stub_of};
 
 /// An entry, after the guardian in whose lane it was ordered.
 pub type Ordered = (GuardianId, VerifiedEntry);
@@ -52,6 +52,7 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
             VerifiedEntry::Paid(_) | VerifiedEntry::Amendment(_) | VerifiedEntry::BlockKeys => {}
             VerifiedEntry::Request(verified) => {
                 keys.push(verified.tag_key());
+                keys.extend(verified.second_tag_key());
                 keys.extend(verified.input_keys());
                 keys.extend(redemption_key(verified));
             }
@@ -123,7 +124,11 @@ impl Books {
         inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) -> Result<Decision, Imbalance> {
         let (id, request) = (verified.id(), verified.request());
-        let status = read_set.judge(id, &verified.tag_key(), verified.input_keys());
+        let status = read_set.judge(
+            id,
+            (&verified.tag_key(), verified.second_tag_key()),
+            verified.input_keys(),
+        );
         let mut status = self.supply().judge(status, id, request);
         // Promise 4: no keyset pays out more than it took in. Closing it makes the refusal final.
         if status == RequestStatus::Open && self.close_overdrawn(request, era) {
@@ -150,6 +155,9 @@ impl Books {
                 inserts.extend(verified.input_keys().iter().map(|key| read_set.spend(*key)));
                 let record = record(acceptance, verified);
                 inserts.push(read_set.file(verified.tag_key(), &record, request.inputs.memo()));
+                if let Some(key) = verified.second_tag_key() {
+                    inserts.push(read_set.file(key, &stub_of(&record), request.inputs.memo()));
+                }
                 let unfiled = redemption_key(verified).filter(|key| !read_set.holds(key));
                 inserts.extend(unfiled.map(|key| read_set.file_redemption(key, acceptance)));
                 acceptance

@@ -6,6 +6,7 @@ mod amendments;
 mod books;
 mod pin;
 mod rotation;
+mod second_tags;
 mod version_0;
 
 use std::{

@@ -144,11 +144,12 @@ fn requests_of_every_kind_have_the_same_names_together_as_alone() {
             amount: Amount(1),
             claim: key("claim").public(),
         };
-        let inputs = match number % 5 {
+        let inputs = match number % 6 {
             0 => Inputs::Notes(notes),
             1 => Inputs::Salted(notes, salt),
             2 => Inputs::Restoring(notes, salt, NoticeMac([number; _])),
             3 => Inputs::WithMemo(notes, salt, Memo([number; _])),
+            4 => Inputs::WithSecondTag(notes, salt, Memo([number; _]), Tag([!number; 32])),
             _ => Inputs::Deposit(Certificate::new(deposit, Vec::new())),
         };
         let outputs = vec![sound.terms.outputs[0]; usize::from(number) / 2];
@@ -164,6 +165,7 @@ fn requests_of_every_kind_have_the_same_names_together_as_alone() {
         inputs_digest: it.inputs.digest(),
         input_keys: it.inputs.ledger_keys(),
         tag_key: it.terms.tag.ledger_key(),
+        second_tag_key: it.inputs.second_tag().map(|tag| tag.ledger_key()),
     });
     assert_eq!(Names::of_all(federation, &Vec::from_iter(&requests)), Vec::from_iter(alone));
 }

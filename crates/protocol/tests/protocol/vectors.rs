@@ -156,6 +156,17 @@ fn salted(mint: &Mint, plain: &Request, out: &mut Vectors) {
     out.bytes("memo.query", Query::Recall { nonce, tags: vec![tag] });
     let reading = Reading { nonce, position: MARK.position, items: vec![(tag, memo)] };
     out.bytes("memo.statement", Statement::Recalled(reading));
+
+    let (notes, second) = (plain.inputs.notes().into(), SigningKey::from_seed([0x28; 32]));
+    let inputs = Inputs::WithSecondTag(notes, Salt([0x25; 16]), Memo([0x27; 56]), Tag::of(&second));
+    out.bytes("second_tag.inputs_digest", inputs.digest());
+    let signed_by = |last| {
+        let keys = keys.iter().chain([last]);
+        Request::signed(mint.federation().id(), inputs.clone(), plain.terms.clone(), keys)
+    };
+    assert_eq!(mint.verify(&signed_by(&keys[0])).err(), Some(Rejection::BadWitness));
+    mint.verify(&signed_by(&second)).unwrap();
+    out.bytes("second_tag.request", signed_by(&second));
 }
 
 fn deposit(mint: &Mint, out: &mut Vectors) -> Deposit {

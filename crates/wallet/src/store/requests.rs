@@ -87,12 +87,12 @@ impl Store {
     }
 
     pub fn save_claim(&self, operation: u64, claim: &Claim) -> Result<()> {
-        self.write("REPLACE INTO claims VALUES (?, ?, ?)", (operation, claim.change, encode(claim)))
+        self.write("REPLACE INTO claims VALUES (?, ?)", (operation, encode(claim)))
     }
 
-    /// The claim that this operation has, or makes the change for.
+    /// The claim that this operation has.
     pub fn claim(&self, operation: u64) -> Result<Option<Claim>> {
-        let query = "SELECT claim FROM claims WHERE operation = ?1 OR change = ?1";
+        let query = "SELECT claim FROM claims WHERE operation = ?";
         Ok(self.read(query, [operation], |row| decoded(row, 0))?.pop())
     }
 

@@ -140,8 +140,7 @@ CREATE TABLE cheques (
 ) STRICT;
 
 -- The open tokens that are yet to take their request's tag, each with the change that helps it to.
-CREATE TABLE claims (operation INTEGER PRIMARY KEY, change INTEGER, claim BLOB NOT NULL) STRICT;
-CREATE INDEX claims_by_change ON claims (change);
+CREATE TABLE claims (operation INTEGER PRIMARY KEY, claim BLOB NOT NULL) STRICT;
 
 -- Of the address and the requests that a copy had until it was restored.
 CREATE TABLE retired_salts (salt BLOB PRIMARY KEY) STRICT;

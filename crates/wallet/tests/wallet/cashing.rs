@@ -97,14 +97,14 @@ async fn whenever_a_shop_with_no_note_stops_its_image_takes_one_token_and_calls_
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_many_tokens_that_reach_a_shop_with_no_note_at_once_only_the_first_lands() {
+async fn of_many_tokens_that_reach_a_shop_with_no_note_at_once_only_the_first_takes_a_counter() {
     let world = World::new(1);
     let shop = Member::new(&world);
     let sales = Vec::from_iter((0..8).map(|_| (ask(&shop, 3), token(&world, &[0, 1]))));
     let taken =
         join_all(sales.iter().map(|(request, token)| take(&world, &shop, (request, token))));
     assert!(taken.await.iter().all(|it| matches!(it, Ok(Some(_)))));
-    // Each is cashed and swept. One has landed before that, and one pointer serves the others.
+    // Each is cashed and swept. The first has a second tag, and one pointer serves the others.
     assert_eq!(world.state().records.len(), 2 * 8 + 2);
     shop.prove(&world, 24).await;
 }

@@ -193,6 +193,13 @@ impl World {
                 return refuse(Conflict::InputSpent);
             }
             Some(_) => return refuse(Conflict::TagUsed),
+            None if request
+                .inputs
+                .second_tag()
+                .is_some_and(|it| state.records.contains_key(&it)) =>
+            {
+                return refuse(Conflict::TagUsed);
+            }
             None => {}
         }
         if terms.keyset != self.dealt.federation.active_keyset().id() && !terms.outputs.is_empty() {
@@ -218,8 +225,15 @@ impl World {
         };
         state.spent.extend(verified.input_keys());
         state.notices.extend(request.restore_notice());
-        if let harbormint_protocol::Inputs::WithMemo(_, _, memo) = request.inputs {
+        if let Some(memo) = request.inputs.memo() {
             state.memos.insert(terms.tag, memo);
+            if let Some(tag) = request.inputs.second_tag() {
+                let inputs_digest = harbormint_protocol::Digest([0; 32]);
+                state
+                    .records
+                    .insert(tag, Record { inputs_digest, denominations: vec![], ..record });
+                state.memos.insert(tag, memo);
+            }
         }
         state.records.insert(terms.tag, record.clone());
         Ok(self.issue(&state, &verified, &record))

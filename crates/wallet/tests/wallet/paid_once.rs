@@ -320,7 +320,8 @@ async fn a_payer_who_imitates_a_claim_has_not_paid_by_that() {
         world.state().spent = spent_before;
         world.state().records = records_before;
 
-        let (Inputs::WithMemo(_, salt, memo), mut terms) = (&claim.inputs, claim.terms.clone())
+        let (Inputs::WithSecondTag(_, salt, memo, _), mut terms) =
+            (&claim.inputs, claim.terms.clone())
         else {
             panic!()
         };
@@ -339,9 +340,9 @@ async fn a_payer_who_imitates_a_claim_has_not_paid_by_that() {
     }
 }
 
-/// Its own smallest note proves spent, and those that the token buys cost more to reissue.
+/// All its own notes are spent.
 #[tokio::test(start_paused = true)]
-async fn an_image_of_a_payee_claims_the_tag_whatever_that_costs() {
+async fn an_image_of_a_payee_claims_the_tag() {
     for price in [2, 9, 19, 37, 64] {
         let world = World::with_fee(1, 1);
         let (network, mut ada) = (world.honest(), Member::funded(&world, 9000).await);

@@ -95,7 +95,8 @@ impl Sent {
                 Inputs::Notes(_)
                 | Inputs::Salted(..)
                 | Inputs::Restoring(..)
-                | Inputs::WithMemo(..) => None,
+                | Inputs::WithMemo(..)
+                | Inputs::WithSecondTag(..) => None,
             },
             payout: terms.payout.map(Box::new),
             keyset: terms.keyset,

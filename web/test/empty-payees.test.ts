@@ -1,4 +1,4 @@
-// A shop with no note takes a token in two requests, and its copies know of the first.
+// A payee with no note takes a token and its request's tag in one request, which its copies and its words find.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
@@ -19,7 +19,7 @@ async function emptyShop(t: TestContext, requests: number) {
   return { world, shop, backup, sales, deliver };
 }
 
-test("between an empty shop's two requests, its backup calls that token paid and another late", async (t) => {
+test("before an empty shop has its answer, its backup calls that token paid and another late", async (t) => {
   const { shop, backup, deliver } = await emptyShop(t, 1);
   shop.network = UNANSWERED;
   assert.equal(await deliver(shop, 0), "pending");
@@ -27,6 +27,18 @@ test("between an empty shop's two requests, its backup calls that token paid and
   shop.network = SOUND;
   assert.equal(await deliver(shop, 0), "paid");
   assert.deepEqual([await shop.spendable(), await backup.spendable()], [100n, 0n]);
+});
+
+test("once an empty payee's request is ordered, the payer's other device does not pay again", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  const request = stall.wallet.request({ amount: 16n });
+  const { token } = await world.run(ada.wallet.pay(request, undefined, false));
+  stall.network = UNANSWERED;
+  await world.run(stall.wallet.receive(token!));
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.resume());
+  await assert.rejects(world.run(heir.wallet.pay(request)), { code: 731 });
 });
 
 for (const [requests, answers] of [
