@@ -13,6 +13,7 @@ mod http;
 mod limits;
 pub mod secrets;
 mod space;
+mod stopping;
 mod worker_list;
 
 use std::{
@@ -40,6 +41,7 @@ pub use config::Config;
 pub use confirm::{Confirmation, confirm_copy};
 use dashboard::Headroom;
 use space::Space;
+pub use stopping::hand_over;
 
 use crate::limits::FOLDER_LOCK_TIMEOUT;
 use harbormint_guardian::{
@@ -89,6 +91,7 @@ impl Config {
         let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
         loop {
             let setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
+            stopping::attach(&setup.controls);
             match self.serve_once(setup, (listen_http, &settings), space, &run) {
                 Err(Error::Handover | Error::NoSpace) => {}
                 failure => return failure,

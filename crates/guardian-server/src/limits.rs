@@ -60,3 +60,6 @@ pub const WORKERS_BUSY_SAMPLES: usize = 10;
 pub const WORKERS_BUSY_PERCENT_MAX: u64 = 60;
 /// How long a start waits for the process before it to let go of the data folder.
 pub const FOLDER_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a guardian that is told to stop may take to hand over. A container is killed after 10 s.
+pub const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3);

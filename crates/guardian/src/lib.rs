@@ -63,6 +63,7 @@ pub use error::Error;
 pub use harbormint_checkpoint::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 pub use harbormint_disk::Folder;
 pub use harbormint_recovery::freshness::{FreshnessSource, Wait};
+pub use lane::departure::Departure;
 pub use memory::Memory;
 pub use metrics::{Traffic, Waits, show};
 pub use misconduct::{Conviction, Misconduct};

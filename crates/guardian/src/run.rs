@@ -39,6 +39,7 @@ use crate::{
     lag::Lag,
     lane::{
         backpressure::Backpressure,
+        departure,
         payout_room::PayoutRoom,
         spread::{self, Spreader},
         unapplied::Unapplied,
@@ -109,7 +110,7 @@ pub async fn run_on<E: Runtime>(
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
     let Setup { federation: shared, keys, reserve, controls, run_file, .. } = setup;
-    let Controls { disk, links, ballots, pulse, publisher, .. } = controls;
+    let Controls { disk, links, departure, ballots, pulse, publisher, .. } = controls;
     let monitor = Monitor::clone(&publisher);
     // The process takes amendments from anyone, to find guardians that have moved. A signed restart may
     // have lost those, and which batches are valid depends on the keysets. So this copy follows only the ledger.
@@ -359,6 +360,7 @@ pub async fn run_on<E: Runtime>(
         lane,
         lag,
         disk,
+        departure,
         are_peers_short_of_disk: false.into()
     }));
     let admission = stage!(Admission {
@@ -473,6 +475,13 @@ pub async fn run_on<E: Runtime>(
         pulse,
         monitor: publisher
     });
+    let leave = departure::run(
+        context.child("departure"),
+        departure,
+        me,
+        monitor.clone(),
+        ordering.clone(),
+    );
     let sweep = quarantine::run(
         context.child("quarantine"),
         monitor,
@@ -504,6 +513,7 @@ pub async fn run_on<E: Runtime>(
         spawn(&context, "remind", amend::remind_reserve(amender, reserve.clone())),
         spawn(&context, "claims", claims::run(cursor, watches, lane, reserve.clone(), claimed)),
         spawn(&context, "repay", payouts::repay::run(payer.clone(), reserve.clone())),
+        spawn(&context, "departure", leave),
         spawn(&context, "spread", spread::run(spreader, admitted, ordering)),
         spawn(&context, "inquiries", peers::run(inquirer, context.child("peers"), inquiries)),
         spawn(&context, "search", lost_history::search::run(lost_history.clone())),

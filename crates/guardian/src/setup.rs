@@ -18,7 +18,7 @@ use harbormint_transport::peers::Links;
 use tokio::sync::watch;
 
 use crate::{
-    DiskHealth, Memory, Monitor, Phase, RunFile, WorkerList,
+    Departure, DiskHealth, Memory, Monitor, Phase, RunFile, WorkerList,
     amend::Ballots,
     metrics::Metrics,
     readiness::{
@@ -77,6 +77,8 @@ pub struct Controls {
     pub eras: watch::Sender<Eras>,
     /// Its connections to peers and clients.
     pub links: Links,
+    /// Has it hand its duties to its peers, before the process stops.
+    pub departure: Arc<Departure>,
     pub(crate) ballots: Ballots,
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
@@ -87,8 +89,17 @@ pub struct Controls {
 impl Controls {
     /// For a guardian that is yet to start.
     pub fn new(federation: &Federation) -> Self {
-        let (disk, eras, links, ballots, roll_call, pulse) = Default::default();
-        Self { disk, eras, links, ballots, roll_call, pulse, publisher: Publisher::new(federation) }
+        let (disk, eras, links, departure, ballots, roll_call, pulse) = Default::default();
+        Self {
+            disk,
+            eras,
+            links,
+            departure,
+            ballots,
+            roll_call,
+            pulse,
+            publisher: Publisher::new(federation),
+        }
     }
 
     /// What the guardian shows of itself.

@@ -82,7 +82,8 @@ fn main() -> ExitCode {
 fn run() -> Result<ExitCode> {
     let program = config_file::apply(variables::ignore_blank(Options::command()))?;
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
-    process::prepare(tethered);
+    let is_guardian = matches!(command, Command::Guardian(_));
+    process::prepare(tethered, is_guardian.then_some(harbormint_guardian_server::hand_over));
     if let Command::Guardian(_)
     | Command::Worker(_)
     | Command::Gateway(_)

@@ -8,6 +8,7 @@ use std::{
 };
 
 use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use signal_hook::low_level::emulate_default_handler;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{
     EnvFilter, filter::LevelFilter, layer::SubscriberExt, util::SubscriberInitExt,
@@ -28,8 +29,8 @@ const LOG_DEFAULT: &str =
 
 const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// Sets up logging, and the ways in which a process ends.
-pub fn prepare(tethered: bool) {
+/// Sets up logging, and the ways in which a process ends. `last_task` is done between SIGTERM and the end.
+pub fn prepare(tethered: bool, last_task: Option<fn()>) {
     let filter = log_filter(&env::var("HARBORMINT_LOG").unwrap_or_default());
     // A write beyond `ulimit -f` then fails.
     survive(Signal::XFSZ);
@@ -53,8 +54,8 @@ pub fn prepare(tethered: bool) {
         process::abort();
     }));
 
-    if process::id() == 1 {
-        _ = end_on_signals();
+    if process::id() == 1 || last_task.is_some() {
+        _ = end_on_signals(last_task);
     }
     if tethered {
         thread::spawn(|| {
@@ -96,22 +97,34 @@ pub fn report(error: &anyhow::Error) {
 }
 
 /// Ends the process even if its last words wait for a reader that has stalled.
-fn soon(end: fn()) {
+fn soon(end: impl FnOnce() + Send + 'static) {
     _ = thread::Builder::new().spawn(move || {
         thread::sleep(LAST_WORDS_TIME_MAX);
         end();
     });
 }
 
-/// The kernel gives a container's first process only the signals that it handles.
-fn end_on_signals() -> io::Result<()> {
+/// The kernel gives a container's first process only the signals that it handles. So that one ends
+/// by itself, and any other as if it had no handler.
+fn end_on_signals(last_task: Option<fn()>) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    for kind in [Signal::TERM, Signal::INT] {
+    let is_first = process::id() == 1;
+    for kind in [Signal::TERM].into_iter().chain(is_first.then_some(Signal::INT)) {
         let _entered = runtime.enter();
         let mut signals = signal(SignalKind::from_raw(kind.as_raw()))?;
         runtime.spawn(async move {
             signals.recv().await;
-            process::exit(128 + kind.as_raw());
+            let end = move || {
+                if !is_first {
+                    _ = emulate_default_handler(kind.as_raw());
+                }
+                process::exit(128 + kind.as_raw())
+            };
+            if let Some(task) = last_task.filter(|_| kind == Signal::TERM) {
+                soon(end);
+                task();
+            }
+            end();
         });
     }
     thread::Builder::new().spawn(move || runtime.block_on(std::future::pending::<()>())).map(drop)

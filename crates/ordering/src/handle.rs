@@ -126,6 +126,12 @@ impl<C> Handle<C> {
         });
     }
 
+    /// Tells the peers that this guardian is about to stop, for the rest of this run. They end any term
+    /// that it leads, and check batches in its place. It goes on voting.
+    pub fn leave(&self) {
+        self.wishes.send_if_modified(|wishes| !std::mem::replace(&mut wishes.is_leaving, true));
+    }
+
     /// The height after which [`Events`] begins.
     pub fn first_height(&self) -> u64 {
         self.first_height
@@ -300,6 +306,7 @@ pub(crate) struct Wishes {
     pub jump: Option<Frontier>,
     pub is_open: bool,
     pub is_halted: bool,
+    pub is_leaving: bool,
     pub is_new: bool,
     pub reach: Option<Arc<FinalBlock>>,
 }

@@ -112,6 +112,8 @@ pub struct Report {
     pub ready: bool,
     /// Whether its disk is too full for it to admit requests.
     pub is_short_of_disk: bool,
+    /// Whether it is about to stop. It still votes, but nobody should count on it to lead or to check.
+    pub is_leaving: bool,
     /// The term whose leader it wants replaced.
     pub complaint: Option<u64>,
     /// The peers that have fallen silent towards it, with a bit for each.

@@ -56,7 +56,7 @@ fn run() -> Result<()> {
     if let Command::Bench(command) = &command {
         command.claim_rights()?;
     }
-    process::prepare(tethered);
+    process::prepare(tethered, None);
     match command {
         Command::Bench(command) => command.run(),
         Command::BenchCore(command) => command.run(),

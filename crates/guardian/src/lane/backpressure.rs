@@ -11,7 +11,7 @@ use std::{
 use harbormint_worker::Pool;
 use tokio::sync::mpsc;
 
-use super::{spread::Admitted, unapplied::Unapplied};
+use super::{departure::Departure, spread::Admitted, unapplied::Unapplied};
 use crate::{DiskHealth, lag::Lag, limits::POOL_WAIT_MAX};
 
 pub(crate) struct Backpressure {
@@ -19,6 +19,7 @@ pub(crate) struct Backpressure {
     pub unapplied: Unapplied,
     pub lane: mpsc::Sender<Admitted>,
     pub lag: Lag,
+    pub departure: Arc<Departure>,
     pub disk: Arc<DiskHealth>,
     /// Set by `readiness` while no more than f guardians have room.
     pub are_peers_short_of_disk: AtomicBool,
@@ -28,6 +29,7 @@ impl Backpressure {
     /// What there is too little of for another request.
     pub fn shortage(&self, now: SystemTime) -> Option<&'static str> {
         let causes = [
+            (self.departure.has_begun(), "stopping"),
             (self.workers.longest_wait(now) > POOL_WAIT_MAX, "cores"),
             (self.unapplied.is_late(now), "ordering"),
             (self.lane.capacity() == 0, "lane"),

@@ -22,7 +22,7 @@ pub(crate) struct Checked {
     pub drafts: Arc<Drafts>,
     pub since: SystemTime,
     _queued: Arc<Queued>,
-    /// For a batch of our own: it and its redemptions, counted until it is applied or lost.
+    /// For a batch of our own: it and its requests, counted until it is applied or lost.
     pub unapplied: Option<Arc<(Counted, Vec<Waiting>)>>,
 }
 

@@ -5,6 +5,7 @@
 pub(crate) mod backpressure;
 pub(crate) mod checked;
 pub(crate) mod demand;
+pub(crate) mod departure;
 pub(crate) mod entries;
 pub(crate) mod payout_room;
 pub(crate) mod spread;

@@ -28,6 +28,8 @@ pub(crate) struct Admitted {
     verified: Sound,
     /// A redemption's place in the [`PayoutRoom`].
     place: Option<Waiting>,
+    /// Keeps a guardian that is stopping until a client's request is applied.
+    awaited: Option<Waiting>,
 }
 
 impl Admitted {
@@ -39,7 +41,11 @@ impl Admitted {
             [] => Entry::Request(request),
             hints => Entry::Hinted(request, hints.into()),
         };
-        Some(Self { entry, verified, place })
+        Some(Self { entry, verified, place, awaited: None })
+    }
+
+    pub fn awaited_by(self, departure: Waiting) -> Self {
+        Self { awaited: Some(departure), ..self }
     }
 
     fn drop_hints(&mut self) {
@@ -51,23 +57,28 @@ impl Admitted {
     pub fn excerpt(excerpt: Excerpt, federation: &Federation) -> Option<Self> {
         let excerpt = excerpt.verify(federation).then(|| Arc::new(excerpt))?;
         let verified = VerifiedEntry::Excerpt(excerpt.clone()).into();
-        Some(Self { entry: Entry::Excerpt(excerpt), verified, place: None })
+        Some(Self { entry: Entry::Excerpt(excerpt), verified, place: None, awaited: None })
     }
 
     pub fn amendment(step: AmendmentStep, federation: &Federation) -> Option<Self> {
         let step = step.verify(federation).then(|| Arc::new(step))?;
         let verified = VerifiedEntry::Amendment(step.clone()).into();
-        Some(Self { entry: Entry::Amendment(step), verified, place: None })
+        Some(Self { entry: Entry::Amendment(step), verified, place: None, awaited: None })
     }
 
     pub fn block_keys() -> Self {
-        Self { entry: Entry::BlockKeys, verified: VerifiedEntry::BlockKeys.into(), place: None }
+        Self {
+            entry: Entry::BlockKeys,
+            verified: VerifiedEntry::BlockKeys.into(),
+            place: None,
+            awaited: None,
+        }
     }
 
     pub fn adoption(step: AdoptionStep, federation: &Federation) -> Option<Self> {
         let step = step.verify(federation).then(|| Arc::new(step))?;
         let verified = VerifiedEntry::Adoption(step.clone()).into();
-        Some(Self { entry: Entry::Adoption(step), verified, place: None })
+        Some(Self { entry: Entry::Adoption(step), verified, place: None, awaited: None })
     }
 }
 
@@ -106,12 +117,13 @@ pub(crate) async fn run<E: Runtime>(
         steps::requests(Step::Batched, ids);
         spreader.metrics.count("admitted", batch.len());
         let (entries, verified, places): (Vec<_>, _, Vec<_>) =
-            batch.into_iter().map(|a| (a.entry, a.verified, a.place)).collect();
+            batch.into_iter().map(|a| (a.entry, a.verified, [a.place, a.awaited])).collect();
         let payload = encode(&entries);
         let drafted = spreader.signer.draft(spreader.me.0, verified);
         let mut checked = Checked::new(drafted, spreader.context.current(), &spreader.metrics);
         let counted = spreader.unapplied.add(payload.len(), now);
-        checked.unapplied = Some(Arc::new((counted, places.into_iter().flatten().collect())));
+        checked.unapplied =
+            Some(Arc::new((counted, places.into_iter().flatten().flatten().collect())));
         match ordering.append(payload.into(), checked).await {
             Ok(()) => {}
             Err(AppendError::Stopped) => break,

@@ -25,7 +25,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::{
     Runtime,
     clients::reply::Outbox,
-    lane::{backpressure::Backpressure, payout_room::PayoutRoom, spread::Admitted},
+    lane::{backpressure::Backpressure, checked, payout_room::PayoutRoom, spread::Admitted},
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
         OWN_BATCH_RESERVATION_TARGET, UNPOOLED_EARNINGS, VERIFY_GAP,
@@ -69,6 +69,7 @@ struct Candidate {
     request: Arc<Request>,
     since: SystemTime,
     bytes: usize,
+    awaited: checked::Waiting,
     _memory: Permit,
 }
 
@@ -114,7 +115,8 @@ impl Queue {
         }
         let _memory = resources.hold(bytes);
         waiting.bytes += bytes;
-        waiting.candidates.push_back(Candidate { id, request, since, bytes, _memory });
+        let awaited = admission.backpressure.departure.wait_for_request();
+        waiting.candidates.push_back(Candidate { id, request, since, bytes, awaited, _memory });
         self.filled.notify_one();
     }
 
@@ -250,6 +252,7 @@ async fn spread<E: Runtime>(
             no_payout_room(admission, outbox, *id);
             continue;
         };
+        let entry = entry.awaited_by(candidate.awaited);
         if let Inputs::Deposit(deposit) = &candidate.request.inputs
             && admission.cursor.is_adopted()
         {

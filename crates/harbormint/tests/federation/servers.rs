@@ -1,6 +1,7 @@
 //! What service managers, containers and certificates ask of the servers.
 
 use std::{
+    cell::RefCell,
     fs,
     process::{Command, Stdio},
 };
@@ -29,6 +30,35 @@ fn no_server_dies_of_sighup_or_would_dump_its_memory() {
         }
         member.deposit(&[0]).await;
     });
+}
+
+/// How long the handover takes, and that it is complete, is tested in simulated time.
+#[test]
+fn sigterm_has_a_guardian_hand_over_and_then_ends_it_also_without_a_quorum() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
+        let leader = local.status(guardian(0)).unwrap().leader.map_or(0, |it| it.0);
+        terminate(local, guardian(leader));
+        let notes = member.reissue(&notes).await;
+
+        let others = [1, 2].map(|step| guardian((leader + step) % 4));
+        others.iter().for_each(|node| terminate(local, *node));
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+    });
+}
+
+fn terminate(local: &mut Local, node: Node) {
+    let pid = Pid::from_raw(local.pid(node).unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    let local = RefCell::new(local);
+    wait_until(|| local.borrow_mut().check_running().is_err());
+    let local = local.into_inner();
+    let end = format!("{:#}", local.check_running().unwrap_err());
+    assert!(end.contains("SIGTERM"), "{end}");
+    assert_eq!(local.take_ended(), [node]);
+    let log = fs::read_to_string(local.layout().log(node)).unwrap();
+    assert!(log.contains("stopping: handing over"), "{log}");
 }
 
 #[test]

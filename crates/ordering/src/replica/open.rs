@@ -130,6 +130,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             canary_sent: SystemTime::UNIX_EPOCH,
             is_ready: false,
             is_short_of_disk: false,
+            is_leaving: false,
             ordered_at: None,
             convicted: Vec::new(),
             timing: config.timing,

@@ -35,6 +35,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             voting,
             ready: self.is_ready,
             is_short_of_disk: self.is_short_of_disk,
+            is_leaving: self.is_leaving,
             complaint,
             missing: self.peers.missing(),
             full: self.full_lanes(),

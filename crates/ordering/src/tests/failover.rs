@@ -43,6 +43,47 @@ fn any_two_deaths_stall_the_others_for_well_under_half_a_second() {
     }
 }
 
+/// A death of the leader costs up to 450 ms.
+#[test]
+fn leaders_that_say_that_they_leave_hand_over_sooner_than_dead_ones() {
+    for (seed, pair) in (0..).zip([[1, 4], [1, 2]].repeat(3)) {
+        simulate(seed, 7, async |world| {
+            world.warm_up().await;
+            world.wait(seed * 31).await;
+            pair.iter().for_each(|it| world.nodes[*it].memory.lock().is_to_leave = true);
+            let handing_over = longest_stall(world, &all_but(pair), 1200).await;
+            assert!(!pair.contains(&world.leader(0)));
+            kill(world, pair, Death::Clean).await;
+            let stall = handing_over.max(longest_stall(world, &all_but(pair), 1200).await);
+            println!("{pair:?}: {handing_over:?} and {stall:?} with seed {seed}");
+            assert!(stall < ms(250));
+            world.settle(1, &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_quiet_mint_lets_its_leader_leave_and_comes_to_rest_again() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.come_to_rest().await;
+        world.nodes[1].memory.lock().is_to_leave = true;
+        world.wait_until(1, "a new term", |world| world.leader(1) == 2).await;
+        world.come_to_rest().await;
+    });
+}
+
+#[test]
+fn others_that_say_that_they_leave_cost_no_term() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        all_but([1, 2]).iter().for_each(|it| world.nodes[*it].memory.lock().is_to_leave = true);
+        world.wait(3000).await;
+        assert_eq!(world.metric("leader_changes_total").into_iter().max(), Some(0));
+        world.settle(1, &[]).await;
+    });
+}
+
 /// They still report, so they are not missed.
 #[test]
 fn two_leaders_in_a_row_that_are_muted_stall_the_others_no_longer_than_dead_ones() {

@@ -124,6 +124,7 @@ pub struct Memory {
     /// Whether its last boot found that the journal lacked a vote of its run file.
     pub has_forgotten_votes: bool,
     pub is_to_halt: bool,
+    pub is_to_leave: bool,
     pub status: Option<Status>,
     pub failure: Option<Error>,
 }
@@ -140,6 +141,7 @@ impl Memory {
             waits_with: None,
             has_forgotten_votes: false,
             is_to_halt: false,
+            is_to_leave: false,
             status: None,
             failure: None,
         }
@@ -208,6 +210,9 @@ impl Guardian {
             }
             if self.memory.lock().is_to_halt {
                 handle.halt();
+            }
+            if self.memory.lock().is_to_leave {
+                handle.leave();
             }
             if status.borrow().needs_jump {
                 self.jump(&handle);

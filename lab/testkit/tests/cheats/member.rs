@@ -22,7 +22,7 @@ pub struct Member {
     client: Quorum,
     reserve: LocalReserve,
     pub notes: Vec<OwnedNote>,
-    next_guardian: u8,
+    pub next_guardian: u8,
 }
 
 impl Member {

@@ -12,7 +12,8 @@ use futures::future::{join, join_all};
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_crypto::bls::SecretKey;
 use harbormint_guardian::{
-    Checkpoint, Controls, Misconduct, Phase, Setup, Status, WorkerList, initialize_folder,
+    Checkpoint, Controls, Departure, Misconduct, Phase, Setup, Status, WorkerList,
+    initialize_folder,
 };
 use harbormint_ledger::Books;
 use harbormint_ordering::Timing;
@@ -177,6 +178,19 @@ impl World {
         join_all((0..count).map(deposit)).await;
     }
 
+    /// Has every member pay promptly once, and try `guardian` first.
+    pub async fn pay_via(&mut self, guardian: u8) {
+        self.members.iter_mut().for_each(|member| member.next_guardian = guardian);
+        self.pay_promptly(1).await;
+    }
+
+    /// Has the first member's notes reissued through `guardian`'s lane, by another who holds them.
+    pub async fn spend_via(&self, guardian: u8) {
+        let mut holder = self.members[0].newcomer();
+        holder.next_guardian = guardian;
+        holder.spend(&self.members[0].notes).await.unwrap();
+    }
+
     /// Has members pay promptly until `guardian` has had occasion for each of the `expected` deeds.
     pub async fn pay_until_it_did(&mut self, guardian: u8, attack: Attack, expected: &[&str]) {
         for _ in 0..60 {
@@ -253,6 +267,10 @@ impl World {
 
     pub fn status(&self, guardian: u8) -> Status {
         self.setups[usize::from(guardian)].controls.monitor().status()
+    }
+
+    pub fn departure(&self, guardian: u8) -> Arc<Departure> {
+        self.setups[usize::from(guardian)].controls.departure.clone()
     }
 
     pub fn tighten_disk(&self, guardian: u8) {

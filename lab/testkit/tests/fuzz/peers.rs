@@ -106,6 +106,7 @@ fn control_messages() {
             voting: true,
             ready: true,
             is_short_of_disk: true,
+            is_leaving: true,
             complaint: Some(3),
             missing: 4,
             view_ms: 5,

@@ -31,6 +31,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let is_waiting = self.standing.role() != Role::Voting
             || term_of(finalized) < progress.term
             || progress.has_quit(self.roster.me, finalized)
+            || self.is_leader_leaving()
             || self.replica.has_work();
         let (peers, timeout) = (self.replica.peers().activity(now), self.timeouts.leader());
         if self.quiescence.update(is_waiting, peers, timeout, now) {
@@ -110,8 +111,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.complaints.held(&held, patience, now);
             self.complaints.uncommitted(self.backlog.longest_in_term(), patience);
         }
+        let is_leader_leaving = self.is_leader_leaving();
+        if is_leader_leaving {
+            self.complaints.join();
+        }
         self.complaints.tally(peers.reports().filter(|it| it.complaint == Some(term)).count());
-        if self.complaints.is_deposed() && !before.1 {
+        if self.complaints.is_deposed() && !before.1 && !is_leader_leaving {
             warn!(
                 term,
                 leader = self.leader(),
@@ -124,6 +129,13 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let is_due = !(self.last_beat..self.last_beat + gap).contains(&now);
         if is_due || self.complaints.is_complaining() != before.0 {
             self.beat(now);
+        }
+    }
+
+    fn is_leader_leaving(&self) -> bool {
+        match self.leader() {
+            leader if leader == self.roster.me => self.wishes.is_leaving,
+            leader => self.replica.peers().report(leader).is_some_and(|it| it.is_leaving),
         }
     }
 

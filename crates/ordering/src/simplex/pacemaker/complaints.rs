@@ -12,6 +12,8 @@
 //! Those waits end with a proposal, so that the leader is not blamed for the votes of others. But it
 //! can show a guardian a block that is never ordered. So the wait for the commit has a limit too.
 //!
+//! A leader that is about to stop asks for complaints. It leads until they are heard, so nothing waits for a timeout.
+//!
 //! One guardian's opinion changes nothing. It joins a complaint that f+1 make, and acts on one
 //! that a quorum makes, so the honest ones act together or not at all.
 
@@ -145,6 +147,11 @@ impl Complaints {
         ComplaintTimeout { timeout, slow_view }: ComplaintTimeout,
     ) {
         self.aggrieved |= wait > timeout * COMMIT_TIMEOUTS_MAX + slow_view * 2;
+    }
+
+    /// Notes that the leader wants to be replaced.
+    pub fn join(&mut self) {
+        self.joined = true;
     }
 
     /// Notes how many peers complain about this term.
