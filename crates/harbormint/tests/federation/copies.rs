@@ -524,7 +524,7 @@ async fn lose_a_receipt_to_backups(local: &mut Local, member: &Member) -> Vec<Ow
 
 async fn assert_stay_closed(local: &Local, member: &Member, spent: &[OwnedNote]) {
     let phase = || local.status(guardian(0)).map(|it| it.phase);
-    wait_until(|| matches!(phase(), Ok(Phase::Waiting(_) | Phase::Live)));
+    wait_until(|| matches!(phase(), Ok(Phase::Waiting(_) | Phase::Recovering | Phase::Live)));
     let second = timeout(TEMPTATION, member.reissue(spent)).await;
     assert!(second.is_err(), "a note is spent twice");
     assert_closed(local, member, ALL, spent).await;

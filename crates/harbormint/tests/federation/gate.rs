@@ -464,17 +464,23 @@ pub async fn assert_closed(
     let phase = |number| local.status(guardian(number)).map(|status| status.phase);
     let is_shut = |number| matches!(phase(number), Ok(Phase::Waiting(_) | Phase::Recovering));
     wait_until(|| numbers.clone().all(is_shut));
+    assert_issues_nothing(member, notes).await;
+    for phase in numbers.clone().map(phase) {
+        assert!(matches!(phase, Ok(it) if is_closed(it)), "a guardian has opened: {phase:?}");
+    }
+    wait_until(|| numbers.clone().all(is_shut));
+}
+
+/// One that recovers may be fetching a checkpoint just now. It must be shut again afterwards.
+pub fn is_closed(phase: Phase) -> bool {
+    matches!(phase, Phase::Waiting(_) | Phase::Recovering | Phase::CatchingUp { .. })
+}
+
+pub async fn assert_issues_nothing(member: &Member, notes: &[OwnedNote]) {
     let request = member.replacing(notes).spend(notes);
     let quorum = member.quorum();
     let answer = timeout(TEMPTATION, persist(|| quorum.submit(request.clone()))).await;
     assert!(!matches!(answer, Ok(Ok(Answer::Issued(_)))), "a closed mint has issued notes");
-    // One that recovers may be fetching a checkpoint just now. It must be shut again afterwards.
-    for phase in numbers.clone().map(phase) {
-        let is_closed =
-            matches!(phase, Ok(Phase::Waiting(_) | Phase::Recovering | Phase::CatchingUp { .. }));
-        assert!(is_closed, "a guardian has opened: {phase:?}");
-    }
-    wait_until(|| numbers.clone().all(is_shut));
 }
 
 pub fn wait_at_gate(local: &Local, numbers: Range<u8>, is_it: impl Fn(Wait) -> bool) {

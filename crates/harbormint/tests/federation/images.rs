@@ -9,7 +9,10 @@ use harbormint_testkit::local::{Layout, Local, Node, seeded};
 use crate::{
     backups::{change_reserve, empty, image, log, wait_until_halted},
     copies::power_off,
-    gate::{assert_closed, confirm, load, reboot, save, secure, start, stop, wait_at_gate},
+    gate::{
+        assert_closed, assert_issues_nothing, confirm, is_closed, load, reboot, save, secure,
+        start, stop, wait_at_gate,
+    },
     harness::{Folder, Member, PROGRAM, guardian, with_federation, with_new_member},
     restart::{insist, restart},
     shell::wait_until,
@@ -198,7 +201,7 @@ fn snapshots_with_memory_stay_closed_while_the_reserve_answers() {
         with_federation(4, async |local, member| {
             let spent = go_back_with_memory(local, &member, reissues).await;
             start(local, ALL);
-            assert_closed(local, &member, ALL, &spent).await;
+            assert_snapshots_closed(local, &member, &spent).await;
         });
     }
 }
@@ -214,10 +217,34 @@ fn snapshots_with_memory_return_to_the_gate_once_the_reserve_is_back() {
             local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
 
             local.start(Node::Reserve).unwrap();
-            assert_closed(local, &member, ALL, &spent).await;
-            assert!(local.guardians().all(|node| log(local, node).contains("is not this run's")));
+            assert_snapshots_closed(local, &member, &spent).await;
+            let has_returned = |node| log(local, node).contains("is not this run's");
+            assert!(local.guardians().all(|node| has_returned(node) || is_behind(local, node)));
         });
     }
+}
+
+/// One that its run file has opened can hear of the lost blocks from a peer before it meets its row.
+/// It then stays behind them, and answers nothing. The first to close has had no such peer.
+async fn assert_snapshots_closed(local: &Local, member: &Member, spent: &[OwnedNote]) {
+    let is_shut = |node| {
+        matches!(local.status(node).map(|it| it.phase), Ok(Phase::Waiting(_) | Phase::Recovering))
+    };
+    let are_closed = || {
+        local.guardians().any(is_shut)
+            && local.guardians().all(|node| is_shut(node) || is_behind(local, node))
+    };
+    wait_until(are_closed);
+    assert_issues_nothing(member, spent).await;
+    for phase in local.guardians().map(|node| local.status(node).unwrap().phase) {
+        let is_closed = is_closed(phase) || matches!(phase, Phase::Following { .. });
+        assert!(is_closed, "a guardian has opened: {phase:?}");
+    }
+    wait_until(are_closed);
+}
+
+fn is_behind(local: &Local, node: Node) -> bool {
+    matches!(local.status(node).map(|it| it.phase), Ok(Phase::Following { .. }))
 }
 
 /// Leaves the guardians stopped, with folders and run files from before the spend of the notes returned.
