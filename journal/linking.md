@@ -15,7 +15,7 @@ separate review found three habits of our wallets that linked what the signature
 cargo test -p harbormint-wallet --lib linking -- --nocapture
 ```
 
-[`linking.rs`](../crates/wallet/src/linking.rs) runs the wallet's own rules on denominations alone. A
+[`linking.rs`](../crates/wallet/src/plan/linking.rs) runs the wallet's own rules on denominations alone. A
 crowd of 100 deposit 50,000 and pay prices from 100 to 10,000. The attacker replays every secret in every
 member's wallet, weighs the pairs that fit so that each secret is used once, and names the likeliest. We
 tell it more than a guardian knows: which payments are one member's, and which notes a payee holds. It has

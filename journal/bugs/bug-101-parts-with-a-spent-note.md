@@ -8,7 +8,7 @@
 
 **The cause.** Before the first part the command line checks the notes, and chooses again if the check has added a line to the history. Since the first fixes for bug 86, the notes of its own tokens were dropped without a line.
 
-**The fix.** Every note that is dropped from the balance has a line again ([`check.rs`](../../crates/wallet/src/check.rs)). The web wallet always chooses again.
+**The fix.** Every note that is dropped from the balance has a line again ([`check.rs`](../../crates/wallet/src/operations/check.rs)). The web wallet always chooses again.
 
 **The test.** `no_part_of_a_redemption_is_paid_if_a_payee_has_spent…` in [`closed.rs`](../../crates/wallet/tests/wallet/closed.rs) got error 723 before, and now gets 712 with nothing paid.
 

@@ -12,7 +12,7 @@ Only a missing answer counted as "not finished", although an operation that is o
 
 ## The fix
 
-- Every error of an operation that is on disk is 722, with status 3 and its number ([`finish.rs`](../../crates/wallet/src/finish.rs)).
+- Every error of an operation that is on disk is 722, with status 3 and its number ([`finish.rs`](../../crates/wallet/src/operations/finish.rs)).
 - A commit can fail in its last sync and count all the same. So after a failed first commit the wallet looks for the operation, and
   reports a failure only if it is not there (`Wallet::begin`).
 - The report of a payment cannot fail, and a print that fails changes no payment's status. Standard error says what was done

@@ -75,7 +75,7 @@ original had, so it must give the same answer, and refusing in both would end of
 
 **Mended.**
 
-The web wallet drew a new series at every 202, and gave overlapping requests one counter. It now keeps the same rules: every request for notes is salted, and a 202 only marks its counter as recorded. A step that would take the counter of a request under way in the same tab waits until that one has its answer or has timed out (`web/core/wallet/runner.ts`).
+The web wallet drew a new series at every 202, and gave overlapping requests one counter. It now keeps the same rules: every request for notes is salted, and a 202 only marks its counter as recorded. A step that would take the counter of a request under way in the same tab waits until that one has its answer or has timed out (`web/core/wallet/operations/resume.ts`).
 
 `web/test/tills.test.ts` has two tills at one counter with one token, a payer who holds a request back, and twelve payments at once at a restored till, which must take twelve requests. The second and third failed before the fix, and the first fails if the salt is made constant.
 

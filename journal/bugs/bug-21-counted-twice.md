@@ -14,7 +14,7 @@ The search left a request in flight to its operation, which later stored the new
 
 A restore first tries to settle every request in flight. Waiting until all are settled would let one stuck redemption block it for ever. So an
 operation that is still unfinished is marked as *shared*, and whatever it would put in the balance is reissued first
-([`restore.rs`](../../crates/wallet/src/restore.rs)). That also covers a copy of the files that has the same request. After a restore, the balance holds only notes from salted requests
+([`restore.rs`](../../crates/wallet/src/operations/restore.rs)). That also covers a copy of the files that has the same request. After a restore, the balance holds only notes from salted requests
 that this device has made since.
 
 The phone could also believe in those notes with no restore of its own, if a newer note had come in first and become its [sentinel](../../docs/wallet.md#overtaken).

@@ -10,7 +10,7 @@ The wallet said that the payee had claimed a token which a restore had taken. Of
 
 It said more than it knew. [Earlier work](../what-wallets-know.md) mended the first: a token is "spent", by nobody in particular. Two untruths were left.
 
-- A token was all spent or not at all. Now each note is counted once when it is seen spent ([`sent.rs`](../../crates/wallet/src/sent.rs)). `check` and `history` say how much, and the balance
+- A token was all spent or not at all. Now each note is counted once when it is seen spent ([`sent.rs`](../../crates/wallet/src/operations/sent.rs)). `check` and `history` say how much, and the balance
   counts only the rest as unclaimed.
 - A payment was "returned" from the moment that its take-back began, and stayed so if the payee was quicker. Now it is `returning` until the mint has answered, and then `spent`
   or `returned`, with the part that was spent.

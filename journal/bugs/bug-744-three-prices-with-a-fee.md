@@ -25,4 +25,4 @@ The first contradicts each of the others, and the wallets keep those.
 
 **Cost.** Guardians can tell a stock of `1de76c81` from a new one. The linking experiment finds 14 of 100 locks to one shop at a fee of 1, where it found 13.
 
-**Tests.** `with_a_fee_a_large_deposit_pays_any_three_prices_of_a_sixth` in `crates/wallet/src/plan.rs`, and `web/test/fees.test.ts`.
+**Tests.** `with_a_fee_a_large_deposit_pays_any_three_prices_of_a_sixth` in `crates/wallet/src/plan/mod.rs`, and `web/test/fees.test.ts`.

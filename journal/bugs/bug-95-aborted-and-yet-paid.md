@@ -8,7 +8,7 @@
 
 **The cause.** The fix for [bug 19](bug-19-failed-but-paid.md) trusted IndexedDB that an aborted transaction changes nothing. Chromium reports a commit whose sync fails as aborted, and finds it in its log at the next open.
 
-**The fix.** In [`browser-store.ts`](../../web/core/wallet/browser-store.ts), each write adds a random name to a short list beside the purse. After an abort the store connects anew and writes again whatever it finds. A read would not do: only a later commit keeps the aborted one from coming back.
+**The fix.** In [`browser-store.ts`](../../web/core/wallet/store/browser-store.ts), each write adds a random name to a short list beside the purse. After an abort the store connects anew and writes again whatever it finds. A read would not do: only a later commit keeps the aborted one from coming back.
 The list then says whether the write counts, and the call goes on, or fails with 704. If that cannot be settled, the error is 722: "may have been written down… Do not repeat it unless the history lacks it after a reload". The store answers no read until it has written again, and the first screen shows no history meanwhile.
 All writes go this way, those of `accept` too. The command line has had the like since bug 19.
 

@@ -9,7 +9,7 @@ A page that was opened while the disk was full said for good that the browser st
 
 **The cause.** The store connected once. What a closed connection throws was no error 704, the only one that the first screen showed, and a failed `overview` left the last one in view.
 
-**The fix.** Every failure of [the store](../../web/core/wallet/browser-store.ts) is error 704 and ends the connection, and the next call connects anew. That may bring back [an aborted commit](bug-95-aborted-and-yet-paid.md), so a new connection first writes again what it finds.
+**The fix.** Every failure of [the store](../../web/core/wallet/store/browser-store.ts) is error 704 and ends the connection, and the next call connects anew. That may bring back [an aborted commit](bug-95-aborted-and-yet-paid.md), so a new connection first writes again what it finds.
 The screens read the wallet every 3 s. While that fails, or the wallet cannot be opened, the warning takes the first screen's place. The first screen also shows every error of `resume` but silence.
 
 **The tests.** `a till whose storage was closed on it…` and `a page whose storage cannot be opened…` in `web/browser-test/mishaps.test.ts` failed before the fix.
@@ -44,7 +44,7 @@ In the first case the words show at 3 of 3 presses, and the first screen comes b
 
 **The cause.** When Chromium closes a connection, a transaction that has just begun may get neither `complete` nor `abort`. Its operation then counted as running for ever. An `indexedDB.open` just after that may get no event either, and every later call waited for it.
 
-**The fix.** In [the store](../../web/core/wallet/browser-store.ts), the end of a connection fails all that waits on it, and a write is then settled as after an abort. A transaction that gets its turn after that changes nothing. Opening is given up after 10 s, and tried again by the next call.
+**The fix.** In [the store](../../web/core/wallet/store/browser-store.ts), the end of a connection fails all that waits on it, and a write is then settled as after an abort. A transaction that gets its turn after that changes nothing. Opening is given up after 10 s, and tried again by the next call.
 
 **The tests.** Two of `a till carries on though its storage closes and one … is never answered` failed before the fix. They imitate the browser's silence. `a redemption that has failed with its connection…` fails if a late transaction may write.
 In the first case, Chromium left a transaction unanswered in 4 of 4 runs, and each time the till reissued all 12 tokens by itself.

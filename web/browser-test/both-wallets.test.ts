@@ -5,11 +5,11 @@ import { randomUUID } from "node:crypto";
 import { after, before, describe, test } from "node:test";
 import { ignoreSilence } from "../core/errors.ts";
 import { MemoryStore, missing, verifyProof, Wallet, type Started } from "../core/index.ts";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 
 const mint = new LocalFederation();
 const join = (words?: string) =>
-  Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS, words });
+  Wallet.join(new MemoryStore(), mint.invite, { patienceMs: TIMEOUT_MS, words });
 const commandLine =
   (member: string) =>
   async (...command: string[]) =>

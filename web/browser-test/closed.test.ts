@@ -8,14 +8,14 @@ import { createServer } from "node:net";
 import { basename, join } from "node:path";
 import { after, test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 
 const mint = new LocalFederation();
 after(() => mint.stop());
 
 test("at a closed keyset a member keeps the notes, hears why, and can redeem", async () => {
   const member = async (amount: bigint) => {
-    const wallet = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    const wallet = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: TIMEOUT_MS });
     await wallet.faucet(amount + 5n);
     assert.equal((await wallet.deposit(amount)).status, "done");
     return wallet;
@@ -57,7 +57,7 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   assert.equal((await bo.redeem(10n)).problem?.code, 204);
   assert.equal(await spendable(bo), 10n);
 
-  const options = { patienceMs: PATIENCE_MS, words: await cy.words() };
+  const options = { patienceMs: TIMEOUT_MS, words: await cy.words() };
   const heir = await Wallet.join(new MemoryStore(), mint.invite, options);
   await heir.resume();
   assert.equal((await heir.takeDelivery(sale)).answer.status, "paid");

@@ -1,7 +1,7 @@
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 import { launch, photograph } from "./phone.ts";
 
 test("the dashboard shows a killed guardian, and a convicted one", async (suite) => {
@@ -10,7 +10,7 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
   const [browser] = await Promise.all([launch(), mint.start("--unit", "EUR", "--decimals", "2")]);
   suite.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1000, height: 760 } });
-  page.setDefaultTimeout(PATIENCE_MS);
+  page.setDefaultTimeout(TIMEOUT_MS);
   await page.goto(await mint.dashboard("guardian-0"));
   const row = page.locator('#guardians [data-guardian="2"]');
   await row.getByText("up", { exact: true }).waitFor();

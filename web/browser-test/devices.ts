@@ -11,7 +11,7 @@ import { join } from "node:path";
 import { buffer, text } from "node:stream/consumers";
 import { Problem, Wallet, type RecordStore, type Started } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
-import { PATIENCE_MS, PROGRAM, until, type LocalFederation } from "./federation.ts";
+import { TIMEOUT_MS, PROGRAM, until, type LocalFederation } from "./federation.ts";
 
 export type Call =
   | { verb: "deposit" | "send"; amount: bigint }
@@ -52,7 +52,7 @@ export class WebDevice implements Device {
   }
 
   async restore(words?: string): Promise<void> {
-    const options = { patienceMs: PATIENCE_MS, words };
+    const options = { patienceMs: TIMEOUT_MS, words };
     const wallet = await Wallet.join(new NodeStore(this.#folder), this.mint.invite, options);
     await wallet.restore();
   }
@@ -76,7 +76,7 @@ export class WebDevice implements Device {
       if (mishap === "loss" && stepsLeft < 0) throw new TypeError("the answer is lost");
       return answer;
     };
-    const patienceMs = mishap === "loss" ? LOSS_PATIENCE_MS : PATIENCE_MS;
+    const patienceMs = mishap === "loss" ? LOSS_PATIENCE_MS : TIMEOUT_MS;
     const wallet = (await Wallet.open(mortal, { patienceMs, fetch: lossy }))!;
     const said = begin(wallet, call, leaving.signal).then(
       ({ progress, token }): Said => ({
@@ -99,7 +99,7 @@ export class WebDevice implements Device {
   }
 
   async settle(): Promise<Line[]> {
-    const wallet = (await Wallet.open(new NodeStore(this.#folder), { patienceMs: PATIENCE_MS }))!;
+    const wallet = (await Wallet.open(new NodeStore(this.#folder), { patienceMs: TIMEOUT_MS }))!;
     const history = () => wallet.history({ count: Infinity });
     await until(async () => {
       await wallet.resume();
@@ -179,7 +179,7 @@ export class CommandLineDevice implements Device {
     }));
   }
 
-  async #run(command: string[], { input, patienceMs = PATIENCE_MS, stop }: Running = {}) {
+  async #run(command: string[], { input, patienceMs = TIMEOUT_MS, stop }: Running = {}) {
     const options = ["--json", "--folder", this.#folder, "--timeout", `${patienceMs / 1000}`];
     const child = spawn(PROGRAM, ["wallet", ...options, ...command], {
       stdio: ["pipe", "pipe", "ignore"],

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 import { serveWallet, type Site } from "./site.ts";
 
 /** It is there to end a hang, not to judge speed. */
-export const PATIENCE_MS = 300_000;
+export const TIMEOUT_MS = 300_000;
 const LINKS_PER_ROTATION = 4;
 export const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
 
@@ -76,7 +76,7 @@ export class LocalFederation {
 
   /** The same, with this on its standard input. */
   async walletReading(input: string, member: string, ...command: string[]): Promise<string> {
-    const all = ["wallet", "--folder", member, "--timeout", String(PATIENCE_MS / 1000), ...command];
+    const all = ["wallet", "--folder", member, "--timeout", String(TIMEOUT_MS / 1000), ...command];
     const running = promisify(execFile)(PROGRAM, all, { cwd: this.folder });
     if (input) running.child.stdin!.end(input);
     return (await running).stdout;
@@ -132,6 +132,6 @@ export class LocalFederation {
 
 export async function until(isDone: () => unknown): Promise<void> {
   for (const start = Date.now(); !(await isDone()); await sleep(50)) {
-    if (Date.now() - start > PATIENCE_MS) throw new Error(`gave up waiting for ${isDone}`);
+    if (Date.now() - start > TIMEOUT_MS) throw new Error(`gave up waiting for ${isDone}`);
   }
 }

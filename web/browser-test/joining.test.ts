@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { InviteText } from "../core/index.ts";
-import { newWords } from "../core/wallet/words.ts";
+import { newWords } from "../core/wallet/pasted.ts";
 import { LocalFederation, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 import { serveWallet } from "./site.ts";

@@ -5,10 +5,10 @@ import { after, before, describe, test } from "node:test";
 import { InviteText, MemoryStore, Wallet, type Purse, type Store } from "../core/index.ts";
 import { decodeJson } from "../core/protocol/borsh.ts";
 import { Federation, FederationFile } from "../core/protocol/federation.ts";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 
 const mint = new LocalFederation();
-const patiently = { patienceMs: PATIENCE_MS };
+const patiently = { patienceMs: TIMEOUT_MS };
 
 describe("the library", () => {
   before(() => mint.start("--note-fee", "2"));

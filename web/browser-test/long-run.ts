@@ -8,12 +8,12 @@ import { test } from "node:test";
 import { AccountText, MemoryStore, Problem, Wallet } from "../core/index.ts";
 import { random32 } from "../core/protocol/borsh.ts";
 import { contextOf, type Context } from "../core/wallet/context.ts";
-import { openToken } from "../core/wallet/tokens.ts";
-import { Vault } from "../core/wallet/vault.ts";
+import { openToken } from "../core/wallet/operations/tokens.ts";
+import { Vault } from "../core/wallet/store/vault.ts";
 import { seeded } from "../test/chance.ts";
 import { CommandLineDevice, WebDevice } from "./devices.ts";
 import type { Call, Device, Line, Said } from "./devices.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
 
 const STEPS = Number(process.env["LONG_RUN_STEPS"] ?? 80);
 const below = seeded(Number(process.env["LONG_RUN_SEED"] ?? 1));
@@ -42,7 +42,7 @@ test("a long run of both wallets conserves money, and all that they say is true"
   const mint = new LocalFederation();
   t.after(() => mint.stop());
   await mint.start();
-  const [store, options] = [new MemoryStore(), { patienceMs: PATIENCE_MS }];
+  const [store, options] = [new MemoryStore(), { patienceMs: TIMEOUT_MS }];
   const stall = await Wallet.join(store, mint.invite, options);
   const town = new Town(
     mint,
@@ -245,7 +245,7 @@ class Town {
   }
 
   #open(words?: string): Promise<Wallet> {
-    return Wallet.join(new MemoryStore(), this.mint.invite, { patienceMs: PATIENCE_MS, words });
+    return Wallet.join(new MemoryStore(), this.mint.invite, { patienceMs: TIMEOUT_MS, words });
   }
 
   #took(member: Member, amount: bigint): void {

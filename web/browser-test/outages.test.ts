@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { PATIENCE_MS as WALLETS_PATIENCE_MS } from "../core/limits.ts";
-import { PATIENCE_MS, until } from "./federation.ts";
+import { TIMEOUT_MS as WALLETS_PATIENCE_MS } from "../core/limits.ts";
+import { TIMEOUT_MS, until } from "./federation.ts";
 import { Phone, photograph } from "./phone.ts";
 import { serveWallet } from "./site.ts";
 import { townWith } from "./suite.ts";
@@ -75,7 +75,7 @@ describe("in an outage", () => {
     const site = await serveWallet((name) => name === "crew.js" && lost++ === 0 && "lost");
     t.after(() => site.close());
     const page = await newPage();
-    page.setDefaultTimeout(PATIENCE_MS);
+    page.setDefaultTimeout(TIMEOUT_MS);
     await page.goto(site.url);
     await until(() =>
       page.evaluate(async () => !!(await navigator.serviceWorker.getRegistration())?.active),
@@ -90,7 +90,7 @@ describe("in an outage", () => {
     const site = await serveWallet((name) => name === "crew.js" && "stalled");
     t.after(() => site.close());
     const ada = new Phone(await newPage());
-    ada.page.setDefaultTimeout(PATIENCE_MS);
+    ada.page.setDefaultTimeout(TIMEOUT_MS);
     await ada.page.goto(`${site.url}#${mint.invite}`);
     await ada.press("Join the mint");
     await ada.holds("0");

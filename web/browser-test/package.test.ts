@@ -10,13 +10,13 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { MemoryStore, verifyProof, Wallet } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
 
 const run = promisify(execFile);
 
 test(
   "the packed library takes a payment in an empty project",
-  { timeout: PATIENCE_MS },
+  { timeout: TIMEOUT_MS },
   async (t) => {
     const mint = new LocalFederation();
     t.after(() => mint.stop());
@@ -30,7 +30,7 @@ test(
     t.after(() => shop.kill());
     const lines = createInterface(shop.stdout)[Symbol.asyncIterator]();
     const request = await (await fetch((await lines.next()).value)).text();
-    const ada = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    const ada = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: TIMEOUT_MS });
     await ada.faucet(5000n);
     await ada.deposit(5000n);
     const { proof } = await ada.pay(request);

@@ -5,7 +5,7 @@ import { delimiter, join } from "node:path";
 import { chromium, type Browser, type Locator, type Page } from "playwright-core";
 import type { Purse } from "../core/index.ts";
 import { NOTICES_WAIT_MS } from "../core/limits.ts";
-import { PATIENCE_MS, until } from "./federation.ts";
+import { TIMEOUT_MS, until } from "./federation.ts";
 
 export function launch(host = "127.0.0.1", ...flags: string[]): Promise<Browser> {
   const folders = (process.env["PATH"] ?? "").split(delimiter);
@@ -21,7 +21,7 @@ export function launch(host = "127.0.0.1", ...flags: string[]): Promise<Browser>
     `--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE ${host}`,
     ...flags,
   ];
-  return chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
+  return chromium.launch({ executablePath, args, timeout: TIMEOUT_MS });
 }
 
 /** Saves a picture into the folder `$SCREENSHOTS`, if that is set. */
@@ -42,7 +42,7 @@ export class Phone {
   static async open(browser: Browser, url: string, locale = "en-US"): Promise<Phone> {
     const screen = { viewport: { width: 390, height: 760 }, isMobile: true, hasTouch: true };
     const context = await browser.newContext({ ...screen, locale });
-    context.setDefaultTimeout(PATIENCE_MS);
+    context.setDefaultTimeout(TIMEOUT_MS);
     const phone = new Phone(await context.newPage());
     await phone.page.goto(url);
     await phone.page.evaluate(async () => void (await navigator.serviceWorker.ready));
@@ -106,7 +106,7 @@ export class Phone {
           usual(work, ms === moment ? patience : ms, ...values);
         Object.assign(window, { setTimeout: patient });
       },
-      [moment, PATIENCE_MS],
+      [moment, TIMEOUT_MS],
     );
   }
 

@@ -6,7 +6,7 @@ import { after, before, describe, test } from "node:test";
 import { MemoryStore, Wallet } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { notesIn, Request } from "../core/protocol/request.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
 
 const lives = readFileSync("../docs/wallet-vectors.txt", "utf8").split("\nmint ").slice(1);
 const fees = new Set(lives.map((life) => life.split("\n")[0]!));
@@ -85,7 +85,7 @@ class Eavesdropper {
       }
       return fetch(url, options);
     };
-    const options = { fetch: listen, patienceMs: PATIENCE_MS, isOffline: () => this.isOffline };
+    const options = { fetch: listen, patienceMs: TIMEOUT_MS, isOffline: () => this.isOffline };
     return Wallet.join(new MemoryStore(), this.mint.invite, {
       ...options,
       ...(words && { words }),

@@ -12,7 +12,7 @@ import { isWorthShowing } from "../app/outcomes.ts";
 import { MemoryStore, Wallet } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
 import { lengthened } from "../test/long-life.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
 import { launch, Phone } from "./phone.ts";
 import { serveWallet } from "./site.ts";
 
@@ -22,7 +22,7 @@ test("an earlier release's data opens whole, down to its oldest line", async (t)
   const [browser] = await Promise.all([launch(), mint.start()]);
   t.after(() => browser.close());
   const store = new MemoryStore();
-  const old = await Wallet.join(store, mint.invite, { patienceMs: PATIENCE_MS });
+  const old = await Wallet.join(store, mint.invite, { patienceMs: TIMEOUT_MS });
   await old.faucet(100n);
   await old.deposit(100n);
   const { token } = await old.send(1n);

@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { MemoryStore, verifyProof, Wallet } from "../core/index.ts";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 const MEMO = "<b>Beans</b> & 2 × café https://a.example";
@@ -88,7 +88,7 @@ test("payment requests", async (suite) => {
   });
 
   await suite.test("a shop on another origin is paid, and one that refuses is not", async (t) => {
-    const shop = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    const shop = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: TIMEOUT_MS });
     const server = createServer(async (request, response) => {
       response.setHeader("Access-Control-Allow-Origin", "*");
       response.setHeader("Access-Control-Allow-Headers", "Content-Type");
@@ -135,7 +135,7 @@ test("payment requests", async (suite) => {
     await ada.go("Reserve");
     await ada.read("Your account");
     assert.equal(await ada.page.getByRole("button", { name: /Deposit|play money/ }).count(), 0);
-    const library = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    const library = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: TIMEOUT_MS });
     await until(async () => (await library.checkOvertaken(), (await library.overview()).windDown));
     await assert.rejects(library.deposit(1n), /This mint is closing, and takes no more deposits/);
     await photograph(ada.page, "closing-deposit");

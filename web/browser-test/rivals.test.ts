@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { PATIENCE_MS as WALLETS_PATIENCE_MS, TOKEN_CHECK_WAIT_MS } from "../core/limits.ts";
+import { TIMEOUT_MS as WALLETS_PATIENCE_MS, TOKEN_CHECK_WAIT_MS } from "../core/limits.ts";
 import { until } from "./federation.ts";
 import { photograph, type Phone } from "./phone.ts";
 import { townWith } from "./suite.ts";

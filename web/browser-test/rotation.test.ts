@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
 import { NodeCrew } from "../core/node.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 test("key rotation", async (suite) => {
@@ -12,7 +12,7 @@ test("key rotation", async (suite) => {
   suite.after(() => mint.stop());
   const [browser] = await Promise.all([launch(), mint.start()]);
   suite.after(() => browser.close());
-  const options = { patienceMs: PATIENCE_MS, crew: new NodeCrew() };
+  const options = { patienceMs: TIMEOUT_MS, crew: new NodeCrew() };
   const open = async (store: MemoryStore) => (await Wallet.open(store, options))!;
   const member = async (store = new MemoryStore()) => {
     const wallet = await Wallet.join(store, mint.invite, options);
@@ -116,6 +116,6 @@ async function cutOffAtItsRequest(store: MemoryStore): Promise<Wallet> {
     isCutOff ||= (url as string).endsWith("/submit");
     return isCutOff ? Promise.reject(new Error("offline")) : fetch(url, init);
   };
-  const options = { fetch: cut, isOffline: () => isCutOff, patienceMs: PATIENCE_MS };
+  const options = { fetch: cut, isOffline: () => isCutOff, patienceMs: TIMEOUT_MS };
   return (await Wallet.open(store, options))!;
 }

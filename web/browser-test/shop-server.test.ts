@@ -7,7 +7,7 @@ import { createServer, type IncomingHttpHeaders } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 const MEMO = "<b>Beans</b> & 2 × café";
@@ -46,7 +46,7 @@ test("a till's code is paid in a browser, and the shop's program hears of it", a
   await until(() => (assert.equal(shop.exitCode, null), listening()));
   const screen = { viewport: { width: 390, height: 760 } };
   const till = new Phone(await browser.newPage(screen));
-  till.page.setDefaultTimeout(PATIENCE_MS);
+  till.page.setDefaultTimeout(TIMEOUT_MS);
   await till.page.goto(`${listening()}#${key}`);
   const charge = async (price: string) => {
     await till.type("Price in EUR", price);

@@ -10,14 +10,14 @@ import { test } from "node:test";
 import { build } from "esbuild";
 import { MemoryStore, RequestText, Wallet } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
 
 /** Makes a shop stand still in the middle of its first hand-over. */
 const FREEZE = `data:text/javascript,
   const { log } = console;
   console.log = (line) => (log(line), /^order/.test(line) && process.kill(process.pid, "SIGSTOP"));`;
 
-test("an order is handed over unasked, and only once", { timeout: PATIENCE_MS }, async (t) => {
+test("an order is handed over unasked, and only once", { timeout: TIMEOUT_MS }, async (t) => {
   const mint = new LocalFederation();
   t.after(() => mint.stop());
   const [outfile, folder] = [resolve(`.build/shop-${process.pid}.js`), join(mint.folder, "till")];
@@ -27,13 +27,13 @@ test("an order is handed over unasked, and only once", { timeout: PATIENCE_MS },
     mint.start(),
     build({ entryPoints: ["examples/shop.ts"], outfile, alias, ...forNode }),
   ]);
-  const ada = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+  const ada = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: TIMEOUT_MS });
   await ada.faucet(5000n);
   await ada.deposit(5000n);
 
   // The shop's last run ended with a token written down, while the mint was out of reach.
   const store = new NodeStore(folder);
-  await Wallet.join(store, mint.invite, { patienceMs: PATIENCE_MS });
+  await Wallet.join(store, mint.invite, { patienceMs: TIMEOUT_MS });
   cpSync(folder, `${folder}.backup`, { recursive: true });
   const cutOff = { fetch: () => Promise.reject(new Error("no network")), patienceMs: 1 };
   const last = (await Wallet.open(store, cutOff))!;

@@ -15,7 +15,7 @@ export const TIME_S_MAX = 253_402_300_799n;
 export const DELIVERED_NOTES_MAX = 128;
 export const DECIMALS_MAX = 9;
 /** What a restart that accepts a loss adds to the position. */
-export const LEAP_POSITIONS = 10n ** 12n;
+export const ACCEPTED_LOSS_POSITIONS = 10n ** 12n;
 export const CHANGES_MAX = 16;
 export const NOTICE_S_MIN = 3;
 export const LINE_BYTES_MAX = 4096;
@@ -49,16 +49,16 @@ export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
 export const NEXT_GATEWAY_AFTER_MS = 2000;
 export const RETRY_MS_MIN = 250;
 export const RETRY_MS_MAX = 5000;
-export const PATIENCE_MS = 30_000;
+export const TIMEOUT_MS = 30_000;
 /** A call that is made again later gets this much less patience. */
-export const IMPATIENCE = 6;
+export const SHORT_TIMEOUT_PARTS = 6;
 /** How long a payment waits for the restore notices, before it is made as if offline. */
 export const NOTICES_WAIT_MS = 5000;
 /** How often `resume` reads them. */
 export const NOTICES_INTERVAL_MS = 15_000;
 /** How often `resume` asks every gateway for amendments, and how long it waits for one that is down. */
 export const SURVEY_INTERVAL_MS = 3_600_000;
-export const SURVEY_PATIENCE_MS = 3000;
+export const SURVEY_TIMEOUT_MS = 3000;
 /** How long a token's quote waits to hear that it is spent. */
 export const TOKEN_CHECK_WAIT_MS = 2000;
 /** How long `resume` asks about an operation that has ended: for a refused deposit's transfer, or a shop's proof. */

@@ -8,7 +8,7 @@ import { open, type RootDatabase } from "lmdb";
 import { Code, Problem } from "./errors.ts";
 import { STORAGE_TURN_MS_MAX } from "./limits.ts";
 import { Pages } from "./node-pages.ts";
-import { busy, unwritable } from "./wallet/store.ts";
+import { busy, unwritable } from "./wallet/store/kinds.ts";
 
 export type Database = RootDatabase<Buffer, string>;
 

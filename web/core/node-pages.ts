@@ -2,7 +2,7 @@
 // bit can make it skip a record, follow a pointer to an old copy, or end the process.
 
 import { readSync } from "node:fs";
-import { damaged } from "./wallet/store.ts";
+import { damaged } from "./wallet/store/kinds.ts";
 
 /** A record, with its key. The caller checks the bytes of both. */
 export type Entry = [key: string, value: Buffer];

@@ -13,8 +13,14 @@ import {
   withPages,
 } from "./node-folder.ts";
 import type { Entry, Pages } from "./node-pages.ts";
-import { HEAD } from "./wallet/past.ts";
-import { damaged, maybeWritten, type Changes, type Get, type RecordStore } from "./wallet/store.ts";
+import { HEAD } from "./wallet/store/past.ts";
+import {
+  damaged,
+  maybeWritten,
+  type Changes,
+  type Get,
+  type RecordStore,
+} from "./wallet/store/kinds.ts";
 
 /** It is an LMDB database, so any number of processes may share it. Keep it on a local disk. */
 export class NodeStore implements RecordStore {

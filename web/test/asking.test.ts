@@ -8,8 +8,8 @@ import { PAGE_NOTICES, WAITING_REQUESTS_MAX } from "../core/limits.ts";
 import { RequestText, signRequest } from "../core/protocol/payments.ts";
 import { hash } from "../core/protocol/signing.ts";
 import { TokenText } from "../core/protocol/text.ts";
-import { newSalt } from "../core/wallet/purse.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
+import { newSalt } from "../core/wallet/store/purse.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 const deliverTo = "https://shop/pay";

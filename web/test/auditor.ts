@@ -5,7 +5,7 @@ import { isWorthShowing, wordingOf } from "../app/outcomes.ts";
 import { paidOut, worth, type Operation, type Purse } from "../core/index.ts";
 import type { Hex } from "../core/protocol/borsh.ts";
 import { isPayment } from "../core/wallet/operation.ts";
-import { balanceOf } from "../core/wallet/purse.ts";
+import { balanceOf } from "../core/wallet/store/purse.ts";
 import type { MemoryMint } from "./memory-mint.ts";
 import type { Device } from "./simulation.ts";
 

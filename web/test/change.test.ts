@@ -8,11 +8,17 @@ import {
   TOKEN_NOTES_MAX,
 } from "../core/limits.ts";
 import { worth } from "../core/protocol/notes.ts";
-import { atLeast, fewest, firstTooLarge, upTo } from "../core/wallet/change.ts";
-import { areScarce, markFiled, startOf, takeContested, takeOwn } from "../core/wallet/counters.ts";
-import { changeFor, choose } from "../core/wallet/needs.ts";
-import { outputsFor, toTidy } from "../core/wallet/plan.ts";
-import type { Held, Purse } from "../core/wallet/purse.ts";
+import { atLeast, fewest, firstTooLarge, upTo } from "../core/wallet/plan/change.ts";
+import {
+  areScarce,
+  markFiled,
+  startOf,
+  takeContested,
+  takeOwn,
+} from "../core/wallet/operations/counters.ts";
+import { changeFor, choose } from "../core/wallet/operations/gather.ts";
+import { outputsFor, toTidy } from "../core/wallet/plan/choose.ts";
+import type { Held, Purse } from "../core/wallet/store/purse.ts";
 
 const notes = (denominations: number[]) => denominations.map((denomination) => ({ denomination }));
 

@@ -9,7 +9,7 @@ import { serialize } from "node:v8";
 import { open } from "lmdb";
 import { Wallet } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
-import { split } from "../core/wallet/past.ts";
+import { split } from "../core/wallet/store/past.ts";
 import { Simulation } from "./simulation.ts";
 
 const DAMAGED = { code: 704, message: /damaged/ };

@@ -18,8 +18,8 @@ import { Answer, Request } from "../core/protocol/request.ts";
 import { Attested, AttestedDeposit, Receipt, Statement } from "../core/protocol/statements.ts";
 import { verifyDeposit, verifyReceipt, verifyRefusal } from "../core/protocol/statements.ts";
 import { InviteText, LockedTokenText, PayeeText, TokenText } from "../core/protocol/text.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
-import { readToken } from "../core/wallet/tokens.ts";
+import { Secrets } from "../core/wallet/seed.ts";
+import { readToken } from "../core/wallet/operations/tokens.ts";
 import { exampleMint, vector } from "./example.ts";
 
 const INPUTS = Number(process.env.FUZZ_INPUTS ?? 500);

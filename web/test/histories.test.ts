@@ -11,7 +11,7 @@ import { Request } from "../core/protocol/request.ts";
 import { worth } from "../core/protocol/notes.ts";
 import { AccountText, PayeeText, TokenText } from "../core/protocol/text.ts";
 import { isPayment } from "../core/wallet/operation.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { Auditor } from "./auditor.ts";
 import { SILENCE, Simulation, SOUND, type Call, type Device } from "./simulation.ts";
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { PATIENCE_MS, RETRY_MS_MIN } from "../core/limits.ts";
+import { TIMEOUT_MS, RETRY_MS_MIN } from "../core/limits.ts";
 import { ask, utf8 } from "../core/net/http.ts";
 import { Simulation } from "./simulation.ts";
 
@@ -34,14 +34,14 @@ test("lies that are slow to see through do not use up the honest gateway's time"
   const urls = [...Array.from({ length: 20 }, (_, i) => `liar ${i}`), "honest"];
   const verify = (answer: Uint8Array) => {
     if (utf8(answer) === "honest") return true;
-    t.mock.timers.setTime(Date.now() + PATIENCE_MS / 10);
+    t.mock.timers.setTime(Date.now() + TIMEOUT_MS / 10);
     throw new Error("a lie");
   };
   const fetch = async (url: unknown) => {
     await new Promise((resolve) => setTimeout(resolve, 100));
     return new Response(String(url));
   };
-  const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
+  const connection = { fetch, patienceMs: TIMEOUT_MS, isOffline: () => false };
   assert(await world.run(ask(connection, urls, { path: "", verify })));
   await assert.rejects(world.run(ask(connection, urls.slice(1), { path: "", verify })), {
     code: 721,
@@ -51,7 +51,7 @@ test("lies that are slow to see through do not use up the honest gateway's time"
 test("a redemption is told of a backlog of payouts once no gateway is left to ask", async () => {
   const backlog = () => new Response('{"code": 303, "retry_after_ms": 1}', { status: 503 });
   const fetch = async (url: unknown) => (url === "full" ? backlog() : new Response("paid"));
-  const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
+  const connection = { fetch, patienceMs: TIMEOUT_MS, isOffline: () => false };
   const redeem = (urls: string[]) =>
     ask(connection, urls, { path: "", delays: [303], verify: utf8 });
   await assert.rejects(redeem(["full"]), { code: 303 });
@@ -69,11 +69,11 @@ async function call(t: TestContext, urls: string[]) {
     if (url === "honest") honestAskedMs = Date.now();
     return LIARS[String(url)]?.() ?? new Response(String(url));
   };
-  const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
+  const connection = { fetch, patienceMs: TIMEOUT_MS, isOffline: () => false };
   ask(connection, urls, { path: "", verify: utf8 }).then(
     (text) => ([answer, isPrompt] = [text, Date.now() - honestAskedMs <= RETRY_MS_MIN]),
     () => {},
   );
-  for (let ms = 0; ms <= PATIENCE_MS; ms += 50) t.mock.timers.tick((await turn(), 50));
+  for (let ms = 0; ms <= TIMEOUT_MS; ms += 50) t.mock.timers.tick((await turn(), 50));
   return { answer, asked, askedAfterAnswer, isPrompt };
 }

@@ -7,7 +7,7 @@ import { InviteText, MemoryStore, Wallet } from "../core/index.ts";
 import { PASTED_CHARACTERS_MAX } from "../core/limits.ts";
 import { connectionTo } from "../core/net/routes.ts";
 import { findCode } from "../core/protocol/pasted.ts";
-import { parseWords } from "../core/wallet/words.ts";
+import { parseWords } from "../core/wallet/pasted.ts";
 import { Simulation, without } from "./simulation.ts";
 
 const FINDERS: Record<string, (text: string) => string> = {

@@ -6,7 +6,7 @@ import { wordingOf } from "../app/outcomes.ts";
 import { NOTICES_INTERVAL_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
-import { newSalt } from "../core/wallet/purse.ts";
+import { newSalt } from "../core/wallet/store/purse.ts";
 import { overtaken, overtakenInFlight, spentByCopy } from "./overtaking.ts";
 import { Simulation, SOUND, UNANSWERED, without, type Device } from "./simulation.ts";
 

@@ -11,8 +11,8 @@ import { tokenId } from "../core/protocol/payments.ts";
 import { Request } from "../core/protocol/request.ts";
 import { publicKey } from "../core/protocol/signing.ts";
 import { TokenText } from "../core/protocol/text.ts";
-import { memoOf } from "../core/wallet/memos.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
+import { memoOf } from "../core/wallet/operations/pointers.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { json } from "./memory-mint.ts";
 import { SILENCE, Simulation, SOUND, without, type Call, type Network } from "./simulation.ts";
 

@@ -15,11 +15,11 @@ import { acknowledgement, digestOf, ProofText, RequestText } from "../core/proto
 import { signRequest, tokenId, type Terms } from "../core/protocol/payments.ts";
 import { inputsDigest, requestId } from "../core/protocol/request.ts";
 import { hash, publicKey, sign } from "../core/protocol/signing.ts";
-import { fewest } from "../core/wallet/change.ts";
-import { memoOf, NO_STAMP } from "../core/wallet/memos.ts";
-import { Outputs } from "../core/wallet/outputs.ts";
-import { saltsOfPage } from "../core/wallet/pages.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
+import { fewest } from "../core/wallet/plan/change.ts";
+import { memoOf, NO_STAMP } from "../core/wallet/operations/pointers.ts";
+import { Outputs } from "../core/wallet/operations/outputs.ts";
+import { saltsOfPage } from "../core/wallet/operations/pages.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { repeated } from "./example.ts";
 
 const secrets = new Secrets(`${"abandon ".repeat(11)}about`, repeated("01"));

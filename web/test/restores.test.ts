@@ -7,7 +7,7 @@ import type { Purse } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
 import { AccountText } from "../core/protocol/text.ts";
-import { startOf } from "../core/wallet/counters.ts";
+import { startOf } from "../core/wallet/operations/counters.ts";
 import { overtakenInFlight, spentByCopy } from "./overtaking.ts";
 import { SILENCE, Simulation, SOUND, UNANSWERED, without } from "./simulation.ts";
 import type { Device } from "./simulation.ts";

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { RootText } from "../core/protocol/fixed-tags.ts";
 import { RequestText, signRequest } from "../core/protocol/payments.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { Simulation } from "./simulation.ts";
 
 async function twoRequestsWithOneAddress(t: TestContext) {

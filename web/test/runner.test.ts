@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Runner } from "../core/wallet/runner.ts";
+import { Runner } from "../core/wallet/operations/resume.ts";
 import type { Context } from "../core/wallet/context.ts";
 
 test("those who wait for a slow disk at the start share one write", async () => {

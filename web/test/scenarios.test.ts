@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Code, Problem, verifyProof, type Operation, type Started } from "../core/index.ts";
-import { after, STATES, type Event, type State } from "../core/wallet/ownership.ts";
+import { after, STATES, type Event, type State } from "../core/wallet/ownership/state.ts";
 import { SILENCE, Simulation, SOUND, type Device, type Network } from "./simulation.ts";
 
 interface Step {

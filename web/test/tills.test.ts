@@ -6,7 +6,7 @@ import { wordingOf } from "../app/outcomes.ts";
 import { SERIES_LENGTH } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Request } from "../core/protocol/request.ts";
-import { startOf } from "../core/wallet/counters.ts";
+import { startOf } from "../core/wallet/operations/counters.ts";
 import { SILENCE, Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("one token pays one of two tills, even if they count alike", async (t) => {

@@ -33,9 +33,9 @@ import {
 import { ALONE } from "../core/crew.ts";
 import { pinnedBy } from "../core/protocol/federation.ts";
 import { serialsOf } from "../core/protocol/outputs.ts";
-import { memoOf } from "../core/wallet/memos.ts";
-import { Outputs, seedsOf } from "../core/wallet/outputs.ts";
-import { Secrets } from "../core/wallet/secrets.ts";
+import { memoOf } from "../core/wallet/operations/pointers.ts";
+import { Outputs, seedsOf } from "../core/wallet/operations/outputs.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { exampleMint, repeated, vector } from "./example.ts";
 
 const mint = exampleMint();

@@ -21,7 +21,7 @@ const PART_STEPS: usize = 20;
 
 impl Position {
     /// How many restarts before it have written off lost receipts.
-    pub fn leaps(self) -> u64 {
+    pub fn accepted_losses(self) -> u64 {
         self.0 / WRITTEN_OFF_POSITIONS
     }
 }

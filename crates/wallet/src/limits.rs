@@ -105,10 +105,10 @@ pub const SHARED_COUNTER_STEP: u64 = 32;
 pub const FRESH_COUNTERS_MIN: usize = 48;
 
 /// How long one route may be silent before the next is tried as well.
-pub const ROUTE_PATIENCE_MS: u64 = 2_000;
+pub const ROUTE_TIMEOUT_MS: u64 = 2_000;
 
 /// The same for requests that the wallet sends by the dozen, and that so wait for each other.
-pub const BULK_PATIENCE_MS: u64 = 10_000;
+pub const BULK_TIMEOUT_MS: u64 = 10_000;
 
 /// How long a route that has failed is left alone.
 pub const RETRY_DELAY_MS: u64 = 500;
@@ -126,7 +126,7 @@ pub const FEDERATION_BYTES_MAX: usize = 4 << 20;
 pub(crate) const UPDATE_BYTES_MAX: usize = 512 << 10;
 
 /// How long a guardian may take to show its amendments.
-pub(crate) const AMENDMENTS_PATIENCE_MS: u64 = 10_000;
+pub(crate) const AMENDMENTS_TIMEOUT_MS: u64 = 10_000;
 
 /// A restore's request with more notes may be the first of several, so it does not show all that was taken.
 pub(crate) const GUESSED_NOTES_MAX: usize = 127;

@@ -6,7 +6,7 @@ use harbormint_protocol::Federation;
 
 use crate::{
     Error, Host, Seed, Wallet,
-    counters::Counters,
+    operations::counters::Counters,
     store::{Membership, Store},
 };
 

@@ -98,7 +98,7 @@ pub enum RestoreStep {
         /// What was locked to payees whose addresses are not known. It may or may not be claimed.
         untraced: Amount,
     },
-    /// One note is reissued, and all but the operation's amount is dropped: see `given_up.rs`.
+    /// One note is reissued, and all but the operation's amount is dropped: see `operations/given_up.rs`.
     Cutting,
 }
 
@@ -169,7 +169,7 @@ pub(crate) struct InFlight {
 pub(crate) enum Place {
     /// Under the tag of this counter.
     Series(u64),
-    /// Under the tag that a payment request or a key fixes: see `pointers.rs` and `key_tags.rs`.
+    /// Under the tag that a payment request or a key fixes: see `operations/pointers.rs` and `operations/key_tags.rs`.
     Fixed,
 }
 

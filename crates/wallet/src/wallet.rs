@@ -9,13 +9,13 @@ use tokio::sync::Mutex;
 
 use crate::{
     Error, GenuineToken, Keys, Kind, Operation, Seed, Status, WordsError, Written,
-    change::{Selection, nearest, select},
-    gather::Fit,
-    keyed::Purpose,
     limits::AMOUNT_MAX,
-    pages::Pages,
+    operations::{gather::Fit, keyed::Purpose, pages::Pages},
+    plan::{
+        change::{Selection, nearest, select},
+        tally::Tally,
+    },
     store::{State, Store},
-    tally::Tally,
 };
 
 /// A member's money at one mint. Only one process can have a wallet open.

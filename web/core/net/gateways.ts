@@ -4,11 +4,11 @@ import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
 import {
   FEDERATION_BYTES_MAX,
-  IMPATIENCE,
+  SHORT_TIMEOUT_PARTS,
   PAGE_NOTICES,
   READ_ITEMS_MAX,
   READS_AT_ONCE_MAX,
-  SURVEY_PATIENCE_MS,
+  SURVEY_TIMEOUT_MS,
 } from "../limits.ts";
 import { agreedHead, amendmentId, HeadReports, Link, verifyLink } from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
@@ -106,14 +106,14 @@ export class Gateways {
 
   /** A gateway can withhold the next amendment, but not forge one. */
   nextLink(known?: "exists"): Promise<Link | undefined> {
-    const patienceMs = this.connection.patienceMs / (known ? 1 : IMPATIENCE);
+    const patienceMs = this.connection.patienceMs / (known ? 1 : SHORT_TIMEOUT_PARTS);
     // Even a gateway that is cut off from the mint can say "none", so that earns it no place at the front.
     return this.#nextLinkAt([...this.urls], patienceMs, known);
   }
 
   /** The same, from any gateway that has it. Each of them sees the member's address. */
   async anyNextLink(): Promise<Link | undefined> {
-    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_PATIENCE_MS);
+    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_TIMEOUT_MS);
     const answers = this.urls.map((url) => this.#nextLinkAt([url], patienceMs));
     for (const answer of await Promise.allSettled(answers))
       if (answer.status === "fulfilled" && answer.value) return answer.value;
@@ -123,7 +123,7 @@ export class Gateways {
   /** The guardians' fresh word on their last amendment, if the gateway lacks the wallet's last. */
   async rivalHead(): Promise<Hex | undefined> {
     const { mint, urls } = this;
-    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_PATIENCE_MS);
+    const patienceMs = Math.min(this.connection.patienceMs, SURVEY_TIMEOUT_MS);
     const [connection, last] = [{ ...this.connection, patienceMs }, mint.chain.at(-1)];
     if (!last) return undefined;
     const hasIt = await ask(connection, urls, {

@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { atOnce } from "../crew.ts";
 import { believe, Code } from "../errors.ts";
-import { IMPATIENCE, READS_AT_ONCE_MAX } from "../limits.ts";
+import { SHORT_TIMEOUT_PARTS, READS_AT_ONCE_MAX } from "../limits.ts";
 import {
   bytes32,
   decodeJson,
@@ -76,7 +76,7 @@ export class Reserve {
 
   /** The same, for a call that the member need not wait for, since it is made again later. */
   get impatient(): Reserve {
-    const patienceMs = this.connection.patienceMs / IMPATIENCE;
+    const patienceMs = this.connection.patienceMs / SHORT_TIMEOUT_PARTS;
     return new Reserve({ ...this.connection, patienceMs }, this.reserve);
   }
 

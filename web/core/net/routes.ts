@@ -1,7 +1,7 @@
 // Which addresses the wallet may call, and how.
 
 import { Code, Problem } from "../errors.ts";
-import { PATIENCE_MS } from "../limits.ts";
+import { TIMEOUT_MS } from "../limits.ts";
 import type { Connection } from "./http.ts";
 
 /** Whether the address has TLS, or stays off the public internet. */
@@ -49,7 +49,7 @@ export function connectionTo(urls: string[], given: Partial<Connection>): Connec
   return {
     hasOwnFetch,
     fetch: given.fetch ?? ((url, options) => fetch(url, options)),
-    patienceMs: given.patienceMs ?? PATIENCE_MS,
+    patienceMs: given.patienceMs ?? TIMEOUT_MS,
     isOffline: given.isOffline ?? (() => globalThis.navigator?.onLine === false),
   };
 }

@@ -1,7 +1,7 @@
 import type { Federation } from "../protocol/federation.ts";
 import { InviteText, PayeeText } from "../protocol/text.ts";
 import { amendedFor } from "./context.ts";
-import type { Purse } from "./purse.ts";
+import type { Purse } from "./store/purse.ts";
 
 /** All that a restore needs. It covers no token that was received and is not yet reissued. */
 export interface Backup {

@@ -5,12 +5,12 @@ import { Reserve } from "../net/reserve.ts";
 import { checkProxy, connectionTo, isFit } from "../net/routes.ts";
 import { amended, type Amended } from "../protocol/amendments.ts";
 import type { Federation } from "../protocol/federation.ts";
-import type { Waiting } from "./asking.ts";
-import type { Purse } from "./purse.ts";
-import { Secrets } from "./secrets.ts";
-import { damaged, type RecordStore, type Store } from "./store.ts";
-import { Vault } from "./vault.ts";
-import { isValid } from "./words.ts";
+import type { Waiting } from "./operations/requests.ts";
+import type { Purse } from "./store/purse.ts";
+import { Secrets } from "./seed.ts";
+import { damaged, type RecordStore, type Store } from "./store/kinds.ts";
+import { Vault } from "./store/vault.ts";
+import { isValid } from "./pasted.ts";
 
 export interface Options extends Partial<Pick<Connection, "fetch" | "patienceMs" | "isOffline">> {
   /** Without one, the arithmetic is done on the caller's thread. */

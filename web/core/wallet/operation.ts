@@ -7,11 +7,11 @@ import type { Payee } from "../protocol/locks.ts";
 import type { PaymentRequest, Refusal, Terms } from "../protocol/payments.ts";
 import type { Request } from "../protocol/request.ts";
 import type { Receipt } from "../protocol/statements.ts";
-import type { SignedDraft } from "./cheques.ts";
-import type { Claim } from "./claims.ts";
-import type { Draft } from "./drafts.ts";
-import type { Pointer } from "./memos.ts";
-import type { Held } from "./purse.ts";
+import type { SignedDraft } from "./operations/cheques.ts";
+import type { Claim } from "./operations/tagged.ts";
+import type { Draft } from "./operations/draft.ts";
+import type { Pointer } from "./operations/pointers.ts";
+import type { Held } from "./store/purse.ts";
 
 /** A field that an operation's kind or step does not have reads as `undefined`. */
 export type Operation = Padded<{ [K in Kind]: Line & Subject<K> & State<K> }[Kind]>;

@@ -8,39 +8,50 @@ import type { Federation } from "../protocol/federation.ts";
 import type { Terms } from "../protocol/payments.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { AccountText, InviteText, PayeeText, UpdateText } from "../protocol/text.ts";
-import { fundingFor, holdingsOf, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
-import type { Holding } from "./accounts.ts";
-import { AlreadyPaid, openRequest, paymentFor } from "./answering.ts";
-import { Till, type OpenRequest, type Wish } from "./asking.ts";
+import {
+  fundingFor,
+  holdingsOf,
+  prepareDeposit,
+  tooLittleAtReserve,
+} from "./operations/accounts.ts";
+import type { Holding } from "./operations/accounts.ts";
+import { AlreadyPaid, openRequest, paymentFor } from "./operations/pay.ts";
+import { Till, type OpenRequest, type Wish } from "./operations/requests.ts";
 import { backupOf, type Backup } from "./backup.ts";
-import { ascending, reach } from "./change.ts";
-import { checkPayment, dropSpent, unspentOf } from "./checks.ts";
-import { ownCheque } from "./cheques.ts";
+import { ascending, reach } from "./plan/change.ts";
+import { checkPayment, dropSpent, unspentOf } from "./operations/check.ts";
+import { ownCheque } from "./operations/cheques.ts";
 import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
-import { catchUpWithCopy, counterOfCopy } from "./copies.ts";
-import { Shop, type Delivery } from "./deliveries.ts";
-import { beginPayment } from "./drafts.ts";
-import { takeUpdate } from "./following.ts";
-import { isEmpty, join, type JoinOptions } from "./joining.ts";
-import type { PaymentKind, Purpose } from "./needs.ts";
-import { takeUpOffer, toRestore } from "./offers.ts";
+import { catchUpWithCopy, counterOfCopy } from "./ownership/copies.ts";
+import { Shop, type Delivery } from "./network/delivery.ts";
+import { beginPayment } from "./operations/draft.ts";
+import { takeUpdate } from "./operations/amendments.ts";
+import { isEmpty, join, type JoinOptions } from "./open.ts";
+import type { PaymentKind, Purpose } from "./operations/gather.ts";
+import { takeUpOffer, toRestore } from "./operations/offers.ts";
 import { started, takenBack, type Operation, type Started } from "./operation.ts";
-import { catchUpBriefly } from "./overtaken.ts";
-import { nextNumber, operationAt, operationsBetween } from "./past.ts";
-import { pay, type Payment } from "./paying.ts";
-import { gather } from "./pile.ts";
-import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
-import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
-import { quoteToken, type Quote } from "./quotes.ts";
-import { beginRecovering, beginReturning, refuseKnown } from "./receiving.ts";
-import { beginRestore, findAccounts } from "./restore.ts";
-import { Runner } from "./runner.ts";
-import { beginAnswer, beginLock, beginSend, carry, kindFor, purposeOf } from "./sending.ts";
-import type { RecordStore, Store } from "./store.ts";
-import { openToken, parsePayee } from "./tokens.ts";
-import { planTransfer, type TransferPlan } from "./transfers.ts";
-import { Upkeep } from "./upkeep.ts";
-import { Vault } from "./vault.ts";
+import { catchUpBriefly } from "./ownership/notices.ts";
+import { nextNumber, operationAt, operationsBetween } from "./store/past.ts";
+import { pay, type Payment } from "./operations/make-change.ts";
+import { gather } from "./store/pile.ts";
+import { at, balanceOf, begin, type Balance, type Purse } from "./store/purse.ts";
+import {
+  checkAmount,
+  checkFeeMax,
+  quoteDeposit,
+  quotePayment,
+  quoteReissue,
+} from "./operations/quotes.ts";
+import { quoteToken, type Quote } from "./operations/quotes.ts";
+import { beginRecovering, beginReturning, refuseKnown } from "./operations/receive.ts";
+import { beginRestore, findAccounts } from "./operations/restore.ts";
+import { Runner } from "./operations/resume.ts";
+import { beginAnswer, beginLock, beginSend, carry, kindFor, purposeOf } from "./operations/send.ts";
+import type { RecordStore, Store } from "./store/kinds.ts";
+import { openToken, parsePayee } from "./operations/tokens.ts";
+import { planTransfer, type TransferPlan } from "./operations/transfers.ts";
+import { Upkeep } from "./operations/upkeep.ts";
+import { Vault } from "./store/vault.ts";
 
 export interface Overview {
   balance: Balance;

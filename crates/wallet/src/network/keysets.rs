@@ -7,7 +7,7 @@ use harbormint_protocol::{Conflict, KeysetId, Note};
 use harbormint_reserve::{Accounts, Reserve};
 
 use super::Network;
-use crate::{Miss, keysets::successor, limits::ROUTE_PATIENCE_MS};
+use crate::{Miss, limits::ROUTE_TIMEOUT_MS, operations::rotation::successor};
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// Follows the amendments if `notes` are of an unknown keyset. That may be so afterwards too.
@@ -35,7 +35,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// A gateway that still has the lost links takes the guardians' rejections for lies, and says nothing.
     pub(super) async fn learn_of_loss(&self, keyset: KeysetId) {
         if self.federation.amendments().announced().any(|it| it.id() == keyset) {
-            let patience = self.timeout.min(Duration::from_millis(ROUTE_PATIENCE_MS));
+            let patience = self.timeout.min(Duration::from_millis(ROUTE_TIMEOUT_MS));
             let asked = self.mint.ask(patience, |mint| async move {
                 mint.follow_amendments(&self.federation).await.then_some(()).ok_or_else(withheld)
             });

@@ -1,7 +1,11 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
+pub(crate) mod delivery;
+pub(crate) mod join;
 mod keysets;
 mod notices;
+pub(crate) mod retries;
+pub(crate) mod route;
 
 use std::{
     collections::BTreeSet,
@@ -31,7 +35,7 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     Error, Miss, Party, Routes,
-    limits::{BULK_PATIENCE_MS, QUESTIONS_AT_ONCE_MAX},
+    limits::{BULK_TIMEOUT_MS, QUESTIONS_AT_ONCE_MAX},
 };
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
@@ -91,7 +95,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// This network, for many requests at once. The wait behind its own others is no gateway's fault,
     /// and to send them all by another route too would only add to it.
     pub(crate) fn for_bulk(&self) -> Self {
-        let mint = self.mint.with_patience(Duration::from_millis(BULK_PATIENCE_MS));
+        let mint = self.mint.with_patience(Duration::from_millis(BULK_TIMEOUT_MS));
         Self { mint, ..self.for_questions() }
     }
 

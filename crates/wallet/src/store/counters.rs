@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rusqlite::{Result, Row};
 
 use super::Store;
-use crate::counters::{Counters, Series, series_of};
+use crate::operations::counters::{Counters, Series, series_of};
 
 impl Store {
     /// Reads the counters of the main series, and writes what `change` leaves of them.

@@ -188,12 +188,12 @@ impl Store {
     }
 
     /// How many of the mint's accepted losses the wallet has dealt with.
-    pub fn leaps(&self) -> Result<u64> {
+    pub fn accepted_losses(&self) -> Result<u64> {
         self.connection.lock().query_row("SELECT leaps FROM wallet", (), |row| row.get(0))
     }
 
-    pub fn set_leaps(&self, leaps: u64) -> Result<()> {
-        self.write("UPDATE wallet SET leaps = ?", [leaps])
+    pub fn set_accepted_losses(&self, accepted_losses: u64) -> Result<()> {
+        self.write("UPDATE wallet SET leaps = ?", [accepted_losses])
     }
 
     pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {

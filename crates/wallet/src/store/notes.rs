@@ -7,7 +7,7 @@ use rusqlite::{OptionalExtension, Params, Result, Row};
 use zeroize::Zeroizing;
 
 use super::{Store, decoded};
-use crate::{Kind, Operation, tally::Tally};
+use crate::{Kind, Operation, plan::tally::Tally};
 
 /// Where a note stands.
 #[derive(Clone, Copy, PartialEq, Eq)]

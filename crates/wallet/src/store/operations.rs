@@ -10,8 +10,8 @@ use rusqlite::{Params, Result};
 
 use super::{Damaged, State, Store, decoded};
 use crate::{
-    Cause, Kind, Operation, Status, check::telltale, limits::THREAD_OPERATIONS_MIN,
-    operation::InFlight,
+    Cause, Kind, Operation, Status, limits::THREAD_OPERATIONS_MIN, operation::InFlight,
+    operations::check::telltale,
 };
 
 impl Store {

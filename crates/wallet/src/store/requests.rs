@@ -6,7 +6,7 @@ use harbormint_protocol::{
 use rusqlite::Result;
 
 use super::{Store, decoded};
-use crate::{Operation, Status, tagged::Claim};
+use crate::{Operation, Status, operations::tagged::Claim};
 
 impl Store {
     pub fn add_request(&self, request: &PaymentRequest) -> Result<()> {

@@ -1,0 +1,283 @@
+//! When a question is asked again, and by which route.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use harbormint_client::Attempt;
+use harbormint_protocol::Request;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    Error, Party,
+    limits::{BUSY_PAUSE_MS_MAX, RETRY_DELAY_MS, ROUTE_TIMEOUT_MS},
+};
+
+/// Ways to one party, and the rules for trying them.
+pub struct Routes<T> {
+    party: Party,
+    routes: Arc<[T]>,
+    /// Only so many of the routes are tried.
+    usable: usize,
+    /// How long one route may be silent before the next is tried as well.
+    patience: Duration,
+    /// The route that answered last, which is tried first.
+    best: Arc<AtomicUsize>,
+}
+
+/// Why one try failed.
+pub struct Miss {
+    /// In words for the member.
+    why: String,
+    /// If the route said that the mint is busy.
+    retry_after: Option<Duration>,
+    /// The route said that this waits for the reserve, and why.
+    holdup: Option<Error>,
+}
+
+const ROUTE_TIMEOUT: Duration = Duration::from_millis(ROUTE_TIMEOUT_MS);
+
+impl<T> Routes<T> {
+    /// They are tried in the order given.
+    pub fn new(party: Party, routes: Vec<T>) -> Self {
+        Self {
+            party,
+            usable: routes.len(),
+            patience: ROUTE_TIMEOUT,
+            routes: routes.into(),
+            best: Arc::default(),
+        }
+    }
+
+    /// The first `count` of these routes. Both remember which answered last.
+    pub(crate) fn first(&self, count: usize) -> Self {
+        let (routes, best) = (self.routes.clone(), self.best.clone());
+        Self { usable: count.min(self.usable), routes, best, ..*self }
+    }
+
+    /// The same routes, of which each may be silent for so long.
+    pub(crate) fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.first(self.usable) }
+    }
+
+    /// Asks by one route, and by the next as well whenever one fails or is slow, until `timeout`.
+    ///
+    /// A slow route is not given up, since the mint itself may be what is slow. After "try later"
+    /// no route is tried for a while, since they all lead to the same mint.
+    pub async fn ask<'a, A, F: Future<Output = Result<A, Miss>>>(
+        &'a self,
+        timeout: Duration,
+        question: impl Fn(&'a T) -> F,
+    ) -> Result<A, Error> {
+        self.ask_counting(timeout, |route, _| question(route)).await
+    }
+
+    /// [`Self::ask`], for a question that says which try it is.
+    pub async fn ask_counting<'a, A, F: Future<Output = Result<A, Miss>>>(
+        &'a self,
+        timeout: Duration,
+        question: impl Fn(&'a T, Attempt) -> F,
+    ) -> Result<A, Error> {
+        let mut next_at = Instant::now();
+        let deadline = next_at + timeout;
+        // However short the question, and whatever the others do, the last route has time to answer.
+        let all_tried_by = deadline - ROUTE_TIMEOUT.min(timeout / 2);
+        let turn = |now: Instant, untried: usize| {
+            (all_tried_by - now).checked_div(untried as u32).unwrap_or(Duration::MAX)
+        };
+        // Each with the time before which it is left alone.
+        let mut idle: VecDeque<_> = (0..self.usable).map(|index| (index, next_at)).collect();
+        idle.rotate_left(self.best.load(Relaxed).min(self.usable));
+        let (mut asking, mut cause, mut was_busy) = (FuturesUnordered::new(), None, false);
+        let mut untried = self.usable;
+        // One route's word for a holdup at the reserve may be a lie, so it takes all to end the wait.
+        let mut holdups: Vec<Option<Error>> = (0..self.usable).map(|_| None).collect();
+        loop {
+            let now = Instant::now();
+            if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
+                let is_first = !was_busy && asking.is_empty();
+                let attempt = if is_first { Attempt::First } else { Attempt::Later };
+                let answer = question(&self.routes[index], attempt);
+                asking.push(async move { (index, answer.await) });
+                untried = untried.saturating_sub(1);
+                next_at = now + self.patience.min(turn(now, untried));
+            }
+            let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
+            tokio::select! {
+                            biased;
+                            Some((index, answer)) = asking.next() => match answer {
+                                Ok(answer) => {
+                                    self.best.store(index, Relaxed);
+                                    return Ok(answer);
+                                }
+                                Err(Miss { why, retry_after, holdup }) => {
+            holdups[index] = holdup;
+            if holdups.iter().all(Option::is_some) && let Some(holdup) = holdups[index].take() {
+            return Err(holdup);
+                                    }
+                                    tracing::debug!(party = %self.party, route = index, why, "no answer");
+                                    let now = Instant::now();
+                                    idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
+                                    next_at = now;
+                                    if let Some(hint) = retry_after.filter(|_| holdups[index].is_none()) {
+                                        let pause = pause(hint, was_busy, untried, deadline - now);
+                                        next_at += pause.min(turn(now, untried));
+                                        was_busy = true;
+                                    }
+                                    cause = Some(why);
+                                }
+                            },
+                            () = sleep_until(wake_at) => {
+                                if wake_at == deadline && let Some(holdup) = holdups.iter_mut().find_map(Option::take) {
+            return Err(holdup);
+                                } else if wake_at == deadline {
+                                    let cause = cause.unwrap_or_else(|| "time ran out".into());
+                                    return Err(Error::NoAnswer { party: self.party, cause });
+                                }
+                            }
+                        }
+        }
+    }
+
+    pub(crate) fn all(&self) -> &[T] {
+        &self.routes
+    }
+}
+
+impl Miss {
+    pub(crate) fn new(why: &str) -> Self {
+        Self { why: why.into(), retry_after: None, holdup: None }
+    }
+
+    /// A holdup at the reserve is believed only about a request that needs the reserve.
+    pub(crate) fn of_request(request: &Request, error: harbormint_client::Error) -> Self {
+        let is_redemption = request.terms.payout.is_some();
+        let is_deposit = request.inputs.notes().is_empty();
+        let is_deferred = error == harbormint_client::Error::PayoutsBacklogged;
+        if is_deferred && is_redemption {
+            Self { holdup: Some(Error::PayoutsBacklogged), ..error.into() }
+        } else if is_deferred && is_deposit {
+            let why = "it does not find the deposit's transfer in the reserve's records yet";
+            Self { why: why.into(), ..error.into() }
+        } else if is_redemption || is_deposit {
+            Self::of_pausable(error)
+        } else {
+            error.into()
+        }
+    }
+
+    /// A reserve that runs from a backup has paused its mint.
+    pub(crate) fn of_reserve(error: harbormint_reserve::Error) -> Self {
+        let holdup = (error == harbormint_reserve::Rejection::Copy.into()).then_some(Error::Paused);
+        Self { holdup, ..error.into() }
+    }
+
+    /// For a call about a deposit or a redemption.
+    pub(crate) fn of_pausable(error: harbormint_client::Error) -> Self {
+        let holdup = (error == harbormint_client::Error::Paused).then_some(Error::Paused);
+        Self { holdup, ..error.into() }
+    }
+}
+
+impl<E: std::error::Error + 'static> From<E> for Miss {
+    /// The words may be a gateway's, and they end up on the member's terminal.
+    fn from(error: E) -> Self {
+        let mut cause: &dyn std::error::Error = &error;
+        let retry_after = cause.downcast_ref().and_then(harbormint_client::Error::retry_after);
+        while let Some(deeper) = cause.source() {
+            cause = deeper;
+        }
+        let why = cause.to_string().chars().filter(|c| !c.is_control()).take(160).collect();
+        Self { why, retry_after, holdup: None }
+    }
+}
+
+/// Promise 7: the hint may be a lie. So the first costs no more than silence would, and all of them
+/// together leave time for every route that is `untried`.
+fn pause(hint: Duration, was_busy: bool, untried: usize, time_left: Duration) -> Duration {
+    let believed = if was_busy { Duration::from_millis(BUSY_PAUSE_MS_MAX) } else { ROUTE_TIMEOUT };
+    let mut longest = hint.saturating_mul(2).min(believed);
+    if untried > 0 {
+        longest = longest.min(time_left / (untried as u32 + 1));
+    }
+    // Those who were turned away together must not come back together.
+    longest.mul_f64(rand::random_range(0.5..1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    const GATEWAYS: usize = 4;
+
+    /// When each try was made, in seconds, if all of three routes fail with `error`.
+    async fn tries(error: harbormint_client::Error) -> Vec<(f64, Attempt)> {
+        let (began, tries) = (Instant::now(), RefCell::new(Vec::new()));
+        let fail = |_: &(), attempt| {
+            tries.borrow_mut().push((began.elapsed().as_secs_f64(), attempt));
+            std::future::ready(Err::<(), _>(error.clone().into()))
+        };
+        let routes = Routes::new(Party::Mint, vec![(); 3]);
+        assert!(routes.ask_counting(Duration::from_secs(30), fail).await.is_err());
+        tries.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_mint_is_asked_rarely_and_told_that_it_is_not_the_first_try() {
+        let busy = harbormint_client::Error::Busy { retry_after: Duration::MAX };
+        let (one, other) = (tries(busy.clone()).await, tries(busy).await);
+        assert!((3..=5).contains(&one.len()) && one[1].0 < 2.01, "{one:?}");
+        assert_eq!(one[0], (0.0, Attempt::First));
+        assert!(one[1..].iter().all(|(_, attempt)| *attempt == Attempt::Later));
+        assert_ne!(one, other);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gateways_that_all_claim_to_be_busy_leave_time_for_the_guardians() {
+        let routes = Routes::new(Party::Mint, (0..=GATEWAYS).collect());
+        let ask = async |route: &usize| {
+            if *route < GATEWAYS {
+                return Err(harbormint_client::Error::Busy { retry_after: Duration::MAX }.into());
+            }
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            Ok(())
+        };
+        for _ in 0..100 {
+            routes.best.store(0, Relaxed);
+            routes.ask(Duration::from_secs(30), ask).await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalling_gateways_leave_time_for_the_guardians_however_short_the_question() {
+        // They are silent, or call themselves busy after this long.
+        for stall_ms in (0..2_500).step_by(50).chain([60_000]) {
+            let ask = async |route: &usize| {
+                if *route < GATEWAYS {
+                    tokio::time::sleep(Duration::from_millis(stall_ms)).await;
+                    let busy = harbormint_client::Error::Busy { retry_after: Duration::MAX };
+                    return Err(busy.into());
+                }
+                tokio::time::sleep(Duration::from_millis(1_900)).await;
+                Ok(())
+            };
+            let routes = Routes::new(Party::Mint, (0..=GATEWAYS).collect());
+            assert!(routes.ask(Duration::from_secs(5), ask).await.is_ok(), "{stall_ms}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_broken_route_costs_neither_time_nor_rank() {
+        let tries = tries(harbormint_client::Error::Unknown(String::new())).await;
+        assert_eq!(tries[..3], [(0.0, Attempt::First); 3]);
+        assert!(tries[3].0 >= 0.5);
+    }
+}

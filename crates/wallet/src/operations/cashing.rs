@@ -1,0 +1,340 @@
+//! A shop's side of a payment. `docs/payments.md` has the rules.
+//!
+//! A cheque or a token is *cashed* under its request's tag, of which the ledger accepts one. Every
+//! copy of the shop makes the same request for it, and so finds the same notes. That takes no counter
+//! and writes nothing, so any number can be under way. The notes are then [swept](Wallet::sweep)
+//! into the wallet's series, many in one request.
+
+use std::{slice, sync::Arc};
+
+use harbormint_client::{Answer, Issued, Mint};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{
+    Amount, Cheque, Conflict, Denomination, Digest, Inputs, KeysetId, OutputSecret, Pasted, Payee,
+    PaymentRequest, Payout, Record, Request, Summary, Tag, Terms, TextError, TextKind, Token,
+    limits::DELIVERED_NOTES_MAX, verify_all,
+};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    AnyToken, Error, GenuineToken, Kind, Network, ShopRefusal, Status, Takings, Wallet,
+    network::aside,
+    operations::{
+        accounts::account_of, counters::Counters, finish::foreign, locked, pointers::pointers_of,
+        rotation::successor, search::Past,
+    },
+    plan::change::fewest,
+    wallet::check_amount,
+};
+
+/// A cheque or a token for one of this shop's requests, which the mint will accept or refuse for good.
+pub struct Tender {
+    payee: Payee,
+    form: Form,
+    amount: Amount,
+    token_id: Digest,
+}
+
+enum Form {
+    Cheque(Arc<Cheque>, Request),
+    Token(Token, Inputs),
+}
+
+/// What the ledger has under a request's tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PaidBy {
+    /// The request is not paid.
+    Nothing,
+    /// A copy of the shop, or an earlier try, has cashed this tender.
+    This,
+    /// It has cashed another.
+    Another,
+}
+
+impl Tender {
+    /// What it pays the shop.
+    pub fn amount(&self) -> Amount {
+        self.amount
+    }
+
+    /// What the shop signs for.
+    pub fn token_id(&self) -> Digest {
+        self.token_id
+    }
+}
+
+impl Wallet {
+    /// Checks what a payer has delivered for `request`. It takes a few milliseconds, and no network.
+    ///
+    /// A cheque for keys that are not active yet is [`Error::UnknownKeyset`] too.
+    pub fn read_tender(&self, request: &PaymentRequest, text: &str) -> Result<Tender, Error> {
+        let payee = request.terms().payee;
+        self.check_payee(&payee).or(Err(Error::OtherPayee))?;
+        match Pasted::new(text)?.only(&[TextKind::Token, TextKind::Cheque])? {
+            (TextKind::Token, code) => self.read_token(payee, code.parse()?),
+            (_, code) => self.read_cheque(payee, code.parse()?),
+        }
+    }
+
+    /// Has the ledger accept `tender` as its request's one payment. [`ShopRefusal::Late`] means that
+    /// it has accepted another. After any refusal, the payer still has all that was not spent before.
+    ///
+    /// Unlike other calls, this one **may have taken the money when it fails**. Keep the tender, and
+    /// repeat the call until it succeeds. It then gives the same answer on any device of these words.
+    pub async fn cash(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+    ) -> Result<Result<Takings, ShopRefusal>, Error> {
+        let network = &network.for_bulk();
+        let (cheque, request) = match &tender.form {
+            Form::Cheque(cheque, request) => (cheque.clone(), request),
+            Form::Token(token, inputs) => return self.claim(network, tender, token, inputs).await,
+        };
+        // Only this very request cashes the cheque, so its refusal is the last word.
+        let signatures = match network.submit(request).await? {
+            Answer::Issued(issued) => issued.signatures,
+            Answer::Refused(refusal) => {
+                return Ok(Err(match refusal.fact.conflict {
+                    Conflict::TagUsed => ShopRefusal::Late,
+                    Conflict::InputSpent => ShopRefusal::Spent,
+                    _ => ShopRefusal::Stale,
+                }));
+            }
+        };
+        let terms = request.terms.clone();
+        let unblind = move || locked::unblind(cheque.payee, &cheque.secrets(), &terms, &signatures);
+        let token = AnyToken::Locked(aside(unblind).await?);
+        Ok(Ok(Takings { key: key_of(tender), token, fee: Amount::ZERO }))
+    }
+
+    /// Asks the ledger what has paid the request that `tender` is for.
+    pub async fn paid_by(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+    ) -> Result<PaidBy, Error> {
+        let network = &network.for_bulk();
+        Ok(match network.find(&[tender.payee.tag()], None).await?.pop().flatten() {
+            None => PaidBy::Nothing,
+            Some(record) if self.is_cashed_in(network, tender, &record).await? => PaidBy::This,
+            Some(_) => PaidBy::Another,
+        })
+    }
+
+    /// Whether any copy of the shop has cashed a payment of each of these requests.
+    pub async fn are_paid(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        requests: &[PaymentRequest],
+    ) -> Result<Vec<bool>, Error> {
+        let tags = Vec::from_iter(requests.iter().map(|it| it.terms().payee.tag()));
+        Ok(network.for_bulk().find(&tags, None).await?.iter().map(Option::is_some).collect())
+    }
+
+    /// Whether the `record` under its request's tag is that of `tender`, in whichever keyset.
+    async fn is_cashed_in(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+        record: &Record,
+    ) -> Result<bool, Error> {
+        let (payee, tag) = (tender.payee, tender.payee.tag());
+        Ok(match &tender.form {
+            Form::Cheque(_, request) => record.acceptance.id == request.id(payee.federation),
+            Form::Token(_, inputs) if record.inputs_digest == inputs.digest() => true,
+            // A second tag changes the digest. A cheque can copy the memo, but not the outputs.
+            Form::Token(..) => {
+                let accepted = vec![(tag, record.acceptance.position)];
+                let stamp = self.keys.stamp(tag, tender.token_id).salt;
+                pointers_of(network, &self.keys, accepted).await?[0]
+                    .is_some_and(|it| it.salt == stamp)
+                    && Past::payment(payee, tag, record.clone())
+                        .is_claim_by(&self.federation, &self.keys)
+            }
+        })
+    }
+
+    /// The guardians give no final answer to a request that is not valid, so this makes all their checks.
+    fn read_cheque(&self, payee: Payee, cheque: Cheque) -> Result<Tender, Error> {
+        if cheque.payee.federation != payee.federation {
+            return Err(Error::OtherMint);
+        } else if cheque.payee != payee {
+            return Err(Error::OtherPayee);
+        }
+        let request = cheque.endorse(&self.keys.payee_key(payee.salt));
+        let is_active =
+            self.federation.activated_keysets().iter().any(|it| it.id() == cheque.keyset);
+        if !is_active || !request.has_known_keysets(&self.federation) {
+            return Err(Error::UnknownKeyset(self.federation.amendments().0.len()));
+        }
+        verify_all(&self.federation, [request.clone().into()], &mut rand::rng()).remove(0)?;
+        let (amount, token_id) = (cheque.amount, cheque.token_id());
+        Ok(Tender { payee, form: Form::Cheque(cheque.into(), request), amount, token_id })
+    }
+
+    fn read_token(&self, payee: Payee, mut token: Token) -> Result<Tender, Error> {
+        if token.notes.len() > DELIVERED_NOTES_MAX {
+            return Err(TextError::TooLong.into());
+        }
+        token.notes.sort_unstable_by_key(|owned| owned.note.serial);
+        let amount = GenuineToken::verify(&self.federation, token.clone())?.amount();
+        check_amount(amount)?;
+        let (tag, token_id) = (payee.tag(), token.id());
+        let salt = self.keys.claim_salt(tag, token_id);
+        let memo = self.keys.memo(salt, Some(self.keys.stamp(tag, token_id)));
+        let inputs = Inputs::WithMemo(token.plain_notes(), salt, memo);
+        Ok(Tender { payee, form: Form::Token(token, inputs), amount, token_id })
+    }
+
+    /// Reissues a token under its request's tag, behind a pointer or as its own.
+    async fn claim(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+        token: &Token,
+        inputs: &Inputs,
+    ) -> Result<Result<Takings, ShopRefusal>, Error> {
+        let Some(_turn) = self.point_to_page(network, tender.payee.salt).await? else {
+            let claimed = self.submit_claim(network, tender, (token, inputs), None).await?;
+            return Ok(claimed.expect("it has no second tag"));
+        };
+        // With no note to file a pointer, the request takes a counter's tag as its second.
+        let Inputs::WithMemo(notes, salt, memo) = inputs else { return Err(foreign()) };
+        loop {
+            let counter =
+                self.begin_several(|| Ok(self.store.count(Counters::take_contested)?))?;
+            let key = self.keys.tag(counter);
+            let inputs = Inputs::WithSecondTag(notes.clone(), *salt, *memo, Tag::of(&key));
+            let claimed = self.submit_claim(network, tender, (token, &inputs), Some(&key)).await?;
+            // A copy's request may have paid, and left the counter free.
+            if network.find(&[Tag::of(&key)], None).await?.iter().any(Option::is_some) {
+                self.begin_several(|| {
+                    Ok(self.store.count_with(counter, Counters::mark_recorded)?)
+                })?;
+            }
+            let Some(claimed) = claimed else { continue };
+            // The tokens that wait for their turn then find a note for their pointers.
+            if let Ok(takings) = &claimed {
+                self.sweep(network, slice::from_ref(takings)).await?;
+            }
+            return Ok(claimed);
+        }
+    }
+
+    /// `None` means that the mint may have refused it for its `second` tag.
+    async fn submit_claim(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        tender: &Tender,
+        (token, inputs): (&Token, &Inputs),
+        second: Option<&SigningKey>,
+    ) -> Result<Option<Result<Takings, ShopRefusal>>, Error> {
+        let (tag, tag_key) = (tender.payee.tag(), self.keys.payee_key(tender.payee.salt));
+        let (mut keyset, mut is_closed) = (self.federation.active_keyset().id(), false);
+        let is_tag_free = loop {
+            let fee = self.federation.keyset(keyset).ok_or_else(foreign)?.note_fee();
+            let notes = if is_closed { Vec::new() } else { fewest(tender.amount, fee) };
+            let (terms, secrets) = self.claim_terms(tender, inputs.digest(), keyset, notes).await;
+            let keys = [&tag_key].into_iter().chain(token.notes.iter().map(|owned| &owned.key));
+            let request =
+                Request::signed(self.federation.id(), inputs.clone(), terms, keys.chain(second));
+            let conflict = match network.submit(&request).await? {
+                Answer::Issued(issued) => {
+                    return self
+                        .keep_claim(tender, request.summary(), secrets, issued)
+                        .await
+                        .map(|takings| Some(Ok(takings)));
+                }
+                Answer::Refused(refusal) => refusal.fact.conflict,
+            };
+            match (conflict, successor(&self.federation, keyset)) {
+                (Conflict::TagUsed, _)
+                    if second.is_some() && network.find(&[tag], None).await?[0].is_none() =>
+                {
+                    return Ok(None);
+                }
+                (Conflict::TagUsed, _) => break false,
+                (Conflict::InputSpent, _) => {
+                    let spent = network.which_are_spent(inputs.notes()).await?;
+                    let at = spent.iter().position(|it| *it).expect("one of them is spent");
+                    break network.is_free_after(inputs.notes()[at].serial, tag).await?;
+                }
+                (Conflict::KeysetClosed | Conflict::KeysetRetired, Some(next)) => {
+                    (keyset, is_closed) = (next, false);
+                }
+                (Conflict::KeysetClosed, None) if !is_closed => is_closed = true,
+                _ => break true,
+            }
+        };
+        if is_tag_free {
+            return Ok(Some(Err(ShopRefusal::Spent)));
+        }
+        // It may have been cashed before the mint's keys changed.
+        let record = network.record(tag).await?;
+        if !self.is_cashed_in(network, tender, &record).await? {
+            return Ok(Some(Err(ShopRefusal::Late)));
+        }
+        let (terms, secrets) = self
+            .claim_terms(tender, record.inputs_digest, record.keyset, record.denominations)
+            .await;
+        let summary = Summary { inputs_digest: record.inputs_digest, terms };
+        let issued = network.collect(&summary).await?;
+        self.keep_claim(tender, summary, secrets, issued).await.map(|takings| Some(Ok(takings)))
+    }
+
+    /// With no `notes`, all of the token is paid to a fresh account of the shop's, which is free.
+    async fn claim_terms(
+        &self,
+        tender: &Tender,
+        digest: Digest,
+        keyset: KeysetId,
+        mut notes: Vec<Denomination>,
+    ) -> (Terms, Vec<OutputSecret>) {
+        let tag = tender.payee.tag();
+        let account = || account_of(&self.keys.payout(digest));
+        let payout = notes.is_empty().then(|| Payout { account: account(), amount: tender.amount });
+        notes.sort_unstable();
+        let secrets = self.keys.claimed(tag, digest, notes);
+        let blind = move || {
+            let outputs = secrets.iter().map(OutputSecret::output).collect();
+            (Terms { tag, keyset, outputs, payout }, secrets)
+        };
+        aside(blind).await
+    }
+
+    async fn keep_claim(
+        &self,
+        tender: &Tender,
+        Summary { inputs_digest, terms }: Summary,
+        secrets: Vec<OutputSecret>,
+        Issued { receipt, signatures, .. }: Issued,
+    ) -> Result<Takings, Error> {
+        let (key, fee) = (key_of(tender), tender.amount.try_sub(terms.amount()?)?);
+        // A payout leaves nothing to sweep, so it is a line of the history by itself.
+        if terms.payout.is_some() {
+            self.begin_several(|| match self.store.taker(key)? {
+                Some(_) => Ok(()),
+                None => self
+                    .add(Kind::Receive, tender.amount, |op| {
+                        (op.receipts, op.status) = (vec![receipt], Status::Done);
+                        self.note_payout(inputs_digest, terms.payout)?;
+                        Ok(self.store.add_whole_token(key, op.number, &[])?)
+                    })
+                    .map(drop),
+            })?;
+        }
+        let unblind = move || {
+            secrets.iter().zip(&signatures).map(|(it, by)| it.unblind(terms.keyset, by)).collect()
+        };
+        let notes = aside::<Option<_>>(unblind).await.ok_or_else(foreign)?;
+        let token = Token { federation: self.federation.id(), notes, root: None };
+        Ok(Takings { key, token: AnyToken::Open(token), fee })
+    }
+}
+
+/// A tag has one payment, so it names what is swept.
+fn key_of(tender: &Tender) -> Digest {
+    let Tag(bytes) = tender.payee.tag();
+    Digest(bytes)
+}
