@@ -93,6 +93,8 @@ pub async fn sweep(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(), Error
             let takers = insist(|| shop.wallet.sweep(&shop.network, &takings)).await;
             answers.into_iter().zip(takers).for_each(|(answer, taker)| _ = answer.send(taker));
             drop(slot);
+            // If this fails, the first token in that page files its pointer.
+            let _ = shop.wallet.point_ahead(&shop.network).await;
         });
     }
 }

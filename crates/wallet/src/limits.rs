@@ -89,6 +89,9 @@ pub(crate) const PAGE_REQUESTS_MAX: u16 = 1_024;
 /// A pointer covers only so many, if those are enough.
 pub(crate) const SHORT_PAGE_REQUESTS: u16 = 16;
 
+/// A shop that has made so many in one page files the next page's pointer ahead.
+pub(crate) const BUSY_PAGE_REQUESTS: u16 = 128;
+
 /// How long a shop makes requests in one page.
 pub(crate) const PAGE_LIFE_S: u64 = 10;
 

@@ -14,7 +14,10 @@ use tokio::sync::MutexGuard;
 
 use crate::{
     Error, Failure, Keys, Network, Pointer, Wallet,
-    limits::{PAGE_LIFE_S, PAGE_REQUESTS_MAX, PAGES_REMEMBERED_MAX, SHORT_PAGE_REQUESTS},
+    limits::{
+        BUSY_PAGE_REQUESTS, PAGE_LIFE_S, PAGE_REQUESTS_MAX, PAGES_REMEMBERED_MAX,
+        SHORT_PAGE_REQUESTS,
+    },
 };
 
 type Page = [u8; 10];
@@ -25,6 +28,8 @@ pub(crate) struct Pages {
     page: Page,
     begun_at_s: u64,
     used: u16,
+    /// The page to come and when it was drawn, if its pointer is filed ahead.
+    next: Option<(Page, u64)>,
     /// How many requests of each page a pointer in the ledger covers.
     covered: BTreeMap<Page, u16>,
 }
@@ -66,14 +71,40 @@ impl Wallet {
     /// seconds, and follows from the time as well: two requests with one salt would share one payment.
     pub(crate) fn next_shop_salt(&self) -> Salt {
         let (mut pages, now_s) = (self.pages.lock(), self.store.host.now_s());
-        let is_old = pages.begun_at_s.abs_diff(now_s) >= PAGE_LIFE_S;
-        if is_old || !(1..PAGE_REQUESTS_MAX).contains(&pages.used) {
-            let draw = hash("harbormint/1/wallet/page", &(self.store.host.random::<Page>(), now_s));
-            (pages.page, pages.begun_at_s, pages.used) =
-                (array::from_fn(|at| draw.0[at]), now_s, 0);
+        let is_old = |begun_at_s: u64| begun_at_s.abs_diff(now_s) >= PAGE_LIFE_S;
+        if is_old(pages.begun_at_s) || !(1..PAGE_REQUESTS_MAX).contains(&pages.used) {
+            let next = pages.next.take().filter(|(_, drawn_at_s)| !is_old(*drawn_at_s));
+            (pages.page, pages.begun_at_s) = next.unwrap_or_else(|| self.draw_page());
+            pages.used = 0;
         }
         pages.used += 1;
         self.keys.salt_in(pages.page, pages.used - 1)
+    }
+
+    fn draw_page(&self) -> (Page, u64) {
+        let now_s = self.store.host.now_s();
+        let draw = hash("harbormint/1/wallet/page", &(self.store.host.random::<Page>(), now_s));
+        (array::from_fn(|at| draw.0[at]), now_s)
+    }
+
+    /// Files the pointer for a busy shop's next page, so that its tokens need not wait for that.
+    ///
+    /// It does nothing unless the present page is filling up and has needed a pointer. A shop calls it often.
+    pub async fn point_ahead(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<(), Error> {
+        let page = {
+            let pages = &mut *self.pages.lock();
+            let is_busy =
+                pages.used >= BUSY_PAGE_REQUESTS && pages.covered.contains_key(&pages.page);
+            if !is_busy || pages.next.is_some() {
+                return Ok(());
+            }
+            pages.next.insert(self.draw_page()).0
+        };
+        let last = self.keys.salt_in(page, PAGE_REQUESTS_MAX - 1);
+        self.point_to_page(&network.for_bulk(), last).await.map(drop)
     }
 
     /// Sees to it that a pointer covers the request with this salt. If the wallet has no note for one,
