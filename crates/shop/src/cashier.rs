@@ -15,7 +15,9 @@ use tracing::warn;
 use crate::{
     delivery::Delivery,
     error::Error,
-    limits::{BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, CASHINGS_AT_ONCE_MAX, RETRY_DELAY},
+    limits::{
+        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, CASHINGS_AT_ONCE_MAX, RETRY_DELAY,
+    },
     orders::{self, Payment},
     shop::Shop,
 };
@@ -96,6 +98,7 @@ pub async fn sweep(shop: Arc<Shop>, Queue(mut queue): Queue) -> Result<(), Error
             // If this fails, the first token in that page files its pointer.
             let _ = shop.wallet.point_ahead(&shop.network).await;
         });
+        sleep(BATCH_SPACING).await;
     }
 }
 

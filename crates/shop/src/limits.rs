@@ -42,8 +42,13 @@ pub const LOOK_UPS_AT_ONCE_MAX: usize = 16;
 /// batches larger, and lowers the rate only once they are full.
 pub const BATCH_TOKENS_MAX: usize = 256;
 
-/// Such batches that are under way. More would only wait for each other's syncs.
-pub const BATCHES_AT_ONCE_MAX: usize = 6;
+/// Such batches that are under way. More would leave the wallet short of counters.
+pub const BATCHES_AT_ONCE_MAX: usize = 10;
+
+/// The least time between their starts, so that those last as long as the mint takes for one.
+///
+/// Without it a few payments take all places at once, and the next ones wait a whole round for a large batch.
+pub const BATCH_SPACING: Duration = Duration::from_millis(70);
 
 /// Rows of a list, unless the caller says otherwise,
 pub const PAGE_ROWS: u32 = 100;

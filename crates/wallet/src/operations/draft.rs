@@ -194,8 +194,7 @@ impl Wallet {
         notes: &[Note],
         RequestId(id): RequestId,
     ) -> Result<Vec<Signature>, Error> {
-        let secrets = notes.iter().map(|note| self.store.secret(note.serial));
-        let secrets = secrets.collect::<Result<Vec<_>, _>>()?;
+        let secrets = self.store.secrets(notes)?;
         let sign = |secret: &Secret| match secret {
             Secret::Seed(seed) => SigningKey::from_seed(**seed).sign(&id),
             Secret::Lock(payee, lock) => {

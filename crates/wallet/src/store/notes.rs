@@ -2,12 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Denomination, KeysetId, Lock, Note, OwnedNote, Payee, Serial, encode};
+use harbormint_protocol::{
+    Denomination, KeysetId, Lock, Note, OwnedNote, Payee, Serial, decode, encode,
+};
+use rayon::prelude::*;
 use rusqlite::{OptionalExtension, Params, Result, Row};
 use zeroize::Zeroizing;
 
-use super::{Store, decoded};
-use crate::{Kind, Operation, plan::tally::Tally};
+use super::{Damaged, Store, decoded};
+use crate::{Kind, Operation, limits::THREAD_KEYS_MIN, plan::tally::Tally};
 
 /// Where a note stands.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,13 +137,22 @@ impl Store {
         self.connection.lock().prepare_cached(query)?.query_row([serial.0], parse)
     }
 
-    pub fn secret(&self, serial: Serial) -> Result<Secret> {
-        let parse = |row: &Row| match row.get_ref(1)?.as_blob_or_null()? {
-            None => Ok(Secret::Seed(Zeroizing::new(row.get(0)?))),
-            Some(_) => decoded(row, 1).map(|(payee, lock)| Secret::Lock(payee, lock)),
-        };
+    /// Decodes them on all cores, since that checks the key of each lock's payee.
+    pub fn secrets(&self, notes: &[Note]) -> Result<Vec<Secret>> {
         let query = "SELECT key, lock FROM notes WHERE serial = ?";
-        self.connection.lock().prepare_cached(query)?.query_row([serial.0], parse)
+        let parse = |row: &Row| match row.get::<_, Option<Vec<u8>>>(1)? {
+            None => Ok(Ok(Secret::Seed(Zeroizing::new(row.get(0)?)))),
+            Some(lock) => Ok(Err(lock)),
+        };
+        let read = |note: &Note| {
+            self.connection.lock().prepare_cached(query)?.query_row([note.serial.0], parse)
+        };
+        let rows = notes.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let unpack = |lock: Vec<u8>| {
+            let (payee, lock) = decode(&lock).map_err(Damaged::other)?;
+            Ok(Secret::Lock(payee, lock))
+        };
+        rows.into_par_iter().with_min_len(THREAD_KEYS_MIN).map(|row| row.or_else(unpack)).collect()
     }
 
     /// What a note is locked with, if it is locked.
