@@ -19,6 +19,7 @@
 **What we had not foreseen.**
 
 - A restore takes back unclaimed tokens. A repeat would then find the token spent, and could not tell by whom. So the Rust wallet's restore lists a keyed token and leaves it valid. The web wallet's still takes it back.
+- A separate review took a token back, restored the wallet and repeated the key. The answer was `spent`, though nobody had been paid. A take-back now says so in its memo, which a restore reads.
 - A whole balance at a mint with a fee, or any amount at a closed keyset, leaves no way to file a pointer. Such a redemption has no change, and the member's own goes to the standing account, which the words always find.
 - The ledger has no dates. A payroll with no `--key` that finds its rows paid by another device cannot tell a repeat from next month, so it asks for a key.
 - A redemption in parts that is found half made may still be running elsewhere. It is reported as in doubt, and not as failed.

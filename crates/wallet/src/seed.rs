@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
 use harbormint_protocol::{
     Amount, Denomination, Digest, FederationId, KeysetId, LockedSecret, Memo, Nonce, NoticeId,
-    NoticeMac, OutputSecret, Payee, PaymentRequest, Root, Salt, Tag, decode, encode,
+    NoticeMac, OutputSecret, Payee, PaymentRequest, RequestId, Root, Salt, Tag, decode, encode,
 };
 use rand::CryptoRng;
 use rayon::prelude::*;
@@ -63,6 +63,16 @@ impl Pointer {
     /// The amount of that payment, if this is such a memo. A stamp is far larger than any.
     pub(crate) fn payment_amount(self) -> Option<Amount> {
         u64::try_from(u128::from_le_bytes(self.salt.0)).ok().map(Amount)
+    }
+
+    /// What a request says that takes back all of the token that the request with this id has made.
+    pub(crate) const fn taking_back(RequestId(id): RequestId) -> Self {
+        Self { salt: Salt([0xff; 16]), ..Self::to_tag(Tag(id)) }
+    }
+
+    /// That id, if this is such a memo.
+    pub(crate) fn taken_back(self) -> Option<RequestId> {
+        Some(RequestId(self.key.0)).filter(|id| Self::taking_back(*id).salt == self.salt)
     }
 
     /// The address, if it could be one.

@@ -159,6 +159,7 @@ impl Wallet {
         let pointer = match (operation.kind, place) {
             (Kind::Lock(payee), Place::Series(_)) => Some(Pointer::to_payee(&payee)),
             (kind, Place::Fixed) if kind.is_payment() => self.key_memo(operation)?,
+            (Kind::Receive, _) if let Some(memo) = self.take_back_memo(&notes)? => Some(memo),
             _ => inputs.memo().and_then(|memo| self.keys.read_memo(memo)),
         };
         let mut is_restoring = matches!(operation.kind, Kind::Restore(_));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Amount, Payout, Record, Tag};
+use harbormint_protocol::{Amount, Note, Payout, Record, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -124,6 +124,20 @@ impl Wallet {
         }))
     }
 
+    /// The memo for a request that hands in `notes`, if they are a whole token with a key.
+    ///
+    /// The mint does not say who has spent a note, so only this tells a restore that the key may pay again.
+    pub(crate) fn take_back_memo(&self, notes: &[Note]) -> Result<Option<Pointer>, Error> {
+        let first =
+            notes.first().map(|note| self.store.payment(note.serial)).transpose()?.flatten();
+        let Some(Operation { number, amount, receipts, .. }) = first else { return Ok(None) };
+        let mut is_whole = worth(notes)? == amount;
+        for note in notes {
+            is_whole &= self.store.payment(note.serial)?.is_some_and(|it| it.number == number);
+        }
+        Ok(receipts.first().filter(|_| is_whole).map(|it| Pointer::taking_back(it.fact.id)))
+    }
+
     /// The last payment under a key's tags. `record` is what a read has found under its `free` one.
     async fn read_payment(
         &self,
@@ -192,6 +206,7 @@ impl Wallet {
     /// Lists a token for the bearer, and returns its number.
     pub(crate) fn add_keyed_token(&self, found: FoundKeyed) -> Result<u64, Error> {
         let FoundKeyed { amount, fee, notes, receipt } = found;
+        let returned = self.store.returned_token(receipt.fact.id)?;
         let payment = self.add(Kind::Send, amount, |payment| {
             for owned in &notes {
                 self.store.add_note(owned, State::Sent, payment.number)?;
@@ -201,6 +216,9 @@ impl Wallet {
             payment.lost = amount.try_sub(worth(&notes)?)?;
             if worth(&notes)? == Amount::ZERO {
                 payment.status = Status::Spent;
+            }
+            if let Some(restore) = returned {
+                (payment.status, payment.lost) = (Status::Returned(restore), Amount::ZERO);
             }
             self.hand_out(payment.number, &notes)
         });

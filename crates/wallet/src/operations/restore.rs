@@ -200,6 +200,9 @@ impl Wallet {
                 None => _ = self.store.add_operation(Kind::FindDeposits, Amount::ZERO)?,
             }
             self.note_payouts(&past)?;
+            for id in past.iter().filter_map(|it| it.pointer?.taken_back()) {
+                self.store.add_returned_token(id, operation.number)?;
+            }
             let mut untraced = Amount::ZERO;
             for found in found {
                 untraced = untraced.try_add(self.add_found(operation.number, found)?)?;

@@ -150,6 +150,29 @@ async fn a_token_that_was_taken_back_is_made_anew_and_an_heir_finds_the_new_one(
     assert_eq!((heir.holds().spendable, heir.holds().unclaimed), (Amount(70), Amount(30)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_heir_pays_a_key_again_only_if_all_of_its_token_was_taken_back() {
+    for claimed in [0, 1] {
+        let world = World::new(1);
+        let (mut shop, refund) =
+            (Member::funded(&world, 100).await, payment(0, Recipient::Bearer, 30));
+        let first = pays(&world, &shop, &refund).await;
+        let mut part = shop.token(first.number).unwrap();
+        part.notes.truncate(claimed);
+        if claimed > 0 {
+            Member::new(&world).receive(&world.honest(), &part).await.unwrap();
+        }
+        shop.take_back(&world.honest(), first.number).await.unwrap();
+
+        let heir = restored(&world, shop.seed(), None).await;
+        let status = pays(&world, &heir, &refund).await.status;
+        assert_eq!(
+            (status, heir.holds().unclaimed.0),
+            [(Status::Unclaimed, 30), (Status::Spent, 0)][claimed]
+        );
+    }
+}
+
 /// The fee leaves nothing for a pointer, and the notes take two requests.
 #[tokio::test(start_paused = true)]
 async fn a_whole_balance_is_redeemed_once_and_where_the_words_find_it() {
