@@ -47,4 +47,42 @@ A gateway's limit counts calls, so a busy shop needs a higher one than before.
 | after, all tokens | 17.8, 17.1, 17.2 | 2.74, 2.38, 2.25 | 4.00, 3.44, 3.43 |
 
 The host withheld 143 s of CPU during the first run of the last two rows. The whole machine uses about twice the CPU for a sale, since the mint now serves a request for each.
-A sale waits for two requests in turn, and a token at times for a pointer too. We have not traced the rest of the longer wait, nor run this for longer than 15 s.
+A sale waits for two requests in turn, and a token at times for a pointer too.
+
+## Where a sale waits
+
+[A patch](patches/shop-timers.patch) times each step. These are single runs of 40 s, on 32 quiet cores with the AVX2 back end. The machine was half idle.
+
+| | a token's wait for its pointer, mean and p99, ms | the queue and the sweep, mean, ms | p50, s | p99, s |
+|---|---|---|---|---|
+| as it was | 897, 2,792 | 1,193 | 1.68 | 3.75 |
+| the pointer filed ahead | 70, 1,571 | 1,312 | 1.85 | 2.71 |
+| the same, 12 batches in place of 6 | 137, 1,773 | 1,814 | 2.35 | 3.88 |
+| the same, 3 batches | 24, 787 | 1,184 | 1.72 | 2.54 |
+
+The mint takes 510 ms for a request, large or small. So cashing and sweeping have a floor of about 1.1 s, where one request had 0.6.
+
+- **A token waited for its page's pointer,** which a busy shop needs every 2 s. The shop now files the next page's while it fills the present one.
+- **A sweep took 1.2 s for a request of 0.5.** The wallet's files were locked for two thirds of the time, and a large batch held them for 300 ms. Signing took a third of that, with each lock's key checked on one thread. That check now uses all cores.
+- We had guessed that more batches would shorten the queue. They ran short of counters, and each then asked first whether its notes were spent. We take it that a few payments fill all places at once, so batches now start 70 ms apart.
+
+Then three runs each of 60 s, in turn, with 30,000 sales, also on AVX2. The last two changes were not measured apart, and a shop with no note did not yet use a second tag.
+
+| | all were paid after, s | p50, s | p99, s |
+|---|---|---|---|
+| before | 64.6, 64.8, 64.4 | 2.08, 1.90, 1.73 | 6.95, 6.58, 5.83 |
+| with all three changes | 61.2, 62.8, 63.2 | 1.51, 1.38, 1.68 | 3.31, 3.44, 4.20 |
+
+So the shop keeps up with 500 a second for a minute, but **its p99 is still twice the 1.6 s of before,** which was measured over 15 and 30 s. The host withheld 82 s of CPU in the first run, and 29 s in the last.
+Longer runs have the worse tail. The likely cause is the upkeep every 30 s, whose merges take the counters of the sweeps and keep pointers waiting. That is from reading, and has not been measured.
+
+## What a payment costs now
+
+| | requests | fees | time at 80 ms |
+|---|---|---|---|
+| a cheque, for the shop | one, and a share of a sweep, which holds up to 48 | that share of the sweep's new notes | two requests in turn, and 1.4 to 1.7 s at the median of a busy shop |
+| a token, for the shop | the same, and a share of a pointer | the same, and one for each binary digit | the same |
+| a payment with a key | a read, a pointer and the payment | the pointer's change, and one for each binary digit of a lock or token | two requests in turn |
+| a locked wage | the same, and a share of the change | about two more than before | 12.75 s for 1,000, in one run. It was 9.5 to 9.9 s on a like machine, so the aim of 10 s is now missed |
+
+[paying-once.md](paying-once.md#what-a-payment-costs) has the payer's side.

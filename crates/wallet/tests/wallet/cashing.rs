@@ -54,6 +54,21 @@ async fn the_words_find_a_token_at_whatever_moment_the_shop_and_its_payer_are_lo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_shop_cashes_a_token_of_its_next_page_in_one_request_and_the_words_find_it() {
+    let world = World::new(1);
+    let (shop, network) = (Member::funded(&world, 100).await, world.honest());
+    let fill = || (0..600).map(|_| ask(&shop, 1)).reduce(|_, last| last).unwrap();
+    take(&world, &shop, (&fill(), &token(&world, &[0]))).await.unwrap();
+    shop.point_ahead(&network).await.unwrap();
+
+    let tender = shop.read_tender(&fill(), &token(&world, &[0]).to_string()).unwrap();
+    let before = world.state().records.len();
+    assert!(shop.cash(&network, &tender).await.unwrap().is_ok());
+    assert_eq!(world.state().records.len(), before + 1);
+    assert_eq!(restored(&world, shop.seed(), None).await.holds(), spendable(102));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_words_find_a_token_at_whatever_moment_a_shop_with_no_note_is_lost() {
     for (fee, moment) in [0, 1].into_iter().flat_map(|fee| (0..40).map(move |it| (fee, it))) {
         let world = World::with_fee(1, fee);

@@ -162,7 +162,7 @@ async fn an_heir_pays_a_key_again_only_if_all_of_its_token_was_taken_back() {
         if claimed > 0 {
             Member::new(&world).receive(&world.honest(), &part).await.unwrap();
         }
-        shop.take_back(&world.honest(), first.number).await.unwrap();
+        assert_eq!(shop.take_back(&world.honest(), first.number).await.is_ok(), claimed == 0);
 
         let heir = restored(&world, shop.seed(), None).await;
         let status = pays(&world, &heir, &refund).await.status;
