@@ -12,7 +12,7 @@ from pathlib import Path
 Graph = dict[str, set[str]]
 
 # These crates still have circles, which are counted but do not fail. The list may only shrink.
-TANGLED = {"protocol", "reserve-server", "shop", "wallet"}
+TANGLED = {"protocol", "reserve-server", "wallet"}
 
 
 def code(file: Path) -> str:

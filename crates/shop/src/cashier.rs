@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use harbormint_protocol::PaymentRequest;
-use harbormint_wallet::{self as wallet, ShopRefusal, Takings};
+use harbormint_wallet::{self as wallet, ShopRefusal};
 use tokio::{
-    runtime::Handle,
-    sync::{Semaphore, mpsc, oneshot},
+    sync::{Semaphore, oneshot},
     task::JoinHandle,
     time::{Instant, sleep},
 };
@@ -15,32 +14,10 @@ use tracing::warn;
 use crate::{
     delivery::Delivery,
     error::Error,
-    limits::{
-        BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, CASHINGS_AT_ONCE_MAX, RETRY_DELAY,
-    },
+    limits::{BATCH_SPACING, BATCH_TOKENS_MAX, BATCHES_AT_ONCE_MAX, RETRY_DELAY},
     orders::{self, Payment},
-    shop::Shop,
+    shop::{Queue, Shop},
 };
-
-/// The way to the wallet's threads.
-pub struct Cashier {
-    threads: Handle,
-    cashings: Semaphore,
-    sweeps: mpsc::UnboundedSender<Sweep>,
-}
-
-/// What waits to be swept. The ledger has accepted each, which bounds it.
-pub struct Queue(mpsc::UnboundedReceiver<Sweep>);
-
-/// Its answer is the wallet's operation that has taken the money, unless a copy's has.
-type Sweep = (Takings, oneshot::Sender<Option<u64>>);
-
-impl Cashier {
-    pub fn new(threads: Handle) -> (Self, Queue) {
-        let (sweeps, queue) = mpsc::unbounded_channel();
-        (Self { threads, cashings: Semaphore::new(CASHINGS_AT_ONCE_MAX), sweeps }, Queue(queue))
-    }
-}
 
 impl Shop {
     /// Cashes and sweeps a payment whose order is pending, or which is in the ledger already.

@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     Config,
     books::{Books, write},
-    cashier::{self, Cashier},
+    cashier,
     config::public_url,
     database::{Database, skip_numbers},
     delivery::Delivery,
@@ -31,7 +31,7 @@ use crate::{
     },
     metrics::Metrics,
     orders, routes,
-    shop::{Changes, Shop},
+    shop::{Cashier, Changes, Shop},
     treasurer,
     webhooks::{self, Webhook},
 };

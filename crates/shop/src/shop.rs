@@ -6,11 +6,14 @@ use std::{
 };
 
 use harbormint_reserve::HttpReserve;
-use harbormint_wallet::{Network, Route, Wallet};
+use harbormint_wallet::{Network, Route, Takings, Wallet};
 use rusqlite::Connection;
-use tokio::sync::{Mutex, Notify, Semaphore, futures::Notified};
+use tokio::{
+    runtime::Handle,
+    sync::{Mutex, Notify, Semaphore, futures::Notified, mpsc, oneshot},
+};
 
-use crate::{books::Books, cashier::Cashier, error::Error, metrics::Metrics};
+use crate::{books::Books, error::Error, limits::CASHINGS_AT_ONCE_MAX, metrics::Metrics};
 
 pub struct Shop {
     pub books: Books,
@@ -31,6 +34,26 @@ pub struct Shop {
     pub new_transfer: Notify,
     pub new_event: Notify,
     pub metrics: Metrics,
+}
+
+/// The way to the wallet's threads.
+pub struct Cashier {
+    pub threads: Handle,
+    pub cashings: Semaphore,
+    pub sweeps: mpsc::UnboundedSender<Sweep>,
+}
+
+/// What waits to be swept. The ledger has accepted each, which bounds it.
+pub struct Queue(pub mpsc::UnboundedReceiver<Sweep>);
+
+/// Its answer is the wallet's operation that has taken the money, unless a copy's has.
+pub type Sweep = (Takings, oneshot::Sender<Option<u64>>);
+
+impl Cashier {
+    pub fn new(threads: Handle) -> (Self, Queue) {
+        let (sweeps, queue) = mpsc::unbounded_channel();
+        (Self { threads, cashings: Semaphore::new(CASHINGS_AT_ONCE_MAX), sweeps }, Queue(queue))
+    }
 }
 
 /// Wakes the calls that wait for an order or a transfer. Now and then it wakes one in vain.
