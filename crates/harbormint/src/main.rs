@@ -5,6 +5,7 @@ mod audit;
 mod config_file;
 mod demo;
 mod dev;
+mod doctor;
 mod files;
 mod guardian;
 mod operator;
@@ -61,6 +62,7 @@ enum Command {
     Guardian(Box<guardian::Command>),
     Worker(worker::Command),
     Status(status::Command),
+    Doctor(doctor::Command),
     Amend(amend::Command),
     Recover(recover::Command),
     Gateway(harbormint_gateway::Config),
@@ -104,6 +106,7 @@ fn run() -> Result<ExitCode> {
         Command::Guardian(command) => command.run()?,
         Command::Worker(command) => command.run()?,
         Command::Status(command) => return command.run(),
+        Command::Doctor(command) => return command.run(),
         Command::Amend(command) => command.run()?,
         Command::Recover(command) => command.run()?,
         Command::Gateway(config) => harbormint_gateway::serve(config)?,

@@ -44,6 +44,14 @@ pub(crate) struct Complaints {
 
 const MAGIC: [u8; 4] = *b"hmnt";
 
+/// The length of a greeting.
+pub const GREETING_BYTES: usize = MAGIC.len() + size_of::<u32>();
+
+/// The version that `bytes` name, if they are a greeting.
+pub fn in_greeting(bytes: &[u8]) -> Option<u32> {
+    bytes.strip_prefix(&MAGIC)?.first_chunk().copied().map(u32::from_le_bytes)
+}
+
 /// Sends our greeting. The other side's is checked at the first read.
 pub(crate) async fn greet<I>(
     sink: &mut impl Sink,
@@ -99,9 +107,8 @@ impl<I: Stream> Greeted<I> {
             let ours = greeting(*our_version);
             let theirs = self.stream.recv(ours.len()).await?.coalesce();
             if theirs.as_ref() != ours {
-                let version = theirs.as_ref().strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
-                if let Some(version) = version {
-                    verdict.get_or_init(|| Mismatch(u32::from_le_bytes(*version), *our_version));
+                if let Some(version) = in_greeting(theirs.as_ref()) {
+                    verdict.get_or_init(|| Mismatch(version, *our_version));
                 }
                 return Err(IoError::Closed);
             }

@@ -15,6 +15,7 @@ mod crashes;
 mod crowds;
 mod dashboard;
 mod deployment;
+mod doctor;
 mod false_era;
 mod forgers;
 mod gate;
