@@ -1,4 +1,4 @@
-//! Why a call is refused, by number. `docs/shop.md` has the table.
+//! Why a call is refused, by number. `docs/shop-reference.md` has the table.
 
 use axum::{
     Json,

@@ -19,7 +19,7 @@ use tokio::{
 
 use super::mint::Mint;
 
-/// What `docs/shop.md` tells the operator of a busy shop's gateway.
+/// What `docs/shop-reference.md` tells the operator of a busy shop's gateway.
 pub const GATEWAY_RATE_LIMIT: u32 = 2_000;
 
 /// Make orders of 1.00 to 200.00, pay each with a cheque or a token, and wait for its webhook.
