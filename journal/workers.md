@@ -49,7 +49,7 @@ One thread can always work, so nothing changes for a guardian of one core, or fo
 
 ## The rate against the number of workers
 
-[The benchmarks](../docs/benchmarks.md#each-worker) have the chart, and [scaling-out](scaling-out.md) the runs across machines. We wanted each worker to add 80% of what the first did.
+[The benchmarks](runs/benchmark-runs-after-the-release.md#each-worker) have the chart, and [scaling-out](scaling-out.md) the runs across machines. We wanted each worker to add 80% of what the first did.
 In one run of each they added 100, 190, 60, 31 and 94%, and by the most served over 5 s, 100, 189, 118, 69 and 101%. So the mean holds, and **single steps do not**.
 
 The host was not steady. Just before each run, whole jobs on all threads took 683, 645, 545, 547, 478 and 476 µs a request. That flatters the later workers, and their sharing real cores with each other does the opposite.
