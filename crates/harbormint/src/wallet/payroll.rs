@@ -83,6 +83,10 @@ impl Visit<'_> {
             self.audience.agree(proposal?).await?;
         }
         let progress = wallet.pay_once(&self.network, &payment).await?;
+        // Another device may have been quicker. The money has gone either way, so nothing here may fail.
+        let paid = wallet.paid_before(&payment).ok().flatten();
+        let is_repeat =
+            is_repeat || paid.is_some_and(|it| wallet.is_recalled(it.number).unwrap_or(false));
         let mut report = report::progress(wallet, &progress);
         if let Progress::Done(done) = progress
             && let Ok(Some(AnyToken::Open(token))) = wallet.token_of(&done)

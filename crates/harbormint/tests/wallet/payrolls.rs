@@ -82,6 +82,22 @@ fn a_payroll_that_is_killed_and_edited_pays_each_row_once_and_the_history_adds_u
 }
 
 #[test]
+fn of_two_devices_that_race_for_a_key_one_says_that_it_has_paid() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, office, _) = euros(folder.path());
+    let heir = Member(office.0.clone()).restore(&local, "--yes").0;
+    office.succeeds(&format!("receive {}", heir.token("send 100")));
+    for key in 0..5 {
+        let command = format!("send 1 --key {key} --timeout 600");
+        let answers = [&office, &heir].map(|it| it.start(&command)).map(|it| {
+            serde_json::from_slice::<Value>(&it.wait_with_output().unwrap().stdout).unwrap()
+        });
+        let repeats = answers.each_ref().map(|it| it["repeated"].as_bool());
+        assert!(matches!(repeats, [Some(a), Some(b)] if a != b), "{answers:?}");
+    }
+}
+
+#[test]
 fn columns_can_be_named_a_row_of_zero_is_skipped_and_the_payers_own_account_is_no_payee() {
     let folder = tempfile::tempdir().unwrap();
     let (_local, office, bob) = euros(folder.path());
