@@ -1,7 +1,10 @@
 //! Blocking HTTP calls to the local processes. Unlike `reqwest::blocking`, they also work inside a
 //! Tokio runtime, as in an asynchronous test.
 
-use std::sync::{LazyLock, mpsc};
+use std::{
+    sync::{LazyLock, mpsc},
+    thread,
+};
 
 use anyhow::{Result, ensure};
 use harbormint_transport::http::tls::client_for;
@@ -17,20 +20,19 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("a thread can start")
 });
 
-/// The status and the body of the answer to `request`.
+/// The status and the body of the answer to `request`, whose client may keep its connection.
 pub fn send(request: RequestBuilder) -> Result<(u16, Vec<u8>)> {
-    let call = async {
-        let answer = request.send().await?;
-        Ok((answer.status().as_u16(), answer.bytes().await?.into()))
-    };
     let (sender, result) = mpsc::channel();
-    RUNTIME.spawn(async move { sender.send(call.await) });
+    RUNTIME.spawn(async move { sender.send(call(request).await) });
     result.recv()?
 }
 
 /// The body of a successful answer to `request`.
+///
+/// It connects from a new thread, and so from the caller's network namespace.
 pub fn body(request: RequestBuilder) -> Result<Vec<u8>> {
-    let (status, body) = send(request)?;
+    let ask = || Builder::new_current_thread().enable_all().build()?.block_on(call(request));
+    let (status, body) = thread::spawn(ask).join().expect("a call does not panic")?;
     ensure!(status < 400, "the answer has status {status}");
     Ok(body)
 }
@@ -38,4 +40,9 @@ pub fn body(request: RequestBuilder) -> Result<Vec<u8>> {
 /// The body of a successful answer to `GET url`.
 pub fn get(url: &str) -> Result<Vec<u8>> {
     body(CLIENT.get(url))
+}
+
+async fn call(request: RequestBuilder) -> Result<(u16, Vec<u8>)> {
+    let answer = request.send().await?;
+    Ok((answer.status().as_u16(), answer.bytes().await?.into()))
 }
