@@ -13,7 +13,7 @@ use commonware_runtime::Supervisor;
 use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Route, gateway::Gateway};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::*;
-use harbormint_reserve::{Accounts, HttpReserve, Transfer};
+use harbormint_reserve::{Accounts, HttpReserve, Rejection, Transfer};
 use harbormint_runtime as runtime;
 use harbormint_runtime::Context;
 use harbormint_seeds as seeds;
@@ -174,8 +174,19 @@ impl Member {
         let reserve = &self.federation.reserve_identity();
         let faucet = Transfer::faucet(owner.public(), amount, Nonce(seeds::random()));
         let deposit = Transfer::deposit(owner.public(), mint, amount, claim.public());
-        self.reserve.transfer(faucet.sign(reserve, &owner)).await.unwrap();
-        (self.reserve.transfer(deposit.sign(reserve, &owner)).await.unwrap(), claim)
+        // Like a wallet, it asks again while the reserve waits for slow guardians.
+        let waits = [Rejection::MintUnheard, Rejection::Unpinned].map(Into::into);
+        let make = async |transfer: Transfer| {
+            let (signed, began) = (transfer.sign(reserve, &owner), Instant::now());
+            loop {
+                match self.reserve.transfer(signed).await {
+                    Err(error) if waits.contains(&error) && began.elapsed() < PATIENCE => {}
+                    made => return made.unwrap(),
+                }
+            }
+        };
+        make(faucet).await;
+        (make(deposit).await, claim)
     }
 
     pub async fn attest(&self, transfer: TransferId) -> Certificate<Deposit> {
