@@ -40,3 +40,7 @@ Nor may they have a cap: a try must in the end be allowed as long as a thin link
 
 **Names that programs or files see stay.** So `pin`, `rows` and `witness` remain as fields, and `overtaken`, `checkOvertaken` and `patienceMs` in the wallets.
 The block that a checkpoint ends with is a `Frontier`, since `BlockRef` already names a block without its lanes' tips.
+
+**Three crates still have circles,** which `circles.py` counts and lets pass. `protocol` needs its ids in a module of their own, and the federation, its amendments and its eras in one folder.
+`reserve-server` needs sorting by layer (book, server, local) in place of by feature. In `wallet`, the store imports the types that it stores from `operations/` and `ownership/`, which import the store:
+about twenty items would have to move below both.
