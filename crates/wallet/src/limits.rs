@@ -116,7 +116,7 @@ pub const BULK_TIMEOUT_MS: u64 = 10_000;
 /// How long a route that has failed is left alone.
 pub const RETRY_DELAY_MS: u64 = 500;
 
-/// The longest pause after "try later". The first is no longer than [`ROUTE_PATIENCE_MS`].
+/// The longest pause after "try later". The first is no longer than [`ROUTE_TIMEOUT_MS`].
 pub const BUSY_PAUSE_MS_MAX: u64 = 20_000;
 
 /// How long a wallet that is done waits for late shares, in case one of them proves a lie.
