@@ -24,7 +24,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [full-links](full-links.md): why a full link stopped the mint, and bounding a lane in time.
 - [pacing](pacing.md): why full links stood a third idle, and spacing out a lane.
 - [quiet-mint](quiet-mint.md): no views while nothing waits, and a slow disk that becomes needed.
-- [planned-stops](planned-stops.md): what a guardian does on SIGTERM.
+- [planned-stops](planned-stops.md): what a guardian does on SIGTERM, and how staged programs are started together.
 - [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
 - [larger-than-memory](larger-than-memory.md): the index on disk, and a filter that fits a memory setting.

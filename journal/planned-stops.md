@@ -1,6 +1,6 @@
 # Planned stops
 
-## The problem
+## SIGTERM: the problem
 
 A guardian that got SIGTERM ended at once, so to its peers an upgrade or a reboot looked like a death. If it was leading, nothing was ordered until a quorum had missed it.
 Requests in its lane were handed to another guardian, and verified again.
@@ -31,3 +31,37 @@ A report has one more byte, and each request costs two atomic updates at its lan
 
 Gateways do not know that a guardian is leaving. They go on asking it for shares, and ask another only when its session ends, so requests under way at that moment take one more round trip.
 `/ready` answers 200 until the end. We first meant to wait until the lane is empty, but a guardian's own entries, such as payouts' acknowledgements, can keep it from ever being so.
+
+## Staged programs: the problem
+
+Guardians with different protocols refuse each other, so all operators had to restart within one agreed minute. A release that then failed to start closed the mint until they had all gone back.
+
+## What it does now
+
+An operator puts the new program beside the installed one. The guardian has it read the options and keys, and puts its version in its lane. The ledger counts the versions, and the entry with which t agree is the switch.
+Those that staged it apply no later block, and the new program takes over their processes. One that was away or late follows as soon as t−1 others say over HTTP that they run its staged version.
+
+| question | chosen | not built, and why |
+|---|---|---|
+| How do they agree? | Entries in the lanes, with a section of the trailer | An amendment: every wallet would have to understand it. Gossip: a cheat could complete the count for only some. |
+| Does the era end? | No. The switch only makes them restart together, which was always safe | A handover would let a release change the engine's journal, but a program that fails could then not give way to the old one. |
+| What names a program? | Its version, which has a hash of the source | A hash of the file differs between processors. Each operator answers for the file anyway. |
+| Who starts the old one again? | The service manager. A record in the data folder says that the new one never opened | The old one could stay as a parent. It would keep its memory and the keys, and have to pass on signals and readiness. |
+| May a replayed switch start a program? | No, only one that follows this process's own request | Otherwise one guardian would try a failed program again alone. |
+
+## What we saw
+
+Both ran on one machine with a load average of 300 to 670, with empty ledgers and no traffic. The new program was a copy of the old with another version.
+
+| | from the first stop until all that took part had opened |
+|---|---|
+| three of four, 20 runs | 0.7 to 1.9 s |
+| seven, where the copy also had another greeting, so that old and new refused each other | 3.4 s, in one run. Five stopped at one block, and the two that were late followed by HTTP |
+
+## What it costs, and what is left
+
+- **The switch comes with the t-th operator,** so the mint can lose no guardian until the others have staged too. If f cheats are among the t and do not follow, it is closed until honest operators stage or the new programs give up. A delay, or a wait for all who are up, would soften that.
+- **It is not measured under load.** A restart replays up to three epochs, so a busy mint may pause for longer than 5 s.
+- A new program that hangs before it judges its own trial is ended by nobody. One that is stopped by chance during its trial counts as failed, until its operator touches the file.
+- A release that changes a rule of the ledger must still begin that by an entry of its own, since it replays blocks from before the switch.
+- Workers, gateways and the reserve are not switched. The simulator draws no switches among its faults.

@@ -77,6 +77,11 @@ pub struct Config {
     #[arg(long, value_name = "LINK")]
     pub invite: Option<String>,
 
+    /// Where a new program is put, to be started once enough guardians have the same [default: this
+    /// program's name with `.staged` added].
+    #[arg(long, env = "HARBORMINT_STAGED_PROGRAM", value_name = "FILE")]
+    pub staged_program: Option<PathBuf>,
+
     /// The program's, which it tells anyone who asks.
     #[arg(skip = env!("CARGO_PKG_VERSION"))]
     pub version: &'static str,
@@ -123,6 +128,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Reads the keys and the federation file, and changes nothing.
+    pub fn check(&self) -> Result<(), Error> {
+        self.identify().map(drop)
+    }
+
     /// Reads the files. Also returns where to serve HTTP.
     pub(super) fn load(&self) -> Result<(Setup<HttpReserve>, SocketAddr), Error> {
         let descriptors = descriptors_max();

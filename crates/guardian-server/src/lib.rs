@@ -13,6 +13,7 @@ mod http;
 mod limits;
 pub mod secrets;
 mod space;
+mod staged;
 mod stopping;
 mod worker_list;
 
@@ -22,7 +23,7 @@ use std::{
     io,
     net::{SocketAddr, TcpListener},
     path::Path,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
 };
 
@@ -41,6 +42,7 @@ pub use config::Config;
 pub use confirm::{Confirmation, confirm_copy};
 use dashboard::Headroom;
 use space::Space;
+use staged::StagedProgram;
 pub use stopping::hand_over;
 
 use crate::limits::FOLDER_LOCK_TIMEOUT;
@@ -84,6 +86,7 @@ impl Config {
         self,
         run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
+        let staged = Arc::new(StagedProgram::resume(&self)?);
         let (setup, listen_http) = self.load()?;
         let settings = self.dashboard(listen_http.port())?;
         let data = self.data.clone();
@@ -92,8 +95,9 @@ impl Config {
         loop {
             let setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
             stopping::attach(&setup.controls);
-            match self.serve_once(setup, (listen_http, &settings), space, &run) {
+            match self.serve_once(setup, (listen_http, &settings), staged.clone(), space, &run) {
                 Err(Error::Handover | Error::NoSpace) => {}
+                Err(Error::Switch) => staged.start(),
                 failure => return failure,
             }
         }
@@ -104,6 +108,7 @@ impl Config {
         &self,
         setup: Setup<HttpReserve>,
         (listen_http, settings): (SocketAddr, &dashboard::Settings),
+        staged: Arc<StagedProgram>,
         space: impl Fn() -> Space,
         run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
@@ -133,10 +138,14 @@ impl Config {
             let (lock, disk) = (self.data.join(LOCK_FILE), setup.controls.disk.clone());
             front.child("disk_check").spawn(|clock| disk_check::run(clock, lock, disk));
             amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
+            let (federation, controls) = (setup.federation.clone(), setup.controls.clone());
+            let me = setup.keys.identity.public();
+            let staged = front.child("staged").spawn(async move |_| staged.follow((&federation, me), &controls).await);
             let (clock, controls) = (front.child("space"), setup.controls.clone());
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
+                failure = staged => failure.unwrap_or(Err(Error::Stopped)),
                 failure = space::guard(clock, context.child("harbormint"), controls, space, guardian) => failure,
             }
         });

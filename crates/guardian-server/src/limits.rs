@@ -63,3 +63,8 @@ pub const FOLDER_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a guardian that is told to stop may take to hand over. A container is killed after 10 s.
 pub const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a staged program may take to read the options and the keys.
+pub const STAGED_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long after a switch too few guardians may run the new program, before it gives up.
+pub const TRIAL_TIMEOUT: Duration = Duration::from_secs(20);

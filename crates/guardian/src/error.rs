@@ -60,6 +60,8 @@ pub enum Error {
     EraLost(harbormint_disk::Error),
     #[error("its era or its row has changed, and the guardian must be started again")]
     Handover,
+    #[error("the staged program is to run in this one's place")]
+    Switch,
     #[error("the disk is nearly full")]
     NoSpace,
     #[error("a part of the guardian has stopped")]

@@ -110,7 +110,7 @@ pub async fn run_on<E: Runtime>(
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
     let Setup { federation: shared, keys, reserve, controls, run_file, .. } = setup;
-    let Controls { disk, links, departure, ballots, pulse, publisher, .. } = controls;
+    let Controls { disk, links, departure, ballots, staging, pulse, publisher, .. } = controls;
     let monitor = Monitor::clone(&publisher);
     // The process takes amendments from anyone, to find guardians that have moved. A signed restart may
     // have lost those, and which batches are valid depends on the keysets. So this copy follows only the ledger.
@@ -440,6 +440,7 @@ pub async fn run_on<E: Runtime>(
         evidence,
         lag,
         lane,
+        staging,
         announcer: decisions
     });
     let follow = follow::run(stages, events, ordering.clone(), go_live);
@@ -460,6 +461,7 @@ pub async fn run_on<E: Runtime>(
         seat,
         keyring,
         ballots,
+        staging,
         lane,
         pool,
         evidence,

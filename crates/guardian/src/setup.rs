@@ -13,13 +13,15 @@ use commonware_utils::sync::Mutex;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_disk::Folder;
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Ballot, Eras, Federation, GuardianId, GuardianKeys, Nonce, Position};
+use harbormint_protocol::{
+    Ballot, Eras, Federation, GuardianId, GuardianKeys, Line, Nonce, Position,
+};
 use harbormint_transport::peers::Links;
 use tokio::sync::watch;
 
 use crate::{
     Departure, DiskHealth, Memory, Monitor, Phase, RunFile, WorkerList,
-    amend::Ballots,
+    amend::{Ballots, Staging},
     metrics::Metrics,
     readiness::{
         Gauges,
@@ -80,6 +82,7 @@ pub struct Controls {
     /// Has it hand its duties to its peers, before the process stops.
     pub departure: Arc<Departure>,
     pub(crate) ballots: Ballots,
+    pub(crate) staging: Staging,
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
     pub(crate) pulse: Arc<Pulse>,
@@ -89,13 +92,14 @@ pub struct Controls {
 impl Controls {
     /// For a guardian that is yet to start.
     pub fn new(federation: &Federation) -> Self {
-        let (disk, eras, links, departure, ballots, roll_call, pulse) = Default::default();
+        let (disk, eras, links, departure, ballots, staging, roll_call, pulse) = Default::default();
         Self {
             disk,
             eras,
             links,
             departure,
             ballots,
+            staging,
             roll_call,
             pulse,
             publisher: Publisher::new(federation),
@@ -110,6 +114,12 @@ impl Controls {
     /// Has the guardian order an operator's ballot, which must be verified.
     pub fn hand_in(&self, ballot: Ballot) {
         self.ballots.hand_in(ballot);
+    }
+
+    /// Says which program is ready to run in this one's place. Once t guardians have said the same,
+    /// the run ends with [`Error::Switch`](crate::Error::Switch).
+    pub fn stage(&self, version: Option<Line>) {
+        self.staging.set(version);
     }
 
     /// Each operator's newest ballot that was handed in here.

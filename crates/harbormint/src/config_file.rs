@@ -20,7 +20,7 @@ const SERVERS: [(&str, &str); 6] = [
 
 const OPTION: &str = "config";
 /// A file is read at every start, and must not vouch for every copy of a data folder.
-const FLAGS_ONLY: [&str; 2] = [OPTION, "confirm_copy"];
+const FLAGS_ONLY: [&str; 3] = [OPTION, "confirm_copy", "check"];
 const HELP: &str = "A TOML file with any of these options, such as `tls_key = \"privkey.pem\"`. \
     Flags come first, then the environment, then this file";
 

@@ -14,12 +14,21 @@ pub struct Command {
     #[arg(long)]
     confirm_copy: bool,
 
+    /// Read the options and the key file, print the version, and exit.
+    #[arg(long)]
+    check: bool,
+
     #[command(flatten)]
     config: Config,
 }
 
 impl Command {
     pub fn run(self) -> Result<()> {
+        if self.check {
+            self.config.check()?;
+            println!("{VERSION}");
+            return Ok(());
+        }
         if self.confirm_copy {
             let Confirmation { is_running, is_in_run_file } = self.config.confirm()?;
             if is_running {

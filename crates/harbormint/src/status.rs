@@ -220,13 +220,17 @@ fn gigabytes(bytes: Option<u64>) -> String {
     bytes.map_or("? GB".into(), |bytes| format!("{:.1} GB", bytes as f64 / 1e9))
 }
 
-/// This guardian's, and those of the others that differ.
+/// This guardian's, those of the others that differ, and what is staged.
 fn versions(Overview { version, guardians, .. }: &Overview) -> String {
     let others =
         guardians.iter().enumerate().filter(|(_, it)| it.version.as_ref() != Some(version));
-    others.fold(version.clone(), |text, (number, peer)| {
+    let running = others.fold(version.clone(), |text, (number, peer)| {
         format!("{text}; no. {number}: {}", peer.version.as_deref().unwrap_or("not known"))
-    })
+    });
+    let staged =
+        guardians.iter().enumerate().filter_map(|(number, it)| Some((number, it.staged.as_ref()?)));
+    staged
+        .fold(running, |text, (number, staged)| format!("{text}; no. {number} has staged {staged}"))
 }
 
 fn worker(Worker { name, cores, busy_percent, late }: &Worker) -> String {

@@ -5,6 +5,7 @@
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
 //! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
+//! | a staged program | see `programs.rs` | nothing is carried, since wallets need not know |
 //! | a succession | it replaces the chain's reserve, and nothing is carried | it carries the amendment for that |
 //! | a lost link | it extends the chain, and nothing is carried | it is the next link. What its carrying did is not done again |
 //!
@@ -17,7 +18,7 @@ use harbormint_protocol::{
     Amendment, AmendmentStep, Ballot, Chain, Change, Federation, GuardianId, Link, Succession,
 };
 
-use crate::{Rotations, Section, Trailer};
+use crate::{Programs, Rotations, Section, Trailer};
 
 /// The amendments in force, and those on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +32,9 @@ pub struct Amendments {
     /// The making of keysets. It has its own section of the trailer.
     #[borsh(skip)]
     pub rotations: Rotations,
+    /// The staged programs. They have their own section too.
+    #[borsh(skip)]
+    pub programs: Programs,
 }
 
 impl Amendments {
@@ -64,11 +68,13 @@ impl Amendments {
     pub(crate) fn write_trailer(&self, trailer: &mut Trailer) {
         trailer.put(Section::Amendments, self);
         trailer.put(Section::Rotations, &self.rotations);
+        trailer.put(Section::Programs, &self.programs);
     }
 
     pub(crate) fn read_trailer(trailer: &mut Trailer) -> io::Result<Self> {
         let rotations = trailer.take(Section::Rotations)?;
-        Ok(Self { rotations, ..trailer.take(Section::Amendments)? })
+        let programs = trailer.take(Section::Programs)?;
+        Ok(Self { rotations, programs, ..trailer.take(Section::Amendments)? })
     }
 
     /// Returns the amendment that `step` has carried, if any.
@@ -97,6 +103,10 @@ impl Amendments {
             }
             AmendmentStep::Rotation(step) => {
                 Arc::make_mut(this).rotations.apply(lane, step, federation.t())
+            }
+            AmendmentStep::Staged(after, version) => {
+                Arc::make_mut(this).programs.apply(lane, *after, version.as_ref(), federation.t());
+                return None;
             }
             AmendmentStep::Lost(link) => {
                 let is_next = link.amendment.previous == this.chain.head(federation.id());

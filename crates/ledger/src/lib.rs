@@ -12,6 +12,7 @@ mod amendments;
 
 mod books;
 mod list;
+mod programs;
 mod read_set;
 mod reserve_cursor;
 mod rotation;
@@ -25,6 +26,7 @@ pub use books::apply::{Applied, Decision, Ordered, keys};
 pub use books::block_keys::{BlockKeys, block_key};
 pub use books::{Books, Imbalance, version_0::BooksV0};
 pub use list::{Credit, Credited, Item, List, RestoreNotices};
+pub use programs::Programs;
 pub use read_set::{ReadSet, RequestStatus, receipt_key, redemption_in};
 pub use reserve_cursor::CursorState;
 pub use rotation::{Repair, Rotation, Rotations, Sharing, Stage};

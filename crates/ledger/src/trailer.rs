@@ -28,6 +28,8 @@ pub enum Section {
     Rotations = 5,
     /// The first block that has a key in the ledger, and the newest keys.
     BlockKeys = 6,
+    /// The programs that operators have staged.
+    Programs = 9,
 }
 
 const VERSION: u8 = 1;

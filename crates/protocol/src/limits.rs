@@ -26,6 +26,9 @@ pub const AMENDMENT_CHANGES_MAX: usize = 16;
 /// One text in an amendment, such as a URL or an invite code.
 pub const LINE_BYTES_MAX: usize = 4096;
 
+/// The version of a staged program.
+pub const PROGRAM_VERSION_BYTES_MAX: usize = 100;
+
 /// An encoded ballot or link.
 pub const AMENDMENT_BYTES_MAX: usize = 256 << 10;
 

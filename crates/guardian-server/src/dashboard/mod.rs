@@ -37,7 +37,7 @@ pub use local_password::local_passwords;
 pub(super) use local_password::user_folder;
 pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample, in_unit};
 use recorder::Recorder;
-pub(super) use versions::VERSION_PATH;
+pub(super) use versions::{VERSION_PATH, ask_version};
 pub use workers::Worker;
 
 use harbormint_guardian::Setup;

@@ -100,6 +100,8 @@ pub struct Peer {
     pub closed_port: Option<String>,
     /// The program that it last said that it runs.
     pub version: Option<String>,
+    /// The program that its operator has staged, by the ledger.
+    pub staged: Option<String>,
     /// The connection that carries its votes,
     pub votes_link: Option<LinkReport>,
     /// and the one for batches and segments.
@@ -181,6 +183,7 @@ impl Peer {
             address: String::new(),
             closed_port: None,
             version: None,
+            staged: None,
             votes_link: None,
             bulk_link: None,
         }

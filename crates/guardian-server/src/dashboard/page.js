@@ -55,8 +55,9 @@ function showGuardians({ guardians, me, status }) {
 function showLinks({ guardians, client_links, me, version: ours }) {
   const link = (it) =>
     it ? `${it.transport.toUpperCase()}, ${it.round_trip_ms} ms, ${(it.lost_per_million / 1e4).toFixed(2)}% lost` : "none";
-  const peer = ({ name, address, version, votes_link, bulk_link }, number) => {
-    const runs = html("span", { class: version && version !== ours ? "tag other-version" : "" }, version ?? "not known");
+  const peer = ({ name, address, version, staged, votes_link, bulk_link }, number) => {
+    const program = (version ?? "not known") + (staged ? `, and has staged ${staged}` : "");
+    const runs = html("span", { class: version && version !== ours ? "tag other-version" : "" }, program);
     const links = number === me ? ["", ""] : [votes_link, bulk_link].map(link);
     return row({ "data-link": number }, [named(name), named(address), runs, ...links]);
   };

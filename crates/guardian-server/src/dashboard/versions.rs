@@ -38,8 +38,7 @@ impl Versions {
             let ask = |id: GuardianId| {
                 let (federation, known) = (self.federation.clone(), self.known.clone());
                 tokio::spawn(async move {
-                    let asked = federation.reach(id, |it| async { ask(it.url).await.ok_or(()) });
-                    if let Ok(version) = asked.await {
+                    if let Some(version) = ask_version(&federation, id).await {
                         known.lock()[id.index()] = Some(version);
                     }
                 })
@@ -57,6 +56,11 @@ impl Versions {
         }
         is_due
     }
+}
+
+/// What a guardian says that it runs, if it answers.
+pub(crate) async fn ask_version(federation: &Federation, id: GuardianId) -> Option<String> {
+    federation.reach(id, |it| async { ask(it.url).await.ok_or(()) }).await.ok()
 }
 
 async fn ask(url: String) -> Option<String> {

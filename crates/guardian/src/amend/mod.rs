@@ -5,6 +5,7 @@ mod inspection;
 mod keyring;
 mod lost;
 mod rotator;
+mod staging;
 
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use crate::{
 };
 
 pub(crate) use keyring::Keyring;
+pub(crate) use staging::Staging;
 
 /// Takes this guardian's steps in amendments.
 pub(crate) struct Amender<E> {
@@ -43,6 +45,7 @@ pub(crate) struct Amender<E> {
     pub seat: Arc<Seat>,
     pub keyring: Arc<Keyring>,
     pub ballots: Ballots,
+    pub staging: Staging,
     pub lane: mpsc::Sender<Admitted>,
     pub pool: Arc<CpuPool<E>>,
     pub evidence: Arc<EvidencePool<E>>,
@@ -94,6 +97,7 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
     let ledger = amender.monitor.shown_amendments();
     let mut handed_in = ballots.handed_in.subscribe();
     let (mut under_way, mut retry_at) = (Vec::new(), clock.current());
+    let mut staged = amender.staging.0.subscribe();
     let mut rotator = Rotator::new(amender.keyring.clone());
     loop {
         // An endorsement is an answer: a ledger that may have gone back must give none.
@@ -116,13 +120,18 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
         let mut due = Vec::from_iter(cast.chain(endorsement(amender, &amendments)));
         due.extend(rotating.steps.into_iter().map(AmendmentStep::Rotation));
         due.extend(succession(amender, &amendments));
+        let has_staged = staged.borrow_and_update().is_some()
+            || amendments.programs.staged.contains_key(&amender.seat.me);
+        if may_answer {
+            due.extend(amender.staging.step(amender.seat.me, &amendments.programs));
+        }
         due.retain(|step| steps == Steps::All || matches!(step, AmendmentStep::Endorsement(..)));
 
         if clock.current() >= retry_at {
             under_way.clear();
             retry_at = clock.current() + ENTRY_ORDERING_TIMEOUT;
         }
-        let is_waiting = !due.is_empty() || has_rotations && !may_answer;
+        let is_waiting = !due.is_empty() || (has_rotations || has_staged) && !may_answer;
         let timer =
             rotating.again_at_s.and_then(|it| UNIX_EPOCH.checked_add(Duration::from_secs(it)));
         let wake_at = timer.into_iter().chain(is_waiting.then_some(retry_at)).min();
@@ -142,6 +151,7 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
         select! {
             _ = ledger.until(|it| !Arc::ptr_eq(it, &amendments)) => {},
             _ = handed_in.changed() => {},
+            _ = staged.changed() => {},
             () = retry => {},
         }
     }

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use super::{applier::Applier, catch_up::CatchUp};
 use crate::{
     Checkpoint, Error, Misconduct, Phase, Runtime,
+    amend::Staging,
     apply::{BegunBlock, Step, announce::Decided},
     checkpoint::epochs,
     evidence::EvidencePool,
@@ -45,6 +46,7 @@ pub(crate) struct Stages<E: Runtime, S: Sender> {
     pub evidence: Arc<EvidencePool<E>>,
     pub lag: Lag,
     pub lane: mpsc::Sender<Admitted>,
+    pub staging: Staging,
     pub announcer: mpsc::Sender<Decided>,
 }
 
@@ -98,8 +100,17 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
 
     live: watch::Sender<bool>,
 ) -> Result<Infallible, Error> {
-    let Stages { catch_up, freshness, history, lost_history, evidence, lag, lane, announcer } =
-        stages;
+    let Stages {
+        catch_up,
+        freshness,
+        history,
+        lost_history,
+        evidence,
+        lag,
+        lane,
+        staging,
+        announcer,
+    } = stages;
     let applier = catch_up.applier.clone();
     let checkpoint = catch_up.restore().await?;
     let mut follower = Follower {
@@ -144,6 +155,13 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
     let mut tick = pin!(pause(false));
     loop {
         follower.show();
+        if staging.is_due(&applier.monitor.amendments().programs) {
+            tracing::info!(
+                height = follower.place.height,
+                "this is the last block of this program"
+            );
+            return Err(Error::Switch);
+        }
         select! {
             () = &mut tick => {
                 follower.take_stock().await?;

@@ -49,6 +49,7 @@ mod setup;
 mod shell;
 mod shortfall;
 mod silent;
+mod staged;
 mod strangers;
 mod theft;
 mod versions;

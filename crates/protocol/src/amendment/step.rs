@@ -3,8 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use super::{Amendment, Link, RotationStep};
-use crate::{Digest, Federation, FederationId, GuardianId, Resolution, hash};
+use super::{Amendment, Line, Link, RotationStep};
+use crate::{
+    Digest, Federation, FederationId, GuardianId, Resolution, hash,
+    limits::PROGRAM_VERSION_BYTES_MAX,
+};
 
 /// One step towards the next link.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +20,8 @@ pub enum AmendmentStep {
     Lost(Link),
     /// The operators' decision to replace the reserve, which carries the amendment that tells wallets.
     Succession(Resolution),
+    /// After so many switches of program, the lane's author has staged the one with this version, or none.
+    Staged(u64, Option<Line>),
 }
 
 /// The one amendment that an operator is in favour of. No running guardian signs one by itself.
@@ -49,6 +54,9 @@ impl AmendmentStep {
             Self::Endorsement(amendment, endorsement) => endorsement.verify(federation, *amendment),
             Self::Rotation(step) => step.verify(federation),
             Self::Lost(link) => link.amendment.can_be_taken_in() && link.verify(federation),
+            Self::Staged(_, version) => {
+                version.iter().all(|it| it.len() <= PROGRAM_VERSION_BYTES_MAX)
+            }
             Self::Succession(step) => {
                 step.succession().is_some_and(|it| step.is_signed(federation, it.previous))
             }

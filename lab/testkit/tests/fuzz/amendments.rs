@@ -68,7 +68,9 @@ fn steps() {
     ];
     let ballot = Ballot::sign(key, federation().id(), me, 1, Some(by_operators()));
     let steps = acts.map(|act| AmendmentStep::Rotation(RotationStep { attempt, act }));
-    let seeds = steps.into_iter().chain([AmendmentStep::Ballot(ballot)]);
+    let seeds = steps
+        .into_iter()
+        .chain([AmendmentStep::Ballot(ballot), AmendmentStep::Staged(1, "2".parse().ok())]);
     target("amendment's step", seeds).fewer(10).check_every(50).run(
         canonical::<AmendmentStep>,
         |step| {

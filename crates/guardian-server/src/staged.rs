@@ -1,0 +1,256 @@
+//! Starts the program that the operator has staged, when the other guardians start theirs.
+//!
+//! The staged program takes over this process, with its arguments. It is *on trial* until it has
+//! opened. Whatever ends it before that, the service manager starts the installed program again.
+//!
+//! | the record in the data folder says that the staged program | the program that it replaced |
+//! |---|---|
+//! | has not opened | serves, and ignores that file until it is touched |
+//! | has opened | starts it again, since the others may refuse this one |
+
+use std::{
+    convert::Infallible,
+    env, fs,
+    io::{self, Read, Write},
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Instant,
+};
+
+use commonware_utils::sync::Mutex;
+use futures::future::join_all;
+use harbormint_crypto::ed25519::PublicKey;
+use harbormint_guardian::{
+    Controls, Error, Phase,
+    limits::{FOLLOW_INTERVAL, SAMPLE_INTERVAL},
+};
+use harbormint_protocol::{Federation, Line, limits::PROGRAM_VERSION_BYTES_MAX};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tokio::{sync::oneshot, time::sleep};
+use tracing::{info, warn};
+
+use crate::{
+    Config,
+    dashboard::ask_version,
+    limits::{STAGED_CHECK_TIMEOUT, TRIAL_TIMEOUT},
+};
+
+const RECORD_FILE: &str = ".switch";
+const EXTENSION: &str = "staged";
+
+pub(super) struct StagedProgram {
+    path: PathBuf,
+    /// Whether this process is running it.
+    is_running: bool,
+    data: PathBuf,
+    own_version: &'static str,
+    /// What a switch would record, once the file has passed its check.
+    checked: Mutex<Option<Record>>,
+}
+
+/// The last switch of this data folder.
+#[derive(Clone, Serialize, Deserialize)]
+struct Record {
+    from: String,
+    to: String,
+    file: Stamp,
+    has_opened: bool,
+}
+
+/// When a file was last written, moved or touched.
+type Stamp = (i64, i64);
+
+impl StagedProgram {
+    /// Does not return if an earlier switch has replaced this program.
+    pub fn resume(config: &Config) -> Result<Self, Error> {
+        let own = env::current_exe().unwrap_or_default();
+        let beside = match own.extension() {
+            Some(extension) if extension == EXTENSION => own.clone(),
+            _ => own.with_added_extension(EXTENSION),
+        };
+        // A bare name would be looked up in `PATH`.
+        let path = Path::new(".").join(config.staged_program.as_ref().unwrap_or(&beside));
+        let is_running = path.canonicalize().is_ok_and(|it| it == own);
+        let (data, own_version) = (config.data.clone(), config.version);
+        let this = Self { path, is_running, data, own_version, checked: Mutex::default() };
+        match this.record() {
+            Some(last) if last.from == own_version && last.has_opened => {
+                let why = match check(&this.path) {
+                    Ok(version) if *version == *last.to => command(&this.path).exec().to_string(),
+                    Ok(version) => format!("it has version {version}"),
+                    Err(error) => error.to_string(),
+                };
+                return Err(Error::Config(format!(
+                    "this guardian has switched to version {}, but cannot start {}: {why}. Install that version",
+                    last.to,
+                    this.path.display()
+                )));
+            }
+            Some(last) if last.from == own_version => {
+                warn!(
+                    "version {} did not open, so this one serves. To try again, touch {}",
+                    last.to,
+                    this.path.display()
+                );
+            }
+            // Another program has been installed. If that fails, the record is ignored anyway.
+            Some(_) if !is_running => _ = fs::remove_file(this.data.join(RECORD_FILE)),
+            _ => {}
+        }
+        Ok(this)
+    }
+
+    /// Ends with [`Error::Switch`] if the others have switched without us, or with a failed trial.
+    pub async fn follow(
+        &self,
+        seat: (&Federation, PublicKey),
+        controls: &Controls,
+    ) -> Result<Infallible, Error> {
+        if self.is_running {
+            self.stand_trial(seat, controls).await?;
+            return std::future::pending().await;
+        }
+        let mut seen = self.record().filter(|it| it.from == self.own_version).map(|it| it.file);
+        *self.checked.lock() = None;
+        loop {
+            let stamp = self.stamp();
+            if std::mem::replace(&mut seen, stamp) != stamp {
+                self.offer(None, controls);
+                if let Some(file) = stamp {
+                    // A thread of its own, for which the end of a run does not wait.
+                    let ((tell, checked), path) = (oneshot::channel(), self.path.clone());
+                    thread::spawn(move || tell.send(check(&path)));
+                    match checked.await.or(Err(Error::Stopped))? {
+                        Ok(version) if *version == *self.own_version => {}
+                        Ok(version) => self.offer(Some((version, file)), controls),
+                        Err(error) => warn!("{} is not staged: {error}", self.path.display()),
+                    }
+                }
+            }
+            let staged = self.checked.lock().clone();
+            // We were away at the switch, or our operator was not among the first t.
+            let monitor = controls.monitor();
+            let could_be_missed = !monitor.status().is_ready()
+                || monitor.amendments().programs.switched_to.as_deref()
+                    == staged.as_ref().map(|it| &*it.to);
+            if let Some(Record { to, .. }) = staged
+                && could_be_missed
+                && would_make_quorum(seat, &to).await
+            {
+                return Err(Error::Switch);
+            }
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Has the staged program take over this process. It returns only if that fails.
+    pub fn start(&self) {
+        let Some(record) = self.checked.lock().take().filter(|it| Some(it.file) == self.stamp())
+        else {
+            return;
+        };
+        info!("switching to version {}", record.to);
+        let error = self.save(&record).err().unwrap_or_else(|| command(&self.path).exec());
+        warn!("cannot switch to {}: {error}", self.path.display());
+    }
+
+    /// Waits until this program has opened. It gives up if too few guardians run it for that.
+    async fn stand_trial(
+        &self,
+        seat: (&Federation, PublicKey),
+        controls: &Controls,
+    ) -> Result<(), Error> {
+        let Some(record) = self.record().filter(|it| !it.has_opened) else { return Ok(()) };
+        let mut verdict_at = Instant::now() + TRIAL_TIMEOUT;
+        while controls.monitor().status().phase != Phase::Live {
+            if Instant::now() >= verdict_at {
+                if !would_make_quorum(seat, self.own_version).await {
+                    let why = "too few guardians run this version: ending, for the installed one to serve";
+                    return Err(Error::Config(why.into()));
+                }
+                verdict_at = Instant::now() + TRIAL_TIMEOUT;
+            }
+            sleep(FOLLOW_INTERVAL).await;
+        }
+        let saved = self.save(&Record { has_opened: true, ..record });
+        saved.map_err(|error| {
+            Error::Config(format!("cannot write in {}: {error}", self.data.display()))
+        })?;
+        info!("the staged program has opened: install it when you like");
+        Ok(())
+    }
+
+    fn offer(&self, staged: Option<(Line, Stamp)>, controls: &Controls) {
+        *self.checked.lock() = staged.as_ref().map(|(version, file)| {
+            info!("version {version} is staged");
+            Record {
+                from: self.own_version.into(),
+                to: version.to_string(),
+                file: *file,
+                has_opened: false,
+            }
+        });
+        controls.stage(staged.map(|(version, _)| version));
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        fs::metadata(&self.path).ok().map(|it| (it.ctime(), it.ctime_nsec()))
+    }
+
+    /// One that is lost or damaged costs only time: the others' versions lead to the switch again.
+    fn record(&self) -> Option<Record> {
+        serde_json::from_slice(&fs::read(self.data.join(RECORD_FILE)).ok()?).ok()
+    }
+
+    fn save(&self, record: &Record) -> io::Result<()> {
+        let mut file = NamedTempFile::new_in(&self.data)?;
+        file.write_all(&serde_json::to_vec(record)?)?;
+        file.as_file().sync_all()?;
+        file.persist(self.data.join(RECORD_FILE))?;
+        fs::File::open(&self.data)?.sync_all()
+    }
+}
+
+/// Whether t−1 others say that they run `version`. That is only their word, and decides no more than a restart.
+async fn would_make_quorum((federation, me): (&Federation, PublicKey), version: &str) -> bool {
+    let others = federation.guardian_ids().filter(|id| Some(*id) != federation.charter().find(&me));
+    let answers = join_all(others.map(|id| ask_version(federation, id))).await;
+    answers.iter().filter(|it| it.as_deref() == Some(version)).count() + 1 >= federation.t()
+}
+
+/// Has the file read this guardian's options and keys. Returns its version.
+fn check(path: &Path) -> io::Result<Line> {
+    if fs::metadata(path)?.mode() & 0o022 != 0 {
+        return Err(io::Error::other("others than its owner may change it: chmod 755 it"));
+    }
+    let mut command = command(path);
+    // Its input stays open, as ours may have to.
+    let mut child = command.arg("--check").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let deadline = Instant::now() + STAGED_CHECK_TIMEOUT;
+    let status = loop {
+        match child.try_wait()? {
+            Some(status) => break status,
+            None if Instant::now() >= deadline => child.kill()?,
+            None => {}
+        }
+        thread::sleep(FOLLOW_INTERVAL);
+    };
+    if !status.success() {
+        return Err(io::Error::other(format!("with `--check`, it ended with {status}")));
+    }
+    let mut version = String::new();
+    child.stdout.expect("it is piped").read_to_string(&mut version)?;
+    let version = Some(version.trim()).filter(|it| it.len() <= PROGRAM_VERSION_BYTES_MAX);
+    version
+        .and_then(|it| it.parse().ok())
+        .ok_or_else(|| io::Error::other("with `--check`, it printed no version"))
+}
+
+fn command(path: &Path) -> Command {
+    let mut command = Command::new(path);
+    command.args(env::args_os().skip(1));
+    command
+}

@@ -1,0 +1,160 @@
+//! Operators stage a program, and the guardians start it together.
+
+use std::{
+    cell::RefCell,
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Instant,
+};
+
+use harbormint::VERSION;
+use harbormint_testkit::local::Local;
+use serde_json::json;
+
+use crate::{
+    dashboard::until_shown,
+    harness::{PROGRAM, guardian, with_federation},
+    shell::wait_until,
+};
+
+#[test]
+fn the_third_of_four_to_stage_a_program_starts_it_for_all_and_the_fourth_follows() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let (next, version) = next_release(local);
+        let notes = member.deposit(&[0]).await;
+        for number in [0, 1] {
+            install(&next, &staged(local, number));
+            until_shown(local, &[], &format!("no. {number} has staged {version}"));
+        }
+        let notes = member.reissue(&notes).await;
+        assert!(!(0..4).any(|number| has_logged(local, number, "switching to version")));
+
+        install(&next, &staged(local, 2));
+        wait_until(|| (0..3).any(|number| has_logged(local, number, "switching to version")));
+        let began = Instant::now();
+        wait_until(|| (0..3).all(|number| has_logged(local, number, "has opened: install it")));
+        println!("all three had opened after {:?}", began.elapsed());
+        let notes = member.reissue(&notes).await;
+        wait_until(|| {
+            (0..3).all(|number| runs(local, number, &version)) && runs(local, 3, VERSION)
+        });
+
+        install(&next, &staged(local, 3));
+        wait_until(|| runs(local, 3, &version));
+
+        // The installed program is still the old one.
+        local.restart(guardian(0)).unwrap();
+        wait_until(|| runs(local, 0, &version));
+        member.reissue(&notes).await;
+    });
+}
+
+#[test]
+fn a_program_that_does_not_start_leaves_the_old_one_serving() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let notes = member.deposit(&[0]).await;
+        script(&staged(local, 3), "exit 1");
+        wait_until(|| has_logged(local, 3, "is not staged"));
+
+        let fails_later = r#"case "$*" in *--check) echo broken ;; *) exit 1 ;; esac"#;
+        (0..3).for_each(|number| script(&staged(local, number), fails_later));
+        // As a service manager would.
+        let (mut ended, local) = (0, RefCell::new(local));
+        while ended < 3 {
+            wait_until(|| local.borrow_mut().check_running().is_err());
+            let mut local = local.borrow_mut();
+            for node in local.take_ended() {
+                local.start(node).unwrap();
+                ended += 1;
+            }
+        }
+        let local = local.into_inner();
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+        wait_until(|| (0..4).all(|number| runs(local, number, VERSION)));
+        assert!((0..3).all(|number| has_logged(local, number, "version broken did not open")));
+
+        assert!(Command::new("touch").arg(staged(local, 1)).status().unwrap().success());
+        until_shown(local, &[], "no. 1 has staged broken");
+    });
+}
+
+#[test]
+fn a_new_program_that_too_few_others_run_gives_way_to_the_old_one() {
+    with_federation(4, async |local, member| {
+        watch_for_programs(local);
+        let notes = member.deposit(&[0]).await;
+        let (next, version) = next_release(local);
+        (0..4).for_each(|number| local.kill(guardian(number)).unwrap());
+        fs::rename(next, staged(local, 0)).unwrap();
+        let record = json!({ "from": VERSION, "to": version, "file": [0, 0], "has_opened": false });
+        fs::write(local.layout().data(guardian(0)).join(".switch"), record.to_string()).unwrap();
+        local.launch(guardian(0)).program = staged(local, 0);
+        local.start(guardian(0)).unwrap();
+        wait_until(|| has_logged(local, 0, "too few guardians run this version"));
+        let local = RefCell::new(local);
+        wait_until(|| !local.borrow_mut().take_ended().is_empty());
+
+        let local = local.into_inner();
+        local.launch(guardian(0)).program = PROGRAM.into();
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+        wait_until(|| runs(local, 0, VERSION));
+    });
+}
+
+/// Gives each guardian a place of its own for a staged program.
+fn watch_for_programs(local: &mut Local) {
+    for number in 0..4 {
+        let variable = ("HARBORMINT_STAGED_PROGRAM", staged(local, number).into());
+        local.launch(guardian(number)).environment.push(variable);
+        local.kill(guardian(number)).unwrap();
+    }
+    local.start_all().unwrap();
+}
+
+fn staged(local: &Local, number: u8) -> PathBuf {
+    local.layout().root().join(format!("staged-{number}"))
+}
+
+/// A copy of the program that has another version, and that version.
+fn next_release(local: &Local) -> (PathBuf, String) {
+    let (path, version) = (local.layout().root().join("next"), VERSION.replace("source", "staged"));
+    let mut bytes = fs::read(PROGRAM).unwrap();
+    let places =
+        Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(VERSION.as_bytes())));
+    assert!(!places.is_empty());
+    for at in places {
+        bytes[at..at + VERSION.len()].copy_from_slice(version.as_bytes());
+    }
+    write_program(&path, &bytes);
+    (path, version)
+}
+
+/// As the manual says.
+fn install(program: &Path, place: &Path) {
+    assert!(Command::new("install").arg(program).arg(place).status().unwrap().success());
+}
+
+fn script(path: &Path, body: &str) {
+    let draft = path.with_extension("draft");
+    write_program(&draft, format!("#!/bin/sh\n{body}\n").as_bytes());
+    fs::rename(draft, path).unwrap();
+}
+
+fn write_program(path: &Path, bytes: &[u8]) {
+    fs::write(path, bytes).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+fn runs(local: &Local, number: u8, version: &str) -> bool {
+    local.get(guardian(number), "/version").is_ok_and(|it| it == version)
+}
+
+fn has_logged(local: &Local, number: u8, words: &str) -> bool {
+    fs::read_to_string(local.layout().log(guardian(number))).unwrap().contains(words)
+}
