@@ -1,6 +1,9 @@
 //! The accounts, and the rules for payouts. No clock, thread or socket is used here.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
@@ -33,6 +36,8 @@ pub(crate) struct Book {
     pub next_links: BTreeMap<FederationId, BTreeMap<GuardianId, (Era, Digest)>>,
     /// How many rows of guardians this run has written.
     pub rows_written: u64,
+    /// The nonces of the keeper's calls about the bank that this run has taken.
+    pub bank_calls: BTreeSet<[u8; 32]>,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -71,6 +76,7 @@ impl Book {
             approvals: BTreeMap::new(),
             next_links: BTreeMap::new(),
             rows_written: 0,
+            bank_calls: BTreeSet::new(),
             mints,
         };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;

@@ -5,6 +5,7 @@
 
 mod arrears;
 mod backup;
+mod bank;
 mod board;
 mod book;
 mod chain;

@@ -4,7 +4,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    arrears, board, chain, copies, recorded_tips, refusals,
+    arrears, bank, board, chain, copies, recorded_tips, refusals,
     tables::{Tables, decoded},
 };
 
@@ -23,6 +23,7 @@ const PARTS: &[&str] = &[
     board::SCHEMA,
     copies::SCHEMA,
     arrears::SCHEMA,
+    bank::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take

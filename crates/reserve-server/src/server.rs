@@ -148,6 +148,7 @@ async fn run(
         .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
         .merge(crate::recorded_tips::routes())
+        .merge(crate::bank::routes())
         .merge(crate::board::routes())
         .merge(crate::freshness::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
@@ -274,6 +275,25 @@ impl Desk {
             hold.until_pinned(basis).await?;
         }
         Ok(self.sign(verdict))
+    }
+
+    /// Returns once guardians have confirmed the folder, with the hold under which they must pin the answer.
+    ///
+    /// They pin no folder that has gone back until it is mended, so a repair of one cannot wait for them.
+    pub async fn hold_unless_repairing(
+        &self,
+        payment: Payment,
+        is_repair: impl FnOnce(&Book) -> bool + Send + 'static,
+    ) -> Result<Option<Hold<'_>>, Error> {
+        let is_unconfirmed = !self.witnesses.may_answer();
+        let is_repairing = move |book: &mut Book| {
+            Ok(is_repair(book) && (is_unconfirmed || book.tables.is_copy()?))
+        };
+        let hold = (!self.call(payment, is_repairing).await?).then(|| self.witnesses.hold());
+        if let Some(hold) = &hold {
+            hold.until_confirmed().await?;
+        }
+        Ok(hold)
     }
 
     /// Returns once the reserve may show `account`. An audit must read a mint's in any folder.
@@ -410,15 +430,8 @@ async fn adjust<const IS_REPLAY: bool>(
     let Json(order) = body.map_err(malformed)?;
     let (payment, key) = (caller.book.pay(price::SIGNATURE).await, desk.identity.public());
     let adjustment = order.open(&key).ok_or(Rejection::BadSignature)?;
-    // Guardians pin no folder that has gone back until it is mended, so a repair cannot wait for them.
-    let is_unconfirmed = !desk.witnesses.may_answer();
-    let is_repairing = move |book: &mut Book| {
-        Ok(book.is_repair(&adjustment, IS_REPLAY) && (is_unconfirmed || book.tables.is_copy()?))
-    };
-    let hold = (!desk.call(payment, is_repairing).await?).then(|| desk.witnesses.hold());
-    if let Some(hold) = &hold {
-        hold.until_confirmed().await?;
-    }
+    let is_repair = move |book: &Book| book.is_repair(&adjustment, IS_REPLAY);
+    let hold = desk.hold_unless_repairing(payment, is_repair).await?;
     let decide = move |book: &mut Book| book.adjust(adjustment, IS_REPLAY);
     Ok(Json(desk.judge(&caller, hold.as_ref(), decide).await?))
 }

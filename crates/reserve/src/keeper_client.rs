@@ -4,11 +4,12 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::Nonce;
 use harbormint_transport::http::tls;
 use reqwest::{Method, RequestBuilder};
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Adjustment, Error, KeepersWord, Status,
     client::{forged, send, unreachable},
-    wire::{Signed, Verdict},
+    wire::{Signed, Statement, Verdict},
 };
 
 /// The keeper's client for the reserve at `url`.
@@ -54,11 +55,22 @@ impl Keeper<'_> {
         self.status().await?.ok_or_else(forged)
     }
 
+    /// Signs and posts `order`, and returns the reserve's signed answer if it `is_to_this` order.
+    pub async fn ask<A: Statement + DeserializeOwned>(
+        self,
+        path: &str,
+        order: impl Statement + Serialize,
+        is_to_this: impl FnOnce(&A) -> bool,
+    ) -> Result<A, Error> {
+        let call = self.call(Method::POST, path)?.json(&Signed::new(self.identity, order));
+        let signed: Signed<A> = send(call).await?;
+        signed.open(&self.identity.public()).filter(is_to_this).ok_or_else(forged)
+    }
+
     async fn enter(self, path: &str, adjustment: Adjustment) -> Result<(), Error> {
-        let (key, order) = (self.identity.public(), Signed::new(self.identity, adjustment));
-        let signed: Signed<Verdict> = send(self.call(Method::POST, path)?.json(&order)).await?;
-        let verdict = signed.open(&key).filter(|it| it.transfer == adjustment.id(&key));
-        verdict.ok_or_else(forged)?.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
+        let id = adjustment.id(&self.identity.public());
+        let verdict = self.ask(path, adjustment, |it: &Verdict| it.transfer == id).await?;
+        verdict.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 
     fn call(self, method: Method, path: &str) -> Result<RequestBuilder, Error> {

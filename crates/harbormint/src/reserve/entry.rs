@@ -22,7 +22,7 @@ pub struct Access {
     /// Where the reserve serves HTTP.
     #[arg(long, default_value = "http://127.0.0.1:7410")]
     #[arg(value_parser = harbormint_transport::address::server_url)]
-    url: String,
+    pub url: String,
 }
 
 #[derive(Args)]
@@ -54,7 +54,7 @@ pub struct Entry {
 }
 
 /// An empty one, as from a script's unset variable, would make different entries count as one.
-fn parse_reference(text: &str) -> Result<String> {
+pub fn parse_reference(text: &str) -> Result<String> {
     ensure!(!text.trim().is_empty(), "a reference cannot be empty");
     Ok(text.trim().into())
 }
@@ -80,12 +80,12 @@ impl Access {
         }
     }
 
-    fn key(&self) -> Result<SigningKey> {
+    pub fn key(&self) -> Result<SigningKey> {
         read_key(&self.data)
             .with_context(|| format!("{} has no reserve's key", self.data.display()))
     }
 
-    fn other_key(&self) -> String {
+    pub fn other_key(&self) -> String {
         format!("the reserve at {} does not have the key in {}", self.url, self.data.display())
     }
 }

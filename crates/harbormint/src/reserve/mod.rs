@@ -1,6 +1,7 @@
 //! `harbormint reserve`: the ledger of the backing asset, and its keeper's commands.
 
 mod amount;
+mod bank;
 mod entry;
 
 use std::{
@@ -69,6 +70,8 @@ enum Order {
     Credit(Entry),
     /// Take from a member's account, for money that you hand out once this has succeeded.
     Debit(Entry),
+    #[command(flatten)]
+    Bank(bank::Command),
     /// Let the running reserve answer although its mint is closed. This lasts until it stops.
     ///
     /// You then answer for its folder being the newest. An older one would pay the same money twice.
@@ -152,6 +155,7 @@ impl Order {
         match self {
             Self::Credit(entry) => runtime.block_on(entry.post(Direction::Credit)),
             Self::Debit(entry) => runtime.block_on(entry.post(Direction::Debit)),
+            Self::Bank(command) => runtime.block_on(command.run()),
             Self::GoAlone(access) => runtime.block_on(access.go_alone()),
             Self::Backup { file, data } => {
                 let (to, from) = (file.display(), data.display());

@@ -9,6 +9,7 @@ mod amended;
 mod audit;
 mod backups;
 mod bad_input;
+mod bank;
 mod bursts;
 mod copies;
 mod crashes;

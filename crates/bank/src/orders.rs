@@ -1,0 +1,138 @@
+//! The keeper's orders about the bank, and the reserve's answers. Each order is safe to repeat.
+
+#![allow(missing_docs, reason = "`docs/bank.md` describes the commands that send them")]
+
+use borsh::BorshSerialize;
+use harbormint_protocol::{Account, Amount, Nonce};
+use harbormint_reserve::{Error, Keeper, Status, wire::Statement};
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Entry, Party, Payout, Transfer};
+
+/// Answers name members, so a call is answered once, in one run, and is useless to whoever overhears it.
+#[derive(Clone, BorshSerialize, Serialize, Deserialize)]
+pub struct Call {
+    pub run: Nonce,
+    pub nonce: Nonce,
+    /// The keeper's word that the original of this folder has had the order.
+    pub is_replay: bool,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// Names the reserve's bank account.
+    Connect(Party),
+    /// Gives a member a reference, and with `payee` an account that pays out to it.
+    Enrol {
+        member: Account,
+        payee: Option<Party>,
+    },
+    Import(Vec<Entry>),
+    /// Decides about an item that matched nobody.
+    Settle {
+        id: String,
+        decision: Decision,
+    },
+    /// Debits what waits to be paid, in multiples of `step`, unless `name` has a batch already.
+    Export {
+        name: String,
+        created: String,
+        step: Amount,
+    },
+    /// Undoes a payout that the bank will never make.
+    Cancel {
+        id: String,
+    },
+    /// Asks for the books, to hold them against the bank's balance at the end of `date`.
+    Review {
+        date: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Decision {
+    Assign(Account),
+    SendBack,
+    /// It is no member's: the keeper's own money, the bank's fee, or a second sight of another item.
+    Dismiss,
+}
+
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Done,
+    /// Nothing was changed, for this reason.
+    Refused(String),
+    Enrolled {
+        reference: String,
+        cash_out: Option<Account>,
+    },
+    Imported(Tally),
+    Exported(Option<Batch>),
+    Books(Books),
+}
+
+/// How many transfers of an import went which way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+pub struct Tally {
+    pub credited: u64,
+    pub paid: u64,
+    pub unmatched: u64,
+    pub known: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+pub struct Books {
+    pub account: Option<Party>,
+    /// What all accounts hold, with the credits that matched nobody.
+    pub supply: Amount,
+    /// What has been exported, and is in no statement yet.
+    pub under_way: Amount,
+    /// What the entries that were booked after the date add up to.
+    pub later: i128,
+    pub unmatched_count: u64,
+    /// The oldest thousand.
+    pub unmatched: Vec<Item>,
+    /// The oldest thousand that are under way.
+    pub payouts: Vec<Payout>,
+}
+
+/// A transfer that matched nobody.
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+pub struct Item {
+    pub id: String,
+    pub date: String,
+    pub is_credit: bool,
+    pub transfer: Transfer,
+    pub reason: String,
+}
+
+#[derive(BorshSerialize, Serialize, Deserialize)]
+pub struct Answer {
+    pub nonce: Nonce,
+    pub outcome: Outcome,
+}
+
+impl Statement for Call {
+    const DOMAIN: &str = "harbormint/1/reserve/bank-call";
+}
+
+impl Statement for Answer {
+    const DOMAIN: &str = "harbormint/1/reserve/bank-answer";
+}
+
+impl Call {
+    /// A call to the run of the reserve that has shown `status`.
+    pub fn new(status: &Status, nonce: Nonce, is_replay: bool, order: Order) -> Self {
+        Self { run: status.run, nonce, is_replay, order }
+    }
+
+    /// After an error the order may have been carried out. Send it again, with a new nonce.
+    pub async fn send(self, keeper: Keeper<'_>) -> Result<Outcome, Error> {
+        let nonce = self.nonce;
+        Ok(keeper.ask("/bank", self, |it: &Answer| it.nonce == nonce).await?.outcome)
+    }
+}

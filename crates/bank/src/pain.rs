@@ -1,0 +1,64 @@
+//! Writes credit transfers as pain.001.001.09 of ISO 20022.
+
+use harbormint_protocol::Unit;
+use quick_xml::escape::escape;
+
+use crate::{Batch, Party, Payout};
+
+/// The file for `batch`. The same batch gives the same bytes, so a bank can tell a second upload.
+///
+/// Each transfer is a payment of its own, with its id in both places that statements repeat.
+/// `currency_decimals` is how many decimals the bank counts, which may be fewer than the mint does.
+pub fn write(batch: &Batch, unit: &Unit, currency_decimals: u8) -> String {
+    let decimal = |count: u128| {
+        let (scale, decimals) = (10u128.pow(currency_decimals.into()), currency_decimals.into());
+        let count = count * scale / 10u128.pow(unit.decimals.into());
+        match decimals {
+            0 => count.to_string(),
+            _ => format!("{}.{:02$}", count / scale, count % scale, decimals),
+        }
+    };
+    let Batch { created, payer, payouts } = batch;
+    let (date, currency) =
+        (created.split('T').next().unwrap_or_default(), unit.code.to_uppercase());
+    let level = if currency == "EUR" { SEPA } else { "" };
+    let (debtor, debtor_account) = (escape(&payer.name), account(payer));
+    let payments = payouts.iter().map(|Payout { id, payee, amount, .. }| {
+        let (amount, creditor) = (decimal(amount.0.into()), escape(&payee.name));
+        let creditor_account = account(payee);
+        format!(
+            r#"  <PmtInf>
+   <PmtInfId>{id}</PmtInfId><PmtMtd>TRF</PmtMtd><NbOfTxs>1</NbOfTxs><CtrlSum>{amount}</CtrlSum>{level}
+   <ReqdExctnDt><Dt>{date}</Dt></ReqdExctnDt>
+   <Dbtr><Nm>{debtor}</Nm></Dbtr><DbtrAcct>{debtor_account}</DbtrAcct>
+   <DbtrAgt><FinInstnId><Othr><Id>NOTPROVIDED</Id></Othr></FinInstnId></DbtrAgt><ChrgBr>SLEV</ChrgBr>
+   <CdtTrfTxInf>
+    <PmtId><EndToEndId>{id}</EndToEndId></PmtId><Amt><InstdAmt Ccy="{currency}">{amount}</InstdAmt></Amt>
+    <Cdtr><Nm>{creditor}</Nm></Cdtr><CdtrAcct>{creditor_account}</CdtrAcct><RmtInf><Ustrd>{id}</Ustrd></RmtInf>
+   </CdtTrfTxInf>
+  </PmtInf>
+"#
+        )
+    });
+    let (payments, count) = (payments.collect::<String>(), payouts.len());
+    let sum = decimal(payouts.iter().map(|it| u128::from(it.amount.0)).sum());
+    let id = payouts.first().map_or("", |it| &it.id);
+    format!(
+        r#"<?xml version="1.0" encoding="UTF-8"?>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">
+ <CstmrCdtTrfInitn>
+  <GrpHdr>
+   <MsgId>{id}-{count}</MsgId><CreDtTm>{created}</CreDtTm><NbOfTxs>{count}</NbOfTxs><CtrlSum>{sum}</CtrlSum>
+   <InitgPty><Nm>{debtor}</Nm></InitgPty>
+  </GrpHdr>
+{payments} </CstmrCdtTrfInitn>
+</Document>
+"#
+    )
+}
+
+const SEPA: &str = "<PmtTpInf><SvcLvl><Cd>SEPA</Cd></SvcLvl></PmtTpInf>";
+
+fn account(party: &Party) -> String {
+    format!("<Id><IBAN>{}</IBAN></Id>", escape(&party.iban))
+}

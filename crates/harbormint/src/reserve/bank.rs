@@ -1,0 +1,304 @@
+//! The keeper's commands for money that comes and goes through a bank.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use harbormint_bank::{
+    Party, camt,
+    orders::{Books, Call, Decision, Item, Order, Outcome, Tally},
+    pain, reference,
+};
+use harbormint_protocol::{Address, Amount, Nonce, Unit};
+use harbormint_reserve::{Keeper, Status};
+
+use super::entry::{Access, parse_reference};
+use crate::operator::say;
+
+/// Transfers after which an import sends a call. Members' calls wait behind it.
+const CALL_TRANSFERS: usize = 1000;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Name the bank account that holds the reserve's money.
+    Bank {
+        /// Its IBAN.
+        iban: String,
+        /// Its holder, as the bank knows them.
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Give a member a reference for transfers to the reserve, and an address that pays out to their bank.
+    Enrol {
+        /// What the member's `wallet account` prints.
+        account: Address,
+        /// The member's IBAN, for cashing out.
+        #[arg(long, requires = "name")]
+        iban: Option<String>,
+        /// Its holder, as the bank knows them.
+        #[arg(long, requires = "iban")]
+        name: Option<String>,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Credit what has come in by a camt.053 or camt.054 file. No entry is credited twice.
+    Import(Statement),
+    /// List the transfers that matched nobody, and the payouts that the bank has yet to book.
+    Unmatched(Options),
+    /// Credit a transfer that matched nobody to a member.
+    Assign {
+        /// What `unmatched` calls it.
+        id: String,
+        /// What the member's `wallet account` prints.
+        account: Address,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Return a transfer that matched nobody to its payer, with the next export.
+    SendBack(Listed),
+    /// Take a transfer off the list that is no member's, such as the bank's fee.
+    Dismiss(Listed),
+    /// Print a pain.001 file that pays what members have cashed out.
+    Export {
+        /// Your name for this file, such as today's date. The same name prints the same file again.
+        #[arg(value_parser = parse_reference)]
+        name: String,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Undo an exported payout that the bank has rejected, and will never make.
+    Cancel(Listed),
+    /// Import a camt.053 file, and hold its closing balance against all accounts.
+    Reconcile(Statement),
+}
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    access: Access,
+    /// This repeats a command that the reserve has lost. One that runs from a backup takes no other.
+    #[arg(long)]
+    from_records: bool,
+}
+
+#[derive(Args)]
+pub struct Statement {
+    /// The bank's XML file.
+    file: PathBuf,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Args)]
+pub struct Listed {
+    /// What `unmatched` calls it.
+    id: String,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// The running reserve.
+struct Session<'a> {
+    keeper: Keeper<'a>,
+    status: Status,
+    is_replay: bool,
+    unit: Unit,
+    currency_decimals: u8,
+}
+
+impl Command {
+    pub async fn run(&self) -> Result<()> {
+        let Options { access, from_records } = self.options();
+        let identity = &access.key()?;
+        let keeper = Keeper { url: &access.url, identity };
+        let status = keeper.status().await?.with_context(|| access.other_key())?;
+        Unit::show_on_this_thread(status.unit.clone());
+        let unit = status.unit.clone().context("the reserve's mints name no common unit")?;
+        let currency = iso_currency::Currency::from_code(&unit.code.to_uppercase());
+        let decimals = currency.and_then(|it| u8::try_from(it.exponent()?).ok());
+        let currency_decimals =
+            decimals.with_context(|| format!("{} is no currency that banks know", unit.code))?;
+        let session = Session { keeper, status, is_replay: *from_records, unit, currency_decimals };
+        let tidy = |id: &str| id.trim().to_uppercase();
+        let settle = |id, decision| Order::Settle { id: tidy(id), decision };
+        let (order, news) = match self {
+            Self::Enrol { account, iban, name, .. } => {
+                let payee = iban.as_ref().zip(name.as_ref()).map(|it| Party::new(it.0, it.1));
+                return session.enrol(*account, payee.transpose()?).await;
+            }
+            Self::Import(it) => return session.import(&it.file).await.map(drop),
+            Self::Unmatched(_) => return session.list().await,
+            Self::Export { name, .. } => return session.export(name).await,
+            Self::Reconcile(it) => return session.reconcile(&it.file).await,
+            Self::Bank { iban, name, .. } => {
+                (Order::Connect(Party::new(iban, name)?), "The reserve has its bank account.")
+            }
+            Self::Assign { id, account, .. } => {
+                (settle(id, Decision::Assign(account.0)), "It is credited.")
+            }
+            Self::SendBack(it) => {
+                (settle(&it.id, Decision::SendBack), "It goes back with the next export.")
+            }
+            Self::Dismiss(it) => (settle(&it.id, Decision::Dismiss), "It is off the list."),
+            Self::Cancel(it) => {
+                (Order::Cancel { id: tidy(&it.id) }, "It is undone. Never upload its file again.")
+            }
+        };
+        session.send(order).await?;
+        say(news)
+    }
+
+    fn options(&self) -> &Options {
+        match self {
+            Self::Bank { options, .. }
+            | Self::Enrol { options, .. }
+            | Self::Assign { options, .. }
+            | Self::Export { options, .. }
+            | Self::Unmatched(options) => options,
+            Self::Import(it) | Self::Reconcile(it) => &it.options,
+            Self::SendBack(it) | Self::Dismiss(it) | Self::Cancel(it) => &it.options,
+        }
+    }
+}
+
+impl Session<'_> {
+    async fn send(&self, order: Order) -> Result<Outcome> {
+        let call = Call::new(&self.status, Nonce(rand::random()), self.is_replay, order);
+        match call.send(self.keeper).await {
+            Ok(Outcome::Refused(why)) => bail!(why),
+            Ok(outcome) => Ok(outcome),
+            Err(error) => bail!("{error}. It is safe to repeat the same command"),
+        }
+    }
+
+    async fn books(&self, date: &str) -> Result<(Party, Books)> {
+        let Outcome::Books(mut books) = self.send(Order::Review { date: date.into() }).await?
+        else {
+            bail!(OTHER_ANSWER)
+        };
+        let account = books.account.take();
+        Ok((
+            account.context("the reserve has no bank account: run `harbormint reserve bank`")?,
+            books,
+        ))
+    }
+
+    async fn enrol(&self, Address(member): Address, payee: Option<Party>) -> Result<()> {
+        let (Party { iban, name }, _) = self.books("").await?;
+        let order = Order::Enrol { member, payee: payee.clone() };
+        let Outcome::Enrolled { reference, cash_out } = self.send(order).await? else {
+            bail!(OTHER_ANSWER)
+        };
+        let [iban, reference] = [iban, reference].map(|it| reference::printed(&it));
+        say(&format!("To pay in, transfer to {name}, {iban}, with the reference: {reference}"))?;
+        cash_out.zip(payee).map_or(Ok(()), |(account, Party { iban, name })| {
+            let iban = reference::printed(&iban);
+            say(&format!("To cash out to {name}, {iban}, redeem to: {}", Address(account)))
+        })
+    }
+
+    /// Returns the file's closing balance.
+    async fn import(&self, file: &Path) -> Result<Option<(String, i128)>> {
+        let (account, _) = self.books("").await?;
+        let read = || {
+            anyhow::Ok(camt::read(BufReader::new(File::open(file)?), &account.iban, &self.unit)?)
+        };
+        let history =
+            read().with_context(|| format!("nothing of {} was imported", file.display()))?;
+        let (mut entries, mut all) = (history.entries.into_iter().peekable(), Tally::default());
+        while entries.peek().is_some() {
+            let (mut part, mut transfers) = (Vec::new(), 0);
+            while let Some(entry) = entries.next_if(|_| transfers < CALL_TRANSFERS) {
+                transfers += entry.transfers.len();
+                part.push(entry);
+            }
+            let Outcome::Imported(tally) = self.send(Order::Import(part)).await? else {
+                bail!(OTHER_ANSWER)
+            };
+            all.credited += tally.credited;
+            all.paid += tally.paid;
+            all.unmatched += tally.unmatched;
+            all.known += tally.known;
+        }
+        let Tally { credited, paid, unmatched, known } = all;
+        say(&format!(
+            "Credited: {credited}. Payouts booked: {paid}. Unmatched: {unmatched}. Imported before: {known}."
+        ))?;
+        if unmatched > 0 {
+            say("`harbormint reserve unmatched` lists what matched nobody.")?;
+        }
+        Ok(history.closing)
+    }
+
+    async fn list(&self) -> Result<()> {
+        let (_, Books { unmatched_count, unmatched, payouts, .. }) = self.books("").await?;
+        say(&format!("Unmatched: {unmatched_count}."))?;
+        for Item { id, date, is_credit, transfer, reason } in &unmatched {
+            let way = if *is_credit { "from" } else { "paid to" };
+            say(&format!(
+                "{id} {date} {} {way} {:?} {} {:?}: {reason}.",
+                transfer.amount, transfer.name, transfer.iban, transfer.text
+            ))?;
+        }
+        if unmatched_count > unmatched.len() as u64 {
+            say("The rest are shown once these are settled.")?;
+        }
+        payouts.iter().try_for_each(|it| {
+            say(&format!(
+                "{} {} to {:?} {}: exported as {:?}, and not booked yet.",
+                it.id, it.amount, it.payee.name, it.payee.iban, it.batch
+            ))
+        })
+    }
+
+    async fn export(&self, name: &str) -> Result<()> {
+        let created = jiff::Zoned::now().strftime("%Y-%m-%dT%H:%M:%S").to_string();
+        let finer = self.unit.decimals.saturating_sub(self.currency_decimals);
+        let order =
+            Order::Export { name: name.into(), created, step: Amount(10u64.pow(finer.into())) };
+        let Outcome::Exported(batch) = self.send(order).await? else { bail!(OTHER_ANSWER) };
+        let batch = batch.context("nothing waits to be paid out")?;
+        let (file, mut output) =
+            (pain::write(&batch, &self.unit, self.currency_decimals), io::stdout());
+        let written = output.write_all(file.as_bytes()).and_then(|()| output.flush());
+        written.context("the file is not whole: repeat the command with the same name")?;
+        for payout in &batch.payouts {
+            eprintln!(
+                "{} is debited by {} for {}.",
+                Address(payout.source),
+                payout.amount,
+                payout.id
+            );
+        }
+        eprintln!("Upload the file once, and keep these lines as your record.");
+        Ok(())
+    }
+
+    async fn reconcile(&self, file: &Path) -> Result<()> {
+        let closing = self.import(file).await?;
+        let (date, balance) =
+            closing.context("the file has no closing balance: give a camt.053")?;
+        let (_, Books { supply, under_way, later, .. }) = self.books(&date).await?;
+        let spare = balance + later - i128::from(supply.0) - i128::from(under_way.0);
+        say(&format!("At the bank on {date}: {}", signed(balance)))?;
+        say(&format!("Booked since: {}", signed(later)))?;
+        say(&format!("In all accounts, with what is unmatched: {supply}"))?;
+        say(&format!("Exported, and not booked yet: {under_way}"))?;
+        ensure!(spare >= 0, "the bank holds {} less than the reserve owes", signed(-spare));
+        say(&format!("The bank covers all accounts, with {} to spare.", signed(spare)))
+    }
+}
+
+const OTHER_ANSWER: &str =
+    "the reserve has answered another question: run the same release as it does";
+
+fn signed(count: i128) -> String {
+    let size = Amount(u64::try_from(count.unsigned_abs()).unwrap_or(u64::MAX));
+    format!("{}{size}", if count < 0 { "-" } else { "" })
+}

@@ -1,0 +1,163 @@
+//! Money comes from a bank and goes back, by the steps of `docs/bank.md`.
+
+use std::{fs, process::Stdio};
+
+use harbormint_protocol::{Account, Address, Charter, Unit};
+use harbormint_testkit::local::Node;
+
+use crate::{audit::invite, harness::with_charter, shell::Shell};
+
+const OURS: &str = "DE02120300000000202051";
+const THEIRS: &str = "DE89370400440532013000";
+
+fn euros(charter: &mut Charter) {
+    charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
+}
+
+fn transfer(amount: &str, id: &str, text: &str) -> String {
+    format!(
+        "<TxDtls><Refs><EndToEndId>{id}</EndToEndId></Refs><Amt Ccy='EUR'>{amount}</Amt><RltdPties>\
+         <Dbtr><Pty><Nm>Payer</Nm></Pty></Dbtr><DbtrAcct><Id><IBAN>{THEIRS}</IBAN></Id></DbtrAcct>\
+         </RltdPties><RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls>"
+    )
+}
+
+fn entry(way: &str, amount: &str, reference: &str, transfers: &str) -> String {
+    format!(
+        "<Ntry><Amt Ccy='EUR'>{amount}</Amt><CdtDbtInd>{way}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>\
+         <BookgDt><Dt>2027-01-08</Dt></BookgDt><AcctSvcrRef>{reference}</AcctSvcrRef>\
+         <NtryDtls>{transfers}</NtryDtls></Ntry>"
+    )
+}
+
+fn credit(amount: &str, reference: &str, text: &str) -> String {
+    entry("CRDT", amount, reference, &transfer(amount, "NOTPROVIDED", text))
+}
+
+fn write_statement(shell: &Shell, closing: &str, entries: &str) {
+    let file = format!(
+        "<Document><BkToCstmrStmt><Stmt><Acct><Id><IBAN>{OURS}</IBAN></Id></Acct><Bal><Tp><CdOrPrtry>\
+         <Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{closing}</Amt><CdtDbtInd>CRDT</CdtDbtInd>\
+         <Dt><Dt>2027-01-08</Dt></Dt></Bal>{entries}</Stmt></BkToCstmrStmt></Document>"
+    );
+    fs::write(shell.path("053.xml"), file).unwrap();
+}
+
+fn write_notification(shell: &Shell, entries: &str) {
+    let file = format!(
+        "<Document><BkToCstmrDbtCdtNtfctn><Ntfctn><Acct><Id><IBAN>{OURS}</IBAN></Id></Acct>\
+         {entries}</Ntfctn></BkToCstmrDbtCdtNtfctn></Document>"
+    );
+    fs::write(shell.path("054.xml"), file).unwrap();
+}
+
+/// What each line has after its last colon.
+fn values(said: &str) -> Vec<&str> {
+    said.lines().map(|it| it.rsplit(": ").next().unwrap()).collect()
+}
+
+/// The id on the line of `unmatched` that has `words`.
+fn listed(list: &str, words: &str) -> String {
+    let line = list.lines().find(|it| it.contains(words));
+    line.unwrap_or_else(|| panic!("{words}: {list}")).split(' ').next().unwrap().into()
+}
+
+#[test]
+fn each_credit_and_payout_happens_once_and_the_books_agree_with_the_bank() {
+    with_charter(4, euros, async |local, _| {
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let shell = Shell::new();
+        let line = |rest: &str| format!("reserve {rest} --url {url} --data {}", data.display());
+        let keeper = |rest: &str| shell.succeed(&line(rest));
+        let refused = |rest: &str| shell.fail(&line(rest));
+        shell.wallet("ada", &format!("join {}", invite(local))).unwrap();
+        let account = || shell.wallet("ada", "account").unwrap();
+        let ada = account()["address"].as_str().unwrap().to_owned();
+        keeper(&format!("bank {OURS} --name Mint"));
+        let enrolled = keeper(&format!("enrol {ada} --iban {THEIRS} --name Ada"));
+        let [reference, cash_out] = values(&enrolled)[..] else { panic!("{enrolled}") };
+
+        // The statement repeats one entry, renames one, and only sums up one that comes later.
+        let first = credit("50.00", "A", &format!("thanks {}", reference.to_lowercase()));
+        write_notification(&shell, &(first.clone() + &credit("7.00", "B", reference)));
+        assert!(keeper("import 054.xml").contains("Credited: 2."));
+        let mut entries = first
+            + &credit("7.00", "B2", reference)
+            + &entry("CRDT", "5.00", "C", "")
+            + &credit("4.00", "D", "for Ada");
+        write_statement(&shell, "66.00", &entries);
+        assert!(keeper("import 053.xml").contains("Unmatched: 3. Imported before: 1."));
+        let parts = transfer("3.00", "", reference) + &transfer("2.00", "", "a stranger");
+        write_notification(&shell, &entry("CRDT", "5.00", "C", &parts));
+        assert!(keeper("import 054.xml").contains("Credited: 1."));
+        assert!(keeper("import 054.xml").contains("Imported before: 2."));
+        assert!(refused("reconcile 053.xml").contains("7.00 EUR less"));
+        let list = keeper("unmatched");
+        assert!(list.starts_with("Unmatched: 3."), "{list}");
+        for _ in 0..2 {
+            keeper(&format!("dismiss {}", listed(&list, "other kind of file")));
+            keeper(&format!("assign {} {ada}", listed(&list, "for Ada")));
+            keeper(&format!("send-back {}", listed(&list, "a stranger")));
+        }
+        assert!(
+            refused(&format!("send-back {}", listed(&list, "for Ada"))).contains("another way")
+        );
+        assert_eq!(account()["amount"], 6400);
+
+        shell.wallet("ada", "deposit 64.00").unwrap();
+        shell.wallet("ada", &format!("redeem 30.00 --to {cash_out}")).unwrap();
+        let file = keeper("export monday");
+        assert!(file.contains("<NbOfTxs>2</NbOfTxs><CtrlSum>32.00</CtrlSum>"), "{file}");
+        local.kill(Node::Reserve).unwrap();
+        local.start_all().unwrap();
+        assert_eq!(keeper("export monday"), file);
+        assert!(refused("export tuesday").contains("nothing waits"));
+        assert!(keeper("reconcile 053.xml").contains("with 0.00 EUR to spare"));
+
+        // The bank rejects one payout. It makes the other, which comes back, and charges a fee.
+        let list = keeper("unmatched");
+        let (made, rejected) = (listed(&list, "Ada"), listed(&list, "Payer"));
+        (0..2).for_each(|_| _ = keeper(&format!("cancel {rejected}")));
+        entries += &entry("DBIT", "30.00", "E", &transfer("30.00", &made, ""));
+        entries += &entry("CRDT", "30.00", "F", &transfer("30.00", &made, "account closed"));
+        entries += &entry("DBIT", "0.50", "G", "");
+        write_statement(&shell, "65.50", &entries);
+        (0..2).for_each(|_| assert!(refused("reconcile 053.xml").contains("0.50 EUR less")));
+        assert_eq!(account()["amount"], 3000);
+        assert!(refused(&format!("cancel {made}")).contains("has made"));
+        assert!(refused("export monday").contains("already"));
+        assert!(refused("export tuesday").contains("cannot explain"));
+        let list = keeper("unmatched");
+        assert!(list.contains("a stranger"), "{list}");
+        let fee = listed(&list, "no payout");
+        assert!(refused(&format!("assign {fee} {ada}")).contains("debit"));
+        keeper(&format!("dismiss {fee}"));
+        assert!(refused("export tuesday").contains("nothing waits"));
+        shell.succeed(&format!("audit {}", invite(local)));
+    });
+}
+
+#[test]
+fn an_import_that_is_killed_with_the_reserve_credits_each_entry_once() {
+    with_charter(4, euros, async |local, member| {
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let (shell, account) = (Shell::new(), Account([7; 32]));
+        let line = |rest: &str| format!("reserve {rest} --url {url} --data {}", data.display());
+        shell.succeed(&line(&format!("bank {OURS} --name Mint")));
+        let enrolled = shell.succeed(&line(&format!("enrol {}", Address(account))));
+        let entries = (0..4000).map(|it| credit("0.01", &it.to_string(), values(&enrolled)[0]));
+        write_statement(&shell, "40.00", &entries.collect::<String>());
+
+        let mut import = shell.command(&line("import 053.xml"));
+        let mut import = import.stdout(Stdio::null()).spawn().unwrap();
+        while import.try_wait().unwrap().is_none() && member.balance(account).await == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        local.kill(Node::Reserve).unwrap();
+        import.kill().unwrap();
+        import.wait().unwrap();
+        local.start_all().unwrap();
+        assert!(shell.succeed(&line("reconcile 053.xml")).contains("with 0.00 EUR to spare"));
+        assert_eq!(member.balance(account).await, 4000);
+    });
+}

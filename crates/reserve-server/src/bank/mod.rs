@@ -1,0 +1,208 @@
+//! Money in and out through a bank. `docs/bank.md` is the manual.
+//!
+//! A row here and its movement in the journal are one commit, so each happens once through any crash.
+//! Money that matched nobody, or waits to be paid out, is in accounts that no key owns. Only those are
+//! debited here, and guardians pin every step as they do any other movement.
+
+mod incoming;
+mod outgoing;
+mod server;
+
+use borsh::BorshSerialize;
+use harbormint_bank::{
+    Party,
+    orders::{Books, Call, Order, Outcome},
+    reference,
+};
+use harbormint_protocol::{Account, Amount, Nonce, hash};
+use harbormint_reserve::{Adjustment, Direction, Movement, Rejection, limits::SUPPLY_MAX};
+use rusqlite::{Params, Result, Row, types::FromSqlError};
+use serde::{Serialize, de::DeserializeOwned};
+pub(crate) use server::routes;
+
+use crate::book::{Answer, Book};
+
+pub(crate) const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS bank_account (
+        one INTEGER PRIMARY KEY CHECK (one = 1),
+        party TEXT NOT NULL
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS bank_members (
+        reference TEXT PRIMARY KEY,
+        member BLOB NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_payees (
+        account BLOB PRIMARY KEY,
+        member BLOB NOT NULL,
+        party TEXT NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_entries (
+        id BLOB PRIMARY KEY,
+        date TEXT NOT NULL,
+        amount INTEGER NOT NULL,
+        lump_sum TEXT
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_credits (
+        member BLOB,
+        date TEXT,
+        amount INTEGER,
+        is_notification INTEGER,
+        PRIMARY KEY (member, date, amount, is_notification)
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bank_unmatched (
+        id TEXT NOT NULL UNIQUE,
+        is_credit INTEGER NOT NULL,
+        item TEXT NOT NULL,
+        decision TEXT
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS bank_batches (
+        name TEXT PRIMARY KEY,
+        batch TEXT NOT NULL
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS bank_payouts (
+        id TEXT NOT NULL UNIQUE,
+        batch TEXT NOT NULL,
+        amount INTEGER NOT NULL,
+        payout TEXT NOT NULL,
+        state TEXT NOT NULL CHECK (state IN ('exported', 'booked', 'cancelled'))
+    ) STRICT;
+";
+
+impl Book {
+    /// Carries out a call that the keeper has signed.
+    fn bank(&mut self, call: Call) -> Answer<Outcome> {
+        if !self.bank_calls.insert(call.nonce.0) {
+            return Ok(Err(Rejection::BadSignature));
+        }
+        // The original of a copy may have paid the same money out.
+        let is_export = matches!(call.order, Order::Export { .. });
+        if (is_export || !call.is_replay) && self.tables.is_copy()? {
+            return Ok(Err(Rejection::Copy));
+        }
+        if is_export && self.is_in_arrears()? {
+            return Ok(Err(Rejection::Arrears));
+        }
+        let account = self.json_rows("SELECT party FROM bank_account", ())?.pop();
+        Ok(Ok(match (call.order, account) {
+            (Order::Review { date }, account) => Outcome::Books(self.books(account, &date)?),
+            (Order::Connect(party), _) => {
+                self.tables.write("REPLACE INTO bank_account VALUES (1, ?)", [json(&party)])?;
+                Outcome::Done
+            }
+            (_, None) => refused("the reserve has no bank account: run `harbormint reserve bank`"),
+            (Order::Enrol { member, payee }, _) => self.enrol(member, payee)?,
+            (Order::Import(entries), Some(account)) => self.import(&account, entries)?,
+            (Order::Settle { id, decision }, _) => self.settle(&id, decision)?,
+            (Order::Export { name, created, step }, Some(payer)) => {
+                self.export(&name, created, step, payer)?
+            }
+            (Order::Cancel { id }, _) => self.cancel(&id)?,
+        }))
+    }
+
+    fn enrol(&self, member: Account, payee: Option<Party>) -> Result<Outcome> {
+        if self.is_mint(member) {
+            return Ok(refused("that is a mint's account, and no member's"));
+        }
+        let reference = self.reference_of(member);
+        let insert = "INSERT OR IGNORE INTO bank_members VALUES (?, ?)";
+        self.tables.write(insert, (&reference, member.0))?;
+        if self.member_with(&reference)? != Some(member) {
+            return Ok(refused("another member has this account's reference"));
+        }
+        let cash_out = payee.as_ref().map(|payee| self.cash_out_account(member, payee));
+        if let Some((account, payee)) = cash_out.zip(payee) {
+            let insert = "INSERT OR IGNORE INTO bank_payees VALUES (?, ?, ?)";
+            self.tables.write(insert, (account.0, member.0, json(&payee)))?;
+        }
+        Ok(Outcome::Enrolled { reference, cash_out })
+    }
+
+    fn books(&self, account: Option<Party>, date: &str) -> Result<Books> {
+        let sum = |query, values: &[&str]| -> Result<i128> {
+            let mut query = self.tables.0.prepare(query)?;
+            let rows =
+                query.query_map(rusqlite::params_from_iter(values), |it| it.get::<_, i64>(0));
+            rows?.map(|it| it.map(i128::from)).sum()
+        };
+        let count = |sum: i128| u64::try_from(sum).unwrap_or(u64::MAX);
+        let under_way = sum("SELECT amount FROM bank_payouts WHERE state = 'exported'", &[])?;
+        let unmatched =
+            "SELECT item FROM bank_unmatched WHERE decision IS NULL ORDER BY rowid LIMIT 1000";
+        let payouts =
+            "SELECT payout FROM bank_payouts WHERE state = 'exported' ORDER BY rowid LIMIT 1000";
+        Ok(Books {
+            account,
+            supply: self.tables.supply()?,
+            under_way: Amount(count(under_way)),
+            later: sum("SELECT amount FROM bank_entries WHERE date > ?", &[date])?,
+            unmatched_count: count(sum(
+                "SELECT 1 FROM bank_unmatched WHERE decision IS NULL",
+                &[],
+            )?),
+            unmatched: self.json_rows(unmatched, ())?,
+            payouts: self.json_rows(payouts, ())?,
+        })
+    }
+
+    /// The journal is public, so whatever ties it to a bank account is hashed with the reserve's secret.
+    /// A folder from a backup derives the same names.
+    fn secret_hash(&self, purpose: &str, value: &impl BorshSerialize) -> [u8; 32] {
+        hash("harbormint/1/reserve/bank", &(self.identity.seed(), purpose, value)).0
+    }
+
+    fn reference_of(&self, member: Account) -> String {
+        reference::of(&reference::code(self.secret_hash("reference", &member)))
+    }
+
+    /// The member is checked against the reference, so a row that has rotted credits nobody.
+    fn member_with(&self, reference: &str) -> Result<Option<Account>> {
+        let query = "SELECT member FROM bank_members WHERE reference = ?";
+        let member = self.tables.read(query, [reference], |row| row.get(0).map(Account))?;
+        Ok(member.filter(|it| self.reference_of(*it) == reference))
+    }
+
+    fn cash_out_account(&self, member: Account, payee: &Party) -> Account {
+        Account(self.secret_hash("cash-out", &(member, payee)))
+    }
+
+    /// Where the money of an item that matched nobody is kept.
+    fn suspense_account(&self, item: &str) -> Account {
+        Account(self.secret_hash("suspense", &item))
+    }
+
+    fn has_room_for(&self, amount: u128) -> Result<bool> {
+        Ok(u128::from(self.tables.supply()?.0) + amount <= u128::from(SUPPLY_MAX.0))
+    }
+
+    /// Makes an adjustment that the caller has checked, unless the journal has one for this `cause`.
+    fn post(
+        &mut self,
+        direction: Direction,
+        account: Account,
+        amount: Amount,
+        cause: (&str, &str),
+    ) -> Result<()> {
+        let reference = Nonce(self.secret_hash("adjustment", &(direction, cause)));
+        if !self.tables.adjustments_with(reference)?.is_empty() {
+            return Ok(());
+        }
+        self.make(&Movement::Adjustment(Adjustment { account, direction, amount, reference }))
+    }
+
+    fn json_rows<T: DeserializeOwned>(&self, query: &str, values: impl Params) -> Result<Vec<T>> {
+        self.tables.0.prepare_cached(query)?.query_map(values, from_json)?.collect()
+    }
+}
+
+fn refused(why: &str) -> Outcome {
+    Outcome::Refused(why.into())
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("it has no map")
+}
+
+fn from_json<T: DeserializeOwned>(row: &Row) -> Result<T> {
+    Ok(serde_json::from_str(row.get_ref(0)?.as_str()?).map_err(FromSqlError::other)?)
+}

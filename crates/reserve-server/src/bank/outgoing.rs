@@ -1,0 +1,140 @@
+//! Pays out what members have sent to their cash-out accounts, and what the keeper sends back.
+
+use harbormint_bank::{
+    Batch, Party, Payout, Transfer,
+    orders::{Decision, Item, Outcome},
+};
+use harbormint_protocol::{Account, Amount};
+use harbormint_reserve::Direction::{Credit, Debit};
+use rusqlite::Result;
+
+use super::{from_json, incoming::long_code, json, refused};
+use crate::{book::Book, fingerprints::rot};
+
+/// Payouts in one file. The rest wait for the next.
+const BATCH_PAYOUTS_MAX: usize = 999;
+
+impl Book {
+    pub(super) fn export(
+        &mut self,
+        name: &str,
+        created: String,
+        step: Amount,
+        payer: Party,
+    ) -> Result<Outcome> {
+        let query = "SELECT batch FROM bank_batches WHERE name = ?";
+        if let Some(batch) = self.tables.read(query, [name], from_json)? {
+            let query = "SELECT 1 FROM bank_payouts WHERE batch = ? AND state != 'exported'";
+            return Ok(match self.tables.0.prepare_cached(query)?.exists([name])? {
+                true => refused("the bank has had the file of that name already: give a new name"),
+                false => Outcome::Exported(Some(batch)),
+            });
+        }
+        // Such a debit may be a payout that this folder has lost, and would make again.
+        let query = "SELECT 1 FROM bank_unmatched WHERE decision IS NULL AND NOT is_credit";
+        if self.tables.0.prepare_cached(query)?.exists(())? {
+            return Ok(refused(
+                "the bank has made a debit that the reserve cannot explain: see `harbormint reserve unmatched`",
+            ));
+        }
+        let mut payouts = Vec::new();
+        for (source, payee) in self.payees()? {
+            let balance = self.tables.balance(source)?.0;
+            let amount = Amount(balance - balance % step.0.max(1));
+            if amount > Amount::ZERO && payouts.len() < BATCH_PAYOUTS_MAX {
+                let digest = self.secret_hash("payout", &(self.tables.head()?, source, amount));
+                let id = format!("HM{}", long_code(digest));
+                self.post(Debit, source, amount, ("payout", &id))?;
+                let payout = Payout { id, batch: name.into(), source, payee, amount };
+                let insert = "INSERT INTO bank_payouts VALUES (?, ?, ?, ?, 'exported')";
+                self.tables.write(insert, (&payout.id, name, amount.0, json(&payout)))?;
+                payouts.push(payout);
+            }
+        }
+        if payouts.is_empty() {
+            return Ok(Outcome::Exported(None));
+        }
+        let batch = Batch { created, payer, payouts };
+        self.tables.write("INSERT INTO bank_batches VALUES (?, ?)", (name, json(&batch)))?;
+        Ok(Outcome::Exported(Some(batch)))
+    }
+
+    /// The accounts whose money is to be paid out, and to whom.
+    fn payees(&self) -> Result<Vec<(Account, Party)>> {
+        let query = "SELECT party, account, member FROM bank_payees JOIN balances USING (account)";
+        let mut query = self.tables.0.prepare_cached(query)?;
+        let rows = query.query_map((), |row| {
+            let (payee, account) = (from_json(row)?, Account(row.get(1)?));
+            let is_sound = self.cash_out_account(Account(row.get(2)?), &payee) == account;
+            is_sound.then_some((account, payee)).ok_or_else(rot)
+        });
+        let mut payees = rows?.collect::<Result<Vec<_>>>()?;
+        let query = "SELECT item FROM bank_unmatched WHERE decision = ?";
+        for Item { id, transfer, .. } in self.json_rows(query, [json(&Decision::SendBack)])? {
+            let payer = Party::new(&transfer.iban, &transfer.name).map_err(|_| rot())?;
+            payees.push((self.suspense_account(&id), payer));
+        }
+        Ok(payees)
+    }
+
+    /// Notes that the bank has made a payout, or returns why `transfer` is none.
+    pub(super) fn note_booked(&self, transfer: &Transfer) -> Result<Option<&'static str>> {
+        Ok(match self.payout_named_in(transfer)? {
+            None => Some("it is no payout that the reserve knows"),
+            Some((_, state)) if state != "exported" => {
+                Some("its payout was booked or cancelled before, so it may have been paid twice")
+            }
+            Some((payout, _)) => {
+                self.set_state(&payout.id, "booked")?;
+                (payout.amount != transfer.amount).then_some("its payout has another amount")
+            }
+        })
+    }
+
+    pub(super) fn cancel(&mut self, id: &str) -> Result<Outcome> {
+        Ok(match self.payout(id)? {
+            None => refused("the reserve has exported no payout with that id"),
+            Some((_, state)) if state == "cancelled" => Outcome::Done,
+            Some((_, state)) if state == "booked" => refused("the bank has made that payout"),
+            Some((payout, _)) if !self.has_room_for(payout.amount.0.into())? => {
+                refused("the reserve cannot hold that much")
+            }
+            Some((Payout { source, amount, .. }, _)) => {
+                let owner = self.member_behind(source)?.unwrap_or(source);
+                self.post(Credit, owner, amount, ("cancelled", id))?;
+                self.set_state(id, "cancelled")?;
+                self.reopen_sent_back(source)?;
+                Outcome::Done
+            }
+        })
+    }
+
+    /// Lists the item again whose money is in `account`, if there is one.
+    fn reopen_sent_back(&self, account: Account) -> Result<()> {
+        let query = "SELECT item FROM bank_unmatched WHERE decision = ?";
+        let items: Vec<Item> = self.json_rows(query, [json(&Decision::SendBack)])?;
+        let update = "UPDATE bank_unmatched SET decision = NULL WHERE id = ?";
+        let item = items.iter().find(|it| self.suspense_account(&it.id) == account);
+        item.map_or(Ok(()), |it| self.tables.write(update, [&it.id]))
+    }
+
+    /// The payout that one of the ids of `transfer` names, and its state.
+    pub(super) fn payout_named_in(&self, transfer: &Transfer) -> Result<Option<(Payout, String)>> {
+        transfer.ids.iter().find_map(|id| self.payout(id).transpose()).transpose()
+    }
+
+    /// The member for whom a cash-out account was made.
+    pub(super) fn member_behind(&self, account: Account) -> Result<Option<Account>> {
+        let query = "SELECT member FROM bank_payees WHERE account = ?";
+        self.tables.read(query, [account.0], |row| row.get(0).map(Account))
+    }
+
+    fn payout(&self, id: &str) -> Result<Option<(Payout, String)>> {
+        let query = "SELECT payout, state FROM bank_payouts WHERE id = ?";
+        self.tables.read(query, [id], |row| Ok((from_json(row)?, row.get(1)?)))
+    }
+
+    fn set_state(&self, id: &str, state: &str) -> Result<()> {
+        self.tables.write("UPDATE bank_payouts SET state = ? WHERE id = ?", (state, id))
+    }
+}

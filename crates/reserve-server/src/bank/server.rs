@@ -1,0 +1,44 @@
+//! The bank's part of the HTTP API: one call, which only the keeper can make.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{State, rejection::JsonRejection},
+    routing::post,
+};
+use harbormint_bank::orders::{Answer, Call, Order};
+use harbormint_reserve::{Rejection, wire::Signed};
+
+use crate::{
+    book::Book,
+    price,
+    server::{Caller, Desk, Reply, malformed},
+};
+
+pub(crate) fn routes() -> Router<Arc<Desk>> {
+    Router::new().route("/bank", post(bank))
+}
+
+async fn bank(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Signed<Call>>, JsonRejection>,
+) -> Reply<Signed<Answer>> {
+    let Json(call) = body.map_err(malformed)?;
+    let payment = caller.book.pay(price::SIGNATURE).await;
+    let call = call.open(&desk.identity.public()).ok_or(Rejection::BadSignature)?;
+    if call.run != desk.run {
+        return Err(Rejection::OtherRun.into());
+    }
+    let may_repair = call.is_replay && !matches!(call.order, Order::Export { .. });
+    let hold = desk.hold_unless_repairing(payment, move |_| may_repair).await?;
+    let nonce = call.nonce;
+    let work = |book: &mut Book| Ok((book.bank(call)?, book.tables.length()));
+    let (outcome, length) = desk.work(work, ()).await?;
+    let outcome = outcome?;
+    if let Some(hold) = hold {
+        hold.until_pinned(length).await?;
+    }
+    Ok(Json(desk.sign(Answer { nonce, outcome })))
+}

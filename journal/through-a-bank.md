@@ -1,0 +1,34 @@
+# In and out through a bank
+
+## The problem
+
+Money entered only by `reserve credit`, one process for each entry, and a redemption ended at the reserve. A sketch that bridged those commands to camt.053 and pain.001 needed a database of its own, and a crash between its debit and its file was mended only by that.
+
+## The design
+
+- **One commit.** The bank's tables are in `reserve.sqlite`, so a row and its movement are atomic, and backups have both. A connector with its own database lost: it needs a second backup that agrees with the first.
+- **All money is in the journal.** An unmatched credit goes to an account that no key owns. Keeping it in a table alone lost: sending it back would then move nothing, guardians would pin nothing, and an old image could send it back twice.
+- **Consent is a payment.** A cash-out address is a hash of the member, the IBAN and the name. The member redeems to it, and `export` debits only such addresses. Transfers, receipts and both wallets needed no change. The IBAN itself fits in an address, but the journal is public, so the hash is keyed with the reserve's secret.
+- **A reference** is ISO 11649 around 50 bits of a keyed hash. An address has 66 characters, and the field has 25. The keeper enrols members, since an open table could be filled by anyone.
+- **An entry's identity** is the account, the direction and `AcctSvcrRef`. With the date in it, a 053 and a 054 that differ in date would credit twice. So another date or amount under a known reference is listed, and so is a transfer whose member, day and amount the other kind of file has credited.
+- **Each payout is a `PmtInf` of its own,** since a bank that books a batch as one sum repeats only that id. Some banks may charge more for that.
+
+## Wrong guesses
+
+- That banks always write `AcctSvcrRef`. Of 21 public samples with entries (genkgo/camt and OCA/bank-statement-import, read and not copied), 12 have none on their entries. Those are listed and not credited, which is safe, but is work for the keeper.
+- That such an entry can be named by its content and rank. Two equal payments in two notifications of one day then count as one. The report's id is now part of the name.
+
+## Numbers
+
+`crates/bank/examples/statement.rs` writes the file. 100,000 entries (42 MB) for 20 members, with four guardians, in a debug build on 32 cores at a load of 330: 117 s, and 11 s for the same file again. The command took 84 MB and 1.1 s of CPU, and the reserve 82 MB. So the time is the reserve's, over 100 calls that each wait for a pin.
+
+An exported file is valid by the published schema of pain.001.001.09. That was checked once, with lxml, and no test repeats it.
+
+## Not built
+
+1. `wallet cash-out --to IBAN`, and both wallets showing the reference and a payment QR code. It takes a call in which a member enrols with a signature by their account. To bound the table, take it only from an account that has had money, or charge the transfer fee. The wallet checks the signed answer, and redeems to the address in it.
+2. `reserve debit` still takes a member's money unasked. It should need the member's signature, except `--from-records`.
+3. A restored reserve relies on its keeper to repeat later exports as debits. `export --from-records FILE` could read them from the pain.001 files. Restoring with the bank's tables has no automatic test.
+4. The bank's tables have no checksums. A member or payee is checked against its hash when it is used, and a credit against the journal. A stored batch, a decision and the member of a returned payout are not.
+5. Crediting by itself where a bank gives no references, text that is only in `AddtlNtryInf`, accounts without an IBAN, ZIP files, pain.002, pain.001.001.03, addresses of payees, and names in the SEPA character set. No real bank has been given a file.
+6. The teller's page, and `demo` with a bank.
