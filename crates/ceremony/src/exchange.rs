@@ -14,8 +14,9 @@ use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, Spawner};
 use futures::FutureExt;
-use harbormint_protocol::{Digest, decode, encode, hash};
+use harbormint_protocol::{Digest, Guardian, decode, encode, hash};
 use harbormint_transport::keys::{self, PeerKey};
+use harbormint_transport::peers::dials;
 use rand_core::CryptoRng;
 use tracing::{info, warn};
 use zeroize::Zeroizing;
@@ -64,6 +65,8 @@ pub struct Exchange<E, S, R> {
 struct Peer {
     key: PeerKey,
     label: String,
+    /// See [`connection`].
+    connection: String,
     nonce: Option<[u8; 32]>,
     /// Those that it had before.
     retired: Vec<[u8; 32]>,
@@ -99,6 +102,15 @@ pub struct Frame {
     pub accusation: Option<Cheat>,
 }
 
+/// Names the address that must be open for these two to meet, since only one of them dials.
+pub fn connection(me: &Guardian, peer: &Guardian) -> String {
+    if dials(&me.identity, &peer.identity) {
+        format!("check that we can call it at {}", peer.peer_address)
+    } else {
+        format!("check that it can call us at {}", me.peer_address)
+    }
+}
+
 impl<E, S, R> Exchange<E, S, R>
 where
     E: Spawner + Clock + CryptoRng,
@@ -115,6 +127,7 @@ where
             peers.push(Peer {
                 key: keys::to_peer(&guardian.identity)?,
                 label: format!("{number} ({})", guardian.name),
+                connection: connection(&config.charter.guardians[me], guardian),
                 nonce: (number == me).then_some(nonce),
                 retired: Vec::new(),
                 disputed: None,
@@ -238,6 +251,13 @@ where
             }
             if now >= next_report {
                 info!("waiting for {what} from guardians {}", missing());
+                for Peer { label, connection, .. } in
+                    self.peers.iter().filter(|it| it.nonce.is_none())
+                {
+                    info!(
+                        "nothing has come from guardian {label}: if it has started, {connection}"
+                    );
+                }
                 self.report_disputes();
                 next_report = now + limits::REPORT_INTERVAL;
             }

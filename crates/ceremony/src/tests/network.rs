@@ -133,6 +133,15 @@ fn seven_guardians_make_their_keys_over_real_sockets() {
 }
 
 #[test]
+fn two_who_cannot_meet_name_the_same_address() {
+    let guardians = configs(1..=4).remove(0).charter.guardians;
+    let (first, last) = (&guardians[0], &guardians[3]);
+    let (said, address) = (crate::exchange::connection, &last.peer_address);
+    assert_eq!(said(first, last), format!("check that we can call it at {address}"));
+    assert_eq!(said(last, first), format!("check that it can call us at {address}"));
+}
+
+#[test]
 fn half_of_all_frames_may_be_lost() {
     assert_succeeded(simulate(configs(1..=4), |mut context, _| {
         move |_, _| context.next_u32() % 2 == 0

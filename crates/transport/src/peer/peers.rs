@@ -152,6 +152,10 @@ fn settings<E: Clock>(
 ///
 /// commonware refuses a peer's call while it is calling that peer. If both dialled, and dialled
 /// again quickly, they would refuse each other for as long as the network stayed slow.
+pub fn dials(caller: &PublicKey, callee: &PublicKey) -> bool {
+    caller < callee
+}
+
 fn tracked_peers(config: &Config) -> Result<AddressableTrackedPeers<PeerKey>, Error> {
     let me = config.identity.public();
     let mut roster: Vec<_> = config.roster.iter().collect();
@@ -163,7 +167,7 @@ fn tracked_peers(config: &Config) -> Result<AddressableTrackedPeers<PeerKey>, Er
 
     let (mut dialled, mut awaited) = (Vec::new(), Vec::new());
     for (number, (key, _)) in roster.into_iter().enumerate() {
-        let side = if *key < me { &mut awaited } else { &mut dialled };
+        let side = if dials(key, &me) { &mut awaited } else { &mut dialled };
         side.push((keys::to_peer(key)?, Address::Symmetric(alias(number).ok_or(Error::Roster)?)));
     }
     Ok(AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(awaited)))
