@@ -42,7 +42,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [converting-version-0](converting-version-0.md): how the oldest data folders open, and why that takes a new era.
 - [amendments](amendments.md): how t operators change a running mint, and how everybody follows.
 - [key-rotation](key-rotation.md): making keys in a running mint, with absentees and cheats.
-- [Replacing a guardian](replacing-a-guardian.md): a patch that is not whole yet.
+- [Replacing a guardian](replacing-a-guardian.md): peers repair the seat's shares, and the ledger ends its own era.
 - [eras-in-statements](eras-in-statements.md): why a restart that loses blocks convicts nobody.
 - [adoption-shortfall](adoption-shortfall.md): telling the payouts of a lost history from the ledger's own.
 - [short-absences](short-absences.md): why a guardian that was away for five seconds stayed useless for five more.

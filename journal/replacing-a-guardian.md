@@ -1,37 +1,61 @@
 # Replacing a guardian
 
-It is not whole, so it is not in the product. [The patch](patches/replacing-a-guardian.patch) has all of it: `git am journal/patches/replacing-a-guardian.patch`.
+## The problem
+
+We could name a liar, and then had to keep it for ever. With four guardians, one lost key file used up all tolerance.
+A patch had most of a replacement, but it was written before the recovery rules, and the web wallet knew nothing of it.
 
 ## The design
 
-1. The newcomer runs `harbormint setup join INVITE`, which prints a code and waits. It draws identity keys until one sorts into the leaver's seat, so no guardian's number changes.
-2. t operators approve `amend propose --replace-guardian NAME --with CODE`.
-3. The newcomer petitions the guardians. t of them repair the seat's shares for it, as they do for a guardian that slept through a rotation.
-4. When it says that it holds them, a second amendment seats it. That block ends its epoch, and is the era's last.
-5. Its certified checkpoint goes on the reserve's board as a motion, as in a signed restart, and the next era starts from it with the new roster.
+[The amendments](../docs/amendments.md#how-a-guardian-is-replaced) have the steps, and [the security page](../docs/security.md#former-guardians) what a leaver keeps.
 
-Until step 4 the old roster serves, so a newcomer who never comes costs nothing. Each roster has a number, its term, and a signature is checked against the roster of its time.
-A refusal and a read take t signers in place of f + 1, or the leaver and two cheats could make one.
+| question | chosen | the other way, and why not |
+|---|---|---|
+| How does the newcomer get shares? | t guardians repair the seat's shares for it, as for one that slept through a rotation. | Resharing helps only if the others forget their old shares, and their key files and backups keep them. |
+| Which number has it? | The leaver's. It draws keys until one sorts into that seat, since the engine numbers guardians by their keys. | A map from seats to the engine's numbers would be in every message of ordering. |
+| When does the roster change? | Only once the newcomer says that it holds the shares. Until then a failure costs nothing. | A change at the operators' approval would spend one of the f on a newcomer who may never come. |
+| Who starts the next era? | The signed restart's handover, approved by the guardians themselves. | A second handover inside the ledger would need no reserve. But a seal and a seating could then both end one era. |
+| Whose word counts? | The newest roster's. Refusals and reads take t signers, where they took f+1. | With f+1, a leaver and f cheats deceive every wallet that has not heard of the change. |
+| What is stored? | A list of seats that are left, and a list of newcomers. Both must have one item so far. | A single seat would need a new format for adding and removing. |
 
-**Repair, and no resharing.** Resharing helps only if the others forget their old shares, and their key files and backups keep them.
-So t holders of different seats, past or present, can forge notes in the keysets that they held. A rotation after the replacement bounds that.
+## What the recovery rules changed
 
-**The handover needs the reserve.** While that is down between steps 4 and 5, the mint pauses.
+- **The run file goes across a handover.** A note of an ended era was dropped, so every guardian would have needed a roll call of all n, the newcomer included. A handover voids no answer, so the note says as much in the new era as it did in the old.
+- **A guardian stops answering before it approves.** The proof of a false era rests on "t have left the era before the next begins". In the patch they answered until they restarted, so two cheats, an honest leaver and two slow guardians could have convicted a quick one. Stale reads had the same gap.
+- **Rosters form a tree.** The patch's list only grew. But a signed restart can lose a seating that a wallet has followed, and another may then take its place.
+- **A copy of the reserve countersigns no handover,** and a handover does not confirm a copy as a restart does. Its original may have sealed the era.
+- **A handover may follow a seal.** Guardians vote on for a moment after the seating, so the reserve has rows above the last block that counts, and would refuse every restart there.
+- **A handover ends no halt,** since nobody has written the loss off.
 
-## What was tried
+## Other faults of the patch, found by reading
 
-- On real processes, all four guardians of a mint were replaced in turn, once. Each pause was about 0.5 s.
-- The simulator's ordeal `replacements` passed 19 of 24 seeds. Three causes were mended: a panic at a ballot of the old roster, a newcomer that counted as having lost its disk for ever, and an epoch that a replay did not end. The seeds were not run again.
-- A separate review read it. It could not run it, because `setup join` panicked at an option's name. That is mended, and not tried.
+- Its new state was in the trailer's section of amendments, which `1de76c81` has signed. A replay would have made other checkpoints, and convicted honest guardians. It has its own section now. The era file had grown a field too.
+- `setup move` changed the file, but not the founders' roster that was kept beside it.
+- A batch that was vouched for under the old roster can be ordered under the new. A leaver's endorsement in it would have made a link that nobody could follow. The ledger checks ballots and endorsements again after the first change.
+- The leaver's last approval, with the highest number, kept its newcomer off the reserve's board.
 
-## What is missing
+## The price
 
-The patch passes the lints on this code, but its tests last ran before blocks were applied in stages. Check first that no part of a block after the seating is applied.
+- A batch with a forged deposit or amendment step no longer convicts its author. Whoever checks it may have another roster. It still gets no vote.
+- The mint pauses while the guardians start again, and for as long as the reserve is down just then. The newcomer says that it is ready only while the reserve answers, which leaves a gap of about a second.
+- A newcomer with an empty folder needs the reserve to learn its era.
+- A read that says "spent" now waits for t guardians that have come that far. With f down, that is all the others.
 
-- The web wallet knows neither the two new changes nor rosters, and does not ask again for a deposit's attestation.
-- Refusals with t signers: the tests, the vectors, the TypeScript and the documents still have f + 1.
-- `proof show` checks a proof against one roster only.
-- Tests: all seven in turn, and the leaver with two cheats. The fuzzers' pinned seeds lack the new messages.
-- `new_guardian.toml` has never run.
-- The manual: the operator's steps, what former guardians can do, and the formats.
-- Adding and removing guardians.
+## What was measured
+
+`new_guardian.toml` has not been run. A small copy of it has: seven guardians, 80 ms, 20 requests a second, on a machine that others were using.
+
+| load on 32 cores | longest stall | served | promises |
+|---|---|---|---|
+| about 250 | 2.9 s | 0.973 | all kept, and the liar named |
+| about 800 | 15.9 s | 0.745 | all kept, and the liar named |
+
+The workload allows 2 s and asks for 0.9999, so both runs miss it. The aim of a pause under 1 s is out of this design's reach: a checkpoint, the reserve's countersignature, a start and a first block add up to about 2 s at 80 ms.
+
+In the first run, gateways told callers to try later during the pause. Guardians now warn them with `BackSoon`, and they hold callers for up to 5 s. The second run had that, but was too starved to show whether it is enough.
+
+## What tests found
+
+- The simulator's old disks showed that a log which a handover had emptied could be called damaged at the next start.
+- A guardian that was stopping for another fault asked the reserve for its era without a pause. In simulated time that never ended.
+- Run files are named by mint and seat, and each run of a test founds the same mint. So a newcomer found the note of the run before, and rightly waited.

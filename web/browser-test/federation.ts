@@ -2,11 +2,13 @@
 
 import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { Wallet, type MemoryStore } from "../core/index.ts";
 import { serveWallet, type Site } from "./site.ts";
 
 /** It is there to end a hang, not to judge speed. */
@@ -17,6 +19,8 @@ export const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/d
 export class LocalFederation {
   readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));
   readonly #children: ChildProcess[] = [];
+  /** Their key files, by their seats. */
+  readonly #newcomers = new Map<number, string>();
   #name = "mint";
   #printed = "";
   #site: Site | undefined;
@@ -84,22 +88,66 @@ export class LocalFederation {
 
   /** Three of the four operators carry an amendment with these options of `propose`. */
   async amend(...options: string[]): Promise<void> {
-    const as = (guardian: number, ...command: string[]) => {
-      const keys = join(this.folder, this.#name, "keys", `guardian-${guardian}`);
-      return this.run("amend", "--keys", keys, ...command);
-    };
+    const as = (guardian: number, ...command: string[]) =>
+      this.run("amend", "--keys", this.#keys(guardian), ...command);
     const id = /amend approve (\w+)$/m.exec(await as(0, "propose", ...options))![1]!;
     for (const guardian of [1, 2]) await as(guardian, "approve", id);
   }
 
   /** Replaces the keys, and waits until the gateway shows the old ones retired. */
   async rotate(...options: string[]): Promise<void> {
-    const has = async (link: number) =>
-      (await fetch(`${this.node("gateway-0").url}/amendments/${link}`)).ok;
-    let count = 0;
-    while (await has(count + 1)) count++;
+    const count = await this.#links();
     await this.amend("--rotate-keys", "--notice", "3s", "--overlap", "0s", ...options);
-    await until(() => has(count + LINKS_PER_ROTATION));
+    await until(() => this.#hasLink(count + LINKS_PER_ROTATION));
+  }
+
+  /** Has a newcomer take a seat, as the guide says, and waits until the rotation that follows is over. */
+  async replace(seat: number, leaver: string): Promise<void> {
+    // The block of ports has room for more guardians, with three ports each.
+    const pages = new URL(this.node(`guardian-${seat}`).url);
+    const address = `${pages.hostname}:${Number(pages.port) - 2 + 3 * 4}`;
+    const [home, count] = [join(this.folder, `newcomer-${seat}`), await this.#links()];
+    mkdirSync(home);
+    const who = ["--replace", leaver, "--name", `Newcomer ${seat}`, "--address", address];
+    const files = ["--keys", join(home, "keys"), "--data", join(home, "data"), "--threads", "2"];
+    const { stdout } = this.spawn("setup", "join", this.invite, ...who, ...files);
+    const [code] = (await once(createInterface(stdout), "line")) as [string];
+    const order = [
+      "--replace-guardian",
+      leaver,
+      "--with",
+      code,
+      "--notice",
+      "3s",
+      "--overlap",
+      "0s",
+    ];
+    for (const operator of [0, 1, 2, 3].filter((it) => it !== seat))
+      await this.run("amend", "--keys", this.#keys(operator), "propose", ...order);
+    this.#newcomers.set(seat, join(home, "keys"));
+    await until(() => this.#hasLink(count + LINKS_PER_ROTATION + 1));
+    await until(
+      async () =>
+        (
+          await fetch(`http://${pages.hostname}:${Number(pages.port) + 3 * 4}/ready`).catch(
+            () => {},
+          )
+        )?.ok,
+    );
+  }
+
+  #keys(seat: number): string {
+    return this.#newcomers.get(seat) ?? join(this.folder, this.#name, "keys", `guardian-${seat}`);
+  }
+
+  async #hasLink(number: number): Promise<boolean> {
+    return (await fetch(`${this.node("gateway-0").url}/amendments/${number}`)).ok;
+  }
+
+  async #links(): Promise<number> {
+    let count = 0;
+    while (await this.#hasLink(count + 1)) count++;
+    return count;
   }
 
   /** Makes a member's command-line wallet from 12 words. */
@@ -134,4 +182,15 @@ export async function until(isDone: () => unknown): Promise<void> {
   for (const start = Date.now(); !(await isDone()); await sleep(50)) {
     if (Date.now() - start > TIMEOUT_MS) throw new Error(`gave up waiting for ${isDone}`);
   }
+}
+
+/** A wallet that loses its network just as it sends its first request. */
+export async function cutOffAtItsRequest(store: MemoryStore): Promise<Wallet> {
+  let isCutOff = false;
+  const cut: typeof fetch = (url, init) => {
+    isCutOff ||= (url as string).endsWith("/submit");
+    return isCutOff ? Promise.reject(new Error("offline")) : fetch(url, init);
+  };
+  const options = { fetch: cut, isOffline: () => isCutOff, patienceMs: TIMEOUT_MS };
+  return (await Wallet.open(store, options))!;
 }

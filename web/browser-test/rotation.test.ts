@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
 import { NodeCrew } from "../core/node.ts";
-import { LocalFederation, TIMEOUT_MS } from "./federation.ts";
+import { cutOffAtItsRequest, LocalFederation, TIMEOUT_MS } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 test("key rotation", async (suite) => {
@@ -108,14 +108,3 @@ test("key rotation", async (suite) => {
 
   assert.deepEqual(Phone.errors, []);
 });
-
-/** A wallet that loses its network just as it sends its first request. */
-async function cutOffAtItsRequest(store: MemoryStore): Promise<Wallet> {
-  let isCutOff = false;
-  const cut: typeof fetch = (url, init) => {
-    isCutOff ||= (url as string).endsWith("/submit");
-    return isCutOff ? Promise.reject(new Error("offline")) : fetch(url, init);
-  };
-  const options = { fetch: cut, isOffline: () => isCutOff, patienceMs: TIMEOUT_MS };
-  return (await Wallet.open(store, options))!;
-}

@@ -4,6 +4,7 @@ export const Code = {
   unknownKeyset: 106,
   duplicateNote: 107,
   forgedNote: 111,
+  unattestedDeposit: 113,
   badPayout: 114,
   wrongText: 151,
   mistyped: 152,

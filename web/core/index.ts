@@ -14,7 +14,7 @@ export { Joiner, split } from "./protocol/parts.ts";
 export { findAll } from "./protocol/pasted.ts";
 export { ProofText, RequestText, verifyProof } from "./protocol/payments.ts";
 export type { Answer, Refusal, Terms } from "./protocol/payments.ts";
-export { Receipt } from "./protocol/statements.ts";
+export { Receipt, signersOf } from "./protocol/statements.ts";
 export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
 export { formatAmount, parseAmount, type Unit } from "./protocol/unit.ts";
 export type { Holding } from "./wallet/operations/accounts.ts";

@@ -40,6 +40,8 @@ export class MemoryMint {
   readonly memos = new Map<Hex, Hex>();
   readonly notices: RestoreNotice[] = [];
   readonly links: Uint8Array[] = [];
+  /** The keys that sign for each seat. */
+  secrets = GUARDIAN_SECRETS;
   /** What the reserve takes from a sender, on top of each transfer. */
   transferFee = 0n;
   /** Whether it issues no more notes. */
@@ -96,7 +98,7 @@ export class MemoryMint {
     const digest = endorsed(this.federation, amendment);
     const endorsements = signers.map((guardian) => ({
       guardian,
-      signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
+      signature: sign(this.secrets[guardian]!, digest),
     }));
     return Link.write({ amendment, endorsements });
   }
@@ -117,11 +119,30 @@ export class MemoryMint {
     return value;
   }
 
+  /** Seats a newcomer, and returns the leaver's secret. */
+  replace(seat: number): Hex {
+    const [{ guardians, noteFee }, leaver] = [this.federation, this.secrets[seat]!];
+    const fits = (key: Hex) =>
+      guardians.every(({ identity }, i) => i === seat || identity < key === i < seat);
+    let secret = leaver;
+    do secret = hash("newcomer", hexToBytes(secret));
+    while (!fits(publicKey(secret)));
+    const site = { peerAddress: "new:1", clientAddress: "new:2", url: `https://new-${seat}` };
+    const newcomers = [{ name: `Newcomer ${seat}`, identity: publicKey(secret), ...site }];
+    const seating = { seats: [seat], newcomers };
+    const terms = { noteFee, noticeS: 3, overlapS: 0 };
+    this.#amend({ kind: "replaceGuardian", value: { seating, terms } });
+    this.#amend({ kind: "seatGuardian", value: seating });
+    this.secrets = this.secrets.with(seat, secret);
+    return leaver;
+  }
+
   /** As a signed restart does that goes back to before the first amendment. */
   loseAmendments(): void {
     this.#lostKeysets += this.federation.keysets.count - 1;
     this.federation.forgetLinks();
     this.links.length = 0;
+    this.secrets = GUARDIAN_SECRETS;
     this.#retired.clear();
   }
 
@@ -131,7 +152,7 @@ export class MemoryMint {
     const report = (guardian: number) => ({
       head,
       guardian,
-      signature: sign(GUARDIAN_SECRETS[guardian]!, digest),
+      signature: sign(this.secrets[guardian]!, digest),
     });
     return HeadReports.write(signers.map(report));
   }
@@ -262,7 +283,7 @@ export class MemoryMint {
 
   #sign(statement: Statement): Attested["attestation"][] {
     const [head, root] = [repeated("00"), hash("leaf", Statement.write(statement))];
-    return GUARDIAN_SECRETS.slice(0, this.federation.t).map((secret, guardian) => {
+    return this.secrets.slice(0, this.federation.t).map((secret, guardian) => {
       const signed = [hexToBytes(this.federation.id), u8.write(guardian), u64.write(0n)];
       const signature = sign(secret, hash("bulletin", ...signed, hexToBytes(head + root)));
       return { header: { guardian, position: 0n, head }, path: [], signature };

@@ -11,8 +11,9 @@ const mint = exampleMint();
 const question = { nonce: repeated("aa"), keys: [repeated("bb")] };
 const settle = (...answers: Attested[]) => settleCheck(mint, question, answers)[0];
 
-test("spent takes f+1 guardians, and unspent takes t", () => {
-  assert.equal(settle(says(0, true), says(1, true), says(2, false)), true);
+test("spent takes t guardians, and so does unspent", () => {
+  assert.equal(settle(says(0, true), says(1, true), says(2, false), says(3, true)), true);
+  assert.throws(() => settle(says(0, true), says(1, true), says(2, false)), { code: 721 });
   assert.equal(settle(says(0, true), says(1, false), says(2, false), says(3, false)), false);
   assert.throws(() => settle(says(0, true), says(1, false), says(2, false)), { code: 721 });
 });
@@ -25,7 +26,7 @@ test("a repeated, old, forged or misplaced answer does not count", () => {
     says(1, true, { key: repeated("00") }),
     { ...forged, statement: says(1, true).statement },
   ]) {
-    assert.throws(() => settle(says(0, true), second), { code: 721 });
+    assert.throws(() => settle(says(0, true), second, says(2, true)), { code: 721 });
   }
 });
 

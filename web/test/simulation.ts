@@ -125,8 +125,9 @@ export class Device {
       const deliver = () => simulation.checking(() => simulation.mint.answer(url, body));
       const aborted = new Promise<never>((_, reject) => signal!.addEventListener("abort", reject));
       const chunks = [await Promise.race([this.network({ url, body, deliver }), aborted])];
+      const ok = !rejections.has(chunks[0]!);
       const read = async () => ({ value: chunks.pop() });
-      return { ok: true, body: { getReader: () => ({ read }) } };
+      return { ok, body: { getReader: () => ({ read }) } };
     };
     return { fetch: this.#mortal(fetch) as never, crew: HASTY, isOffline: () => false };
   }
@@ -146,6 +147,15 @@ export class Device {
 }
 
 /** A network that never delivers the calls whose URL matches. */
+const rejections = new WeakSet<Uint8Array>();
+
+/** What a network answers to have a gateway reject the call. */
+export function rejection(code: number): Uint8Array {
+  const answer = new TextEncoder().encode(JSON.stringify({ code }));
+  rejections.add(answer);
+  return answer;
+}
+
 export function without(pattern: RegExp): Network {
   return (call) => (pattern.test(call.url) ? SILENCE : SOUND(call));
 }

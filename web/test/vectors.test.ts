@@ -151,7 +151,7 @@ test("a receipt takes t different guardians, and is for one request and payout",
   assert.throws(() => verifyReceipt(mint, receipt, id, null));
 });
 
-test("a refusal takes f+1 guardians, and a path leads to the signed root", () => {
+test("a refusal takes t guardians, and a path leads to the signed root", () => {
   const outcome = read(Answer, "outcome.refused");
   assert(outcome.kind === "refused");
   const { fact, attestations } = outcome.value;

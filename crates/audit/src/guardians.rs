@@ -195,7 +195,9 @@ async fn ask_one(
     };
     if report.certified_epoch > 0 {
         let it: Certified = get(http, format!("{url}/checkpoint"), CHECKPOINT_BYTES_MAX).await?;
-        if !it.verify(federation) || it.checkpoint.epoch < report.certified_epoch {
+        if !federation.under_each_roster().any(|then| it.verify(&then))
+            || it.checkpoint.epoch < report.certified_epoch
+        {
             return Err("the checkpoint is not certified, or is not its newest".into());
         }
         answer.certified = Some(it);

@@ -165,7 +165,8 @@ impl Journal {
         if from == Some(mint) {
             match movement {
                 Movement::Payout { receipt, .. }
-                    if receipt.verify(federation) && !self.paid.contains_key(&receipt.fact.id) =>
+                    if federation.under_each_roster().any(|it| receipt.verify(&it))
+                        && !self.paid.contains_key(&receipt.fact.id) =>
                 {
                     self.pay(receipt.fact);
                 }

@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_protocol::{
-    Chain, Federation, Guardian, HeadReport, Link, Nonce, decode, limits::AMENDMENT_BYTES_MAX,
+    Chain, Federation, Guardian, HeadReport, Invite, Link, Nonce, decode,
+    limits::AMENDMENT_BYTES_MAX,
 };
 use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, StatusCode};
@@ -227,4 +228,15 @@ pub async fn follow_mint(
     // Without the reserve, a slow guardian may be the only one that knows.
     let asks_again = has_learnt || heard == Heard::Behind && !has_reserve;
     asks_again && ask_guardians(has_reserve.then_some(GRACE)).await == Heard::Quorum || has_reserve
+}
+
+/// [`follow_mint`], and failing that at the gateways of `invite`: all the founders may have left, and the reserve moved.
+pub async fn follow_invite(federation: &Federation, invite: &Invite, patience: Duration) -> bool {
+    if follow_mint(federation, None, patience).await {
+        return true;
+    }
+    let proxy = &Proxy::default();
+    let ask = |url| timeout(patience, follow(federation, url, proxy));
+    join_all(invite.gateways.iter().map(String::as_str).map(ask)).await;
+    follow_mint(federation, None, patience).await
 }

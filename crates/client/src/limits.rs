@@ -45,6 +45,10 @@ pub const REDIAL_DELAY_MIN: Duration = ms(50);
 /// to this.
 pub const REDIAL_DELAY_MAX: Duration = ms(1_000);
 
+/// A guardian that has said that it will be back soon counts as reachable for this long after its
+/// session. Otherwise callers would be told to try later as soon as f+1 dials have failed.
+pub const BACK_SOON_TIMEOUT: Duration = ms(5_000);
+
 /// How often a guardian is asked whether it is ready.
 pub const READY_INTERVAL: Duration = ms(500);
 

@@ -46,7 +46,7 @@ pub async fn read(file: &Path, federation: &Federation) -> io::Result<Option<Sho
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
     };
-    let shown = decode::<ShownReceipt>(&bytes).ok().filter(|shown| shown.verify(federation));
+    let shown = decode::<ShownReceipt>(&bytes).ok().filter(|shown| shown.was_signed(federation));
     if shown.is_none() {
         warn!(file = %file.display(), "no receipt of this federation can be read: starting without");
     }

@@ -12,7 +12,9 @@ use axum::{
 };
 use commonware_runtime::{Clock, Spawner};
 use harbormint_client::amendments::{CARRIED_HEADER, follow_mint};
-use harbormint_protocol::{Ballot, Federation, decode, encode, limits::AMENDMENT_BYTES_MAX, price};
+use harbormint_protocol::{
+    Ballot, Federation, Petition, decode, encode, limits::AMENDMENT_BYTES_MAX, price,
+};
 use harbormint_transport::fair::Allowance;
 
 use harbormint_guardian::{Controls, Monitor, Setup};
@@ -40,6 +42,17 @@ pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router 
             (carried.map(|id| [(CARRIED_HEADER, id)]), encode(&ballots))
         })
     };
+    let shown = controls.monitor().clone();
+    let replacement = async move || {
+        shown.amendments().replacements.current.as_ref().map(encode).ok_or(StatusCode::NOT_FOUND)
+    };
+    let (asked, known) = (controls.clone(), federation.clone());
+    let petition = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
+                               body: Bytes| {
+        let _payment = allowance.pay(price::PAGE).await;
+        let petition = decode::<Petition>(&body).ok().filter(|it| it.verify(&known));
+        petition.map(|it| asked.petition(it)).ok_or(StatusCode::BAD_REQUEST)
+    };
     let ballots = controls.clone();
     let cast = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
                            body: Bytes| {
@@ -49,6 +62,10 @@ pub(super) fn pages(federation: Arc<Federation>, controls: &Controls) -> Router 
     };
     Router::new()
         .route("/amendments/{number}", get(link))
+        .route(
+            "/replacement",
+            get(replacement).post(petition).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)),
+        )
         .route("/ballots", get(list).post(cast).layer(DefaultBodyLimit::max(AMENDMENT_BYTES_MAX)))
         .merge(eras)
 }

@@ -143,8 +143,8 @@ impl Config {
             )));
         }
         let (federation, keys, me) = self.identify()?;
-        let guardians = &federation.charter().guardians;
-        let public = &guardians[me.index()];
+        let guardians = federation.guardians();
+        let (_, public) = federation.listing(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
 
         // In a flag or a variable, an empty list is one empty item.
         let gateways = Vec::from_iter(self.gateway_keys.iter().flatten().copied());
@@ -200,7 +200,11 @@ impl Config {
         let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
         let (founded, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
         let federation = match &self.federation {
-            Some(path) => read_federation(path, founded.id())?,
+            Some(path) => {
+                let moved = read_federation(path, founded.id())?;
+                moved.follow(&founded.amendments().0);
+                moved
+            }
             None => founded,
         };
         let me = keys.owner(&federation).ok_or(Error::ForeignKeys)?;

@@ -57,7 +57,7 @@ const LOCK_FILE: &str = ".hold";
 /// Runs a guardian on this thread until something stops it.
 pub fn serve(config: Config) -> Result<Infallible, Error> {
     config.serve_with(async |front, context, setup| {
-        let channels = connect(&context, &setup)?;
+        let channels = connect(&context, &setup).await?;
         run_on(front, context, setup, channels).await
     })
 }

@@ -12,7 +12,7 @@ use std::{
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Federation, GuardianKeys, decode, encode, hash};
+use harbormint_protocol::{Chain, Federation, GuardianKeys, decode, encode, hash};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -25,6 +25,8 @@ pub struct Passphrase(Zeroizing<Vec<u8>>);
 const KEYS: &[u8] = b"harbormint keys 2\n";
 /// The same without the hash at its end. Such files are operators' only backups, so they stay readable.
 const KEYS_1: &[u8] = b"harbormint keys 1\n";
+/// A newcomer's. It has no shares, and the amendments that name the newcomer come before its keys.
+const NEWCOMER: &[u8] = b"harbormint newcomer 1\n";
 const IDENTITY: &[u8] = b"harbormint identity 1\n";
 const SEALED: &[u8] = b"harbormint sealed 1\n";
 const SALT_BYTES: usize = 16;
@@ -35,6 +37,10 @@ const SALT_BYTES: usize = 16;
 pub fn key_file(federation: &Federation, keys: &GuardianKeys) -> Zeroizing<Vec<u8>> {
     let public = serde_json::to_vec(federation).expect("the file is JSON");
     let body = Zeroizing::new(encode(&(public, keys.to_bytes().as_slice())));
+    if federation.charter().find(&keys.identity.public()).is_none() {
+        let body = Zeroizing::new(encode(&(&*federation.amendments(), &*body)));
+        return Zeroizing::new([NEWCOMER, &body, &checksum(&body)].concat());
+    }
     Zeroizing::new([KEYS, &body, &checksum(&body)].concat())
 }
 
@@ -44,6 +50,15 @@ pub fn read_keys(
     passphrase: Option<&Passphrase>,
 ) -> Result<(Federation, GuardianKeys), Error> {
     let parse = |bytes: &[u8]| {
+        if let Some(rest) = bytes.strip_prefix(NEWCOMER) {
+            let (body, _) =
+                rest.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum)?;
+            let (chain, founding): (Chain, Vec<u8>) = decode(body).ok()?;
+            let (public, keys) = split(&Zeroizing::new(founding))?;
+            let federation: Federation = serde_json::from_slice(&public).ok()?;
+            federation.follow(&chain.0);
+            return Some((federation, keys));
+        }
         let (public, keys) = split(body(bytes)?)?;
         let federation = serde_json::from_slice(&public).ok()?;
         keys.owner(&federation).map(|_| (federation, keys))
@@ -89,7 +104,7 @@ fn check_version(path: &Path, file: &[u8]) -> Result<(), Error> {
         let words = &line[..line.len() - "1\n".len()];
         file.starts_with(words) && !file.starts_with(line)
     };
-    if [KEYS, IDENTITY, SEALED].into_iter().any(differs) && !file.starts_with(KEYS_1) {
+    if [KEYS, NEWCOMER, IDENTITY, SEALED].into_iter().any(differs) && !file.starts_with(KEYS_1) {
         return Err(unusable(
             path,
             "its first line names a version that this program does not know",

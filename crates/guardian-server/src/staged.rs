@@ -216,7 +216,7 @@ impl StagedProgram {
 
 /// Whether t−1 others say that they run `version`. That is only their word, and decides no more than a restart.
 async fn would_make_quorum((federation, me): (&Federation, PublicKey), version: &str) -> bool {
-    let others = federation.guardian_ids().filter(|id| Some(*id) != federation.charter().find(&me));
+    let others = federation.guardian_ids().filter(|id| Some(*id) != federation.find(&me));
     let answers = join_all(others.map(|id| ask_version(federation, id))).await;
     answers.iter().filter(|it| it.as_deref() == Some(version)).count() + 1 >= federation.t()
 }

@@ -8,6 +8,7 @@ use commonware_runtime::Clock;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_ordering::{self as ordering, Timing, wire::Control};
 use harbormint_protocol::{Federation, Guardian, encode};
+use harbormint_reserve::Board;
 use harbormint_store::transfer;
 use harbormint_transport::{
     keys::{self, PeerKey},
@@ -88,11 +89,13 @@ fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>) {
     });
 }
 
-/// Starts the network among the guardians.
-pub fn connect<E: Runtime, R>(
+/// Starts the network among the guardians of the data folder's era. A newcomer first waits for its seat.
+pub async fn connect<E: Runtime, R: Board>(
     context: &E,
     setup: &Setup<R>,
 ) -> Result<Channels<Outbox<peers::Sender<E>>, peers::Receiver>, Error> {
+    let who = (&*setup.federation, &*setup.keys);
+    recovery_io::era::handover::enter(context, who, &setup.folder, &setup.reserve).await?;
     let config = peers::Config {
         namespace: setup.federation.id().0.to_vec(),
         identity: setup.keys.identity.clone(),

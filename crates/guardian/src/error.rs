@@ -14,6 +14,10 @@ pub enum Error {
     Config(String),
     #[error("the key file does not match any guardian in the federation file")]
     ForeignKeys,
+    #[error(
+        "the operators have replaced this guardian. Destroy its key file, and every copy of that"
+    )]
+    Replaced,
     #[error("the data folder belongs to another federation")]
     ForeignFolder,
     #[error(

@@ -278,3 +278,6 @@ const _: () = {
 
 /// How long a guardian waits for the repair of its key shares, before it asks other helpers.
 pub(crate) const REPAIR_TIMEOUT_S: u64 = 20;
+
+/// How often the reserve is asked for the next era while a handover pauses the mint.
+pub(crate) const HANDOVER_INTERVAL: Duration = Duration::from_millis(50);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_ceremony::rotation::FalseDealing;
 use harbormint_checkpoint::FalseCheckpoint;
 use harbormint_ordering::{Evidence, Verdict, roster};
-use harbormint_protocol::{Entry, Federation, GuardianId, Proof, Rejection, decode};
+use harbormint_protocol::{Entry, Federation, Guardian, GuardianId, Proof, Rejection, decode};
 use harbormint_worker::verify_entries;
 use rand_core::CryptoRng;
 
@@ -24,7 +24,7 @@ pub enum Misconduct {
 }
 
 impl Misconduct {
-    /// The guardian that this convicts, if it holds. It needs nothing but the federation file,
+    /// The present guardian that this convicts, if it holds. It needs nothing but the federation file,
     /// and the amendments that announce the keysets in it.
     pub fn culprit(&self, federation: &Federation, rng: &mut impl CryptoRng) -> Option<GuardianId> {
         let evidence = match self {
@@ -39,6 +39,28 @@ impl Misconduct {
                 is_invalid(federation, &payload, rng).then_some(GuardianId(author))
             }
         }
+    }
+
+    /// The guardian, present or former, whose key this convicts, and the seat that it had.
+    ///
+    /// A leaver and f present cheats are f+1 of an earlier roster. So a witness counts only while it has
+    /// its seat.
+    pub fn convicted_key(
+        &self,
+        federation: &Federation,
+        rng: &mut impl CryptoRng,
+    ) -> Option<(GuardianId, Guardian)> {
+        let witnesses = match self {
+            Self::Statement(proof) => proof.witnesses(),
+            Self::Checkpoint(proof) => proof.truth.signatures.iter().map(|it| it.0).collect(),
+            Self::Ordering(_) | Self::Dealing(_) => Vec::new(),
+        };
+        federation.under_each_roster().find_map(|then| {
+            let seat = self.culprit(&then, rng)?;
+            let counts =
+                |it: &GuardianId| *it == seat || then.guardian(*it) == federation.guardian(*it);
+            witnesses.iter().all(counts).then_some((seat, then.guardian(seat)?.clone()))
+        })
     }
 
     /// A short name for the offence, for logs and metrics.
@@ -91,9 +113,13 @@ impl Conviction {
     }
 }
 
-/// Judges a batch on this thread, as a worker would. Its author may know a keyset that we do not.
+/// Judges a batch on this thread, as a worker would. Its author may know a keyset that we do not,
+/// and may have checked guardians' signatures against another roster.
 fn is_invalid(federation: &Federation, payload: &[u8], rng: &mut impl CryptoRng) -> bool {
     let Ok(entries) = decode::<Vec<Entry>>(payload) else { return true };
     let verdicts = verify_entries(federation, entries.iter(), rng).into_iter();
-    verdicts.filter_map(Result::err).any(|it| it != Rejection::UnknownKeyset)
+    entries.iter().zip(verdicts).any(|pair| match pair {
+        (_, Ok(_) | Err(Rejection::UnknownKeyset | Rejection::UnattestedDeposit)) => false,
+        (entry, Err(_)) => !matches!(entry, Entry::Amendment(_) | Entry::Adoption(_)),
+    })
 }

@@ -95,7 +95,7 @@ pub async fn run<E: Runtime>(
     context: E,
     setup: Setup<impl Reserve + TipKeeper + Board>,
 ) -> Result<Infallible, Error> {
-    let channels = connect(&context, &setup)?;
+    let channels = connect(&context, &setup).await?;
     run_on(context.child("clients"), context, setup, channels).await
 }
 
@@ -116,7 +116,7 @@ pub async fn run_on<E: Runtime>(
     // have lost those, and which batches are valid depends on the keysets. So this copy follows only the ledger.
     let federation = Arc::new(Federation::clone(&shared));
     federation.rely_on(&Chain::default());
-    let me = federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
+    let me = federation.find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
     let roster = roster(&federation)?;
     // Before anything that may take long, since the network is up.
     let mut channels = channels.guard(&context, &roster, setup.memory);
@@ -129,7 +129,6 @@ pub async fn run_on<E: Runtime>(
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 
     let era_file = EraFile::open(&context, &quarantine, &federation, &run_file).await?;
-    [&shared, &federation].iter().for_each(|it| it.follow_successors(era_file.eras.successors()));
 
     let (eras, answered_height) = (era_file.eras.clone(), era_file.answered_height);
     let seat = Arc::new(stage!(Seat { federation, keys, me, eras }));
@@ -189,6 +188,9 @@ pub async fn run_on<E: Runtime>(
         restart: eras.restarts().last().copied(),
         signer: keys::signer(&keys.identity),
         roster: roster.clone(),
+        former_rosters: Result::from_iter(
+            federation.under_each_roster().skip(1).map(|it| ordering::roster(&it)),
+        )?,
         frontier: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).frontier),
         replay_from: store::fallback(&kept, &files).await?,
         timing: setup.timing,
@@ -275,13 +277,14 @@ pub async fn run_on<E: Runtime>(
         ordering.clone(),
         nonce,
     ));
+    let (due_handover, handover) = watch::channel(None);
     let follow_eras = era_file.follow(
         context.child("eras"),
         seat.clone(),
         controls.eras,
         reserve.clone(),
-        ordering.status(),
-        shown_eras,
+        (ordering.status(), monitor.clone()),
+        (shown_eras, handover),
     );
     let gossip = stage!(Gossip {
         context: context.child("gossip"),
@@ -441,7 +444,8 @@ pub async fn run_on<E: Runtime>(
         lag,
         lane,
         staging,
-        announcer: decisions
+        announcer: decisions,
+        due_handover: due_handover
     });
     let follow = follow::run(stages, events, ordering.clone(), go_live);
     let announcer = stage!(Announcer { me, watches, rewarded, signer, metrics });

@@ -14,7 +14,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use harbormint_disk::Folder;
 use harbormint_ordering::Timing;
 use harbormint_protocol::{
-    Ballot, Eras, Federation, GuardianId, GuardianKeys, Line, Nonce, Position,
+    Ballot, Eras, Federation, GuardianId, GuardianKeys, Line, Nonce, Petition, Position,
 };
 use harbormint_transport::peers::Links;
 use tokio::sync::watch;
@@ -114,6 +114,11 @@ impl Controls {
     /// Has the guardian order an operator's ballot, which must be verified.
     pub fn hand_in(&self, ballot: Ballot) {
         self.ballots.hand_in(ballot);
+    }
+
+    /// The same for a newcomer's petition.
+    pub fn petition(&self, petition: Petition) {
+        self.ballots.hear(petition, &self.publisher.amendments());
     }
 
     /// Says which program is ready to run in this one's place. Once t guardians have said the same,

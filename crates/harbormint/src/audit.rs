@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, process::ExitCode, time::Duration};
 use anyhow::{Result, ensure};
 use clap::Args;
 use harbormint_audit::{Findings, Precision, Reckoning, audit};
-use harbormint_client::amendments::follow_mint;
+use harbormint_client::amendments::follow_invite;
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::http::proxy::Proxy;
@@ -62,7 +62,7 @@ impl Command {
         let timeout = Duration::from_secs(self.timeout.into());
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let federation = fetch_federation(&invite, &Proxy::default(), timeout).await?;
-            follow_mint(&federation, None, timeout).await;
+            follow_invite(&federation, &invite, timeout).await;
             let findings =
                 audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
             ensure!(

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use harbormint_client::amendments::follow;
 use harbormint_guardian::Misconduct;
-use harbormint_protocol::{Chain, Federation, GuardianId, decode, encode};
+use harbormint_protocol::{Chain, Federation, Guardian, GuardianId, decode, encode};
 use harbormint_transport::http::proxy::Proxy;
 use reqwest::Url;
 use serde::Deserialize;
@@ -92,9 +92,9 @@ impl Command {
 fn verify(file: &Path, federation: &Federation) -> Result<()> {
     let misconduct: Misconduct = decode(&files::read(file)?)
         .with_context(|| format!("{} is no proof file", file.display()))?;
-    let culprit = misconduct.culprit(federation, &mut rand::rng());
+    let culprit = misconduct.convicted_key(federation, &mut rand::rng());
     let culprit = culprit.context("this proves nothing against any guardian of this federation")?;
-    println!("{}", verdict(federation, culprit, &misconduct));
+    println!("{}", verdict(federation, &culprit, &misconduct));
     Ok(())
 }
 
@@ -110,16 +110,16 @@ fn fetch(link: &Url, federation: &Federation, folder: &Path) -> Result<()> {
     for Listed { proof } in &listed {
         // A guardian lists whole proof files. A gateway knows only of lies to clients.
         let readings = [decode(proof), decode(proof).map(Misconduct::Statement)];
-        let holds = |it: Misconduct| Some((it.culprit(federation, &mut rand::rng())?, it));
+        let holds = |it: Misconduct| Some((it.convicted_key(federation, &mut rand::rng())?, it));
         let Some((culprit, misconduct)) = readings.into_iter().flatten().find_map(holds) else {
             false_ones += 1;
             continue;
         };
-        let file = folder.join(format!("guardian-{culprit}-{}.proof", misconduct.offence()));
+        let file = folder.join(format!("guardian-{}-{}.proof", culprit.0, misconduct.offence()));
         fs::create_dir_all(folder)
             .and_then(|()| fs::write(&file, encode(&misconduct)))
             .with_context(|| format!("cannot write {}", file.display()))?;
-        println!("{}: {}", file.display(), verdict(federation, culprit, &misconduct));
+        println!("{}: {}", file.display(), verdict(federation, &culprit, &misconduct));
     }
     if listed.is_empty() {
         println!("{url} holds no proof against any guardian.");
@@ -143,9 +143,14 @@ fn save_amendments(url: &str, federation: &Federation, folder: &Path) -> Result<
         .with_context(|| format!("cannot write {}", file.display()))
 }
 
-fn verdict(federation: &Federation, culprit: GuardianId, misconduct: &Misconduct) -> String {
-    let name = &federation.charter().guardians[culprit.index()].name;
-    format!("Guardian {culprit} ({name}) {} [{}].", misconduct.deed(), misconduct.offence())
+fn verdict(
+    federation: &Federation,
+    (seat, culprit): &(GuardianId, Guardian),
+    misconduct: &Misconduct,
+) -> String {
+    let title =
+        if federation.find(&culprit.identity).is_some() { "Guardian" } else { "Former guardian" };
+    format!("{title} {seat} ({}) {} [{}].", culprit.name, misconduct.deed(), misconduct.offence())
 }
 
 fn read_federation(path: &Path) -> Result<Federation> {

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use harbormint_audit::hear_enough;
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{Federation, Guardian, Nonce, Receipt, Serial, Statement, decode};
+use harbormint_protocol::{
+    Federation, Guardian, Nonce, Receipt, Serial, ShownReceipt, Statement, decode,
+};
 use harbormint_runtime as runtime;
 use tokio::time::{sleep, timeout};
 
@@ -21,12 +23,17 @@ const VERDICT_DELAY: Duration = Duration::from_secs(1);
 pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
     let receipt = hex::decode(hex.trim_ascii()).ok().and_then(|bytes| decode(&bytes).ok());
     let receipt: Receipt = receipt.context("the file holds no receipt in hex")?;
-    ensure!(receipt.verify(&federation), "this federation's guardians did not sign the receipt");
-    follow_amendments(&federation, None)?;
-    let (fact, federation) = (receipt.fact, Arc::new(federation));
+    let (fact, shown) = (receipt.fact, ShownReceipt::from(receipt));
+    let followed = follow_amendments(&federation, None);
+    ensure!(shown.was_signed(&federation), "this federation's guardians did not sign the receipt");
+    followed?;
+    ensure!(
+        shown.verify(&federation),
+        "most of the receipt's signers have been replaced, so the mint no longer takes it as proof"
+    );
+    let federation = Arc::new(federation);
 
-    let config =
-        Config { shown: Some(Box::new(receipt.into())), ..Config::new(federation.clone()) };
+    let config = Config { shown: Some(Box::new(shown)), ..Config::new(federation.clone()) };
     let was_shown = runtime::without_disk(1, async |context| {
         let quorum = Quorum::start(context, config);
         // A guardian answers a session's read only after it has looked at that session's receipt.

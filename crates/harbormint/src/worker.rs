@@ -45,7 +45,10 @@ pub struct Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         let federation: Federation = files::read_json(&self.federation)?;
-        let roster = &federation.charter().guardians;
+        // The guardian may be a newcomer, even under a founder's name.
+        let following = follow_mint(&federation, None, PATIENCE);
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(following);
+        let roster = federation.guardians();
         let named = roster.iter().find(|it| it.name == self.guardian.trim());
         let guardian = named.or_else(|| roster.get(self.guardian.trim().parse::<usize>().ok()?));
         let guardian = guardian.with_context(|| {

@@ -5,6 +5,7 @@
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
 //! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
+//! | a petition, or pieces | see `replacement.rs` | the newcomer's word that it is ready carries its seating |
 //! | a staged program | see `programs.rs` | nothing is carried, since wallets need not know |
 //! | a succession | it replaces the chain's reserve, and nothing is carried | it carries the amendment for that |
 //! | a lost link | it extends the chain, and nothing is carried | it is the next link. What its carrying did is not done again |
@@ -15,10 +16,11 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Chain, Change, Federation, GuardianId, Link, Succession,
+    Amendment, AmendmentStep, Ballot, Chain, Change, Digest, Federation, GuardianId, Link,
+    Succession,
 };
 
-use crate::{Programs, Rotations, Section, Trailer};
+use crate::{Programs, Replacement, Replacements, Rotations, Section, Trailer};
 
 /// The amendments in force, and those on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +34,9 @@ pub struct Amendments {
     /// The making of keysets. It has its own section of the trailer.
     #[borsh(skip)]
     pub rotations: Rotations,
+    /// The replacing of guardians. It has its own section too.
+    #[borsh(skip)]
+    pub replacements: Replacements,
     /// The staged programs. They have their own section too.
     #[borsh(skip)]
     pub programs: Programs,
@@ -60,6 +65,12 @@ impl Amendments {
         self.carried.is_none() && succession.previous == self.chain.reserve_identity(federation)
     }
 
+    /// Whether a seating that ends the roster with this number is in force, or carried.
+    pub fn will_leave_roster(&self, number: u32) -> bool {
+        let is_carried = self.carried.as_ref().is_some_and(|it| it.amendment.seating().is_some());
+        self.chain.roster_number() + u32::from(is_carried) > number
+    }
+
     /// Whether the checkpoints have room for another keyset.
     pub fn may_rotate(&self, federation: &Federation) -> bool {
         self.chain.announced().count() < federation.rotations_max()
@@ -68,26 +79,34 @@ impl Amendments {
     pub(crate) fn write_trailer(&self, trailer: &mut Trailer) {
         trailer.put(Section::Amendments, self);
         trailer.put(Section::Rotations, &self.rotations);
+        trailer.put(Section::Replacements, &self.replacements);
         trailer.put(Section::Programs, &self.programs);
     }
 
     pub(crate) fn read_trailer(trailer: &mut Trailer) -> io::Result<Self> {
         let rotations = trailer.take(Section::Rotations)?;
+        let replacements = trailer.take(Section::Replacements)?;
         let programs = trailer.take(Section::Programs)?;
-        Ok(Self { rotations, programs, ..trailer.take(Section::Amendments)? })
+        Ok(Self { rotations, replacements, programs, ..trailer.take(Section::Amendments)? })
     }
 
     /// Returns the amendment that `step` has carried, if any.
     pub(crate) fn apply(
         this: &mut Arc<Self>,
         federation: &Federation,
-        lane: GuardianId,
-        step: &AmendmentStep,
+        (lane, step): (GuardianId, &AmendmentStep),
+        era: u32,
     ) -> Option<Amendment> {
+        // What the rest of an era's last block holds was checked against the old roster.
+        (this.replacements.ended_era != Some(era)).then_some(())?;
+        // A batch may have been vouched for before a change of roster, and be ordered after it.
+        let is_signed = |chain: &Chain| {
+            chain.roster_number() == 0 || step.verify(&federation.after_chain(chain))
+        };
         // A ballot or endorsement that changes nothing costs no copy.
         match step {
             AmendmentStep::Ballot(ballot) => {
-                this.is_news(ballot).then_some(())?;
+                (this.is_news(ballot) && is_signed(&this.chain)).then_some(())?;
                 Arc::make_mut(this).ballots.insert(ballot.guardian, ballot.clone());
             }
             AmendmentStep::Endorsement(id, endorsement) => {
@@ -95,14 +114,29 @@ impl Amendments {
                 let all = &carried.endorsements;
                 let place =
                     all.binary_search_by_key(&endorsement.guardian, |it| it.guardian).err()?;
-                let Self { chain, carried, .. } = Arc::make_mut(this);
-                chain.0.extend(carried.take_if(|link| {
+                is_signed(&this.chain).then_some(())?;
+                let this = Arc::make_mut(this);
+                let link = this.carried.take_if(|link| {
                     link.endorsements.insert(place, *endorsement);
                     link.endorsements.len() >= federation.t()
-                }));
+                });
+                let is_seating = link.as_ref().is_some_and(|it| it.amendment.seating().is_some());
+                this.chain.0.extend(link);
+                if is_seating {
+                    this.seat(federation, *id, era);
+                    return None;
+                }
             }
             AmendmentStep::Rotation(step) => {
-                Arc::make_mut(this).rotations.apply(lane, step, federation.t())
+                let roster = this.chain.roster_number();
+                Arc::make_mut(this).rotations.apply(lane, step, federation.t(), roster)
+            }
+            AmendmentStep::Petition(petition) => {
+                Arc::make_mut(this).replacements.current.as_mut()?.hear(petition)
+            }
+            AmendmentStep::Pieces(order, number, pieces) => {
+                let current = Arc::make_mut(this).replacements.current.as_mut()?;
+                current.add(lane, (*order, *number), pieces)
             }
             AmendmentStep::Staged(after, version) => {
                 Arc::make_mut(this).programs.apply(lane, *after, version.as_ref(), federation.t());
@@ -135,14 +169,35 @@ impl Amendments {
         let amendment = match approved {
             Some((amendment, _)) => amendment.clone(),
             None => {
-                let changes = vec![self.rotations.advance(federation.t())?];
+                let changes = vec![match self.replacements.current.as_ref() {
+                    Some(it) if it.is_ready => Change::SeatGuardian(it.seating.clone().into()),
+                    _ => self.rotations.advance(federation.t())?,
+                }];
                 Amendment { previous: self.chain.head(federation.id()), changes }
             }
         };
         if let Some(terms) = amendment.rotation() {
-            self.rotations.begin(terms, amendment.id());
+            // The later order counts. A replacement's own rotation begins with the seating.
+            let replace = |it| Replacement::new(federation, &self.chain, amendment.id(), it, terms);
+            self.replacements.current = amendment.replacement().map(replace);
+            match self.replacements.current {
+                Some(_) => self.rotations.current = None,
+                None => self.rotations.begin(terms, amendment.id(), self.chain.roster_number()),
+            }
         }
         self.carried = Some(Link { amendment: amendment.clone(), endorsements: Vec::new() });
         Some(amendment)
+    }
+
+    /// Ends `era`, whose last link is the seating with this id.
+    fn seat(&mut self, federation: &Federation, seating: Digest, era: u32) {
+        self.replacements.ended_era = Some(era);
+        // The leaver's ballot must not bind the newcomer, and another newcomer may no longer fit.
+        let next = federation.after_chain(&self.chain);
+        self.ballots.retain(|_, it| it.verify(&next));
+        if let Some(done) = self.replacements.current.take() {
+            self.rotations.begin(done.rotation, seating, self.chain.roster_number());
+            self.replacements.done.insert(done.seating.seat, done);
+        }
     }
 }

@@ -59,6 +59,8 @@ pub enum Stage {
 pub struct Sharing {
     /// See [`RotationStep::attempt`].
     pub attempt: Digest,
+    /// The number of the roster that deals.
+    pub roster: u32,
     /// At most t, each of another dealer.
     pub dealings: Vec<Arc<Dealing>>,
     /// The first against each dealer by each accuser, unchecked.
@@ -70,6 +72,8 @@ pub struct Sharing {
 /// The repair of one guardian's shares.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Repair {
+    /// The number of the roster that helps.
+    pub roster: u32,
     /// Whom it has asked.
     pub helpers: Vec<GuardianId>,
     /// What they have answered.
@@ -78,13 +82,15 @@ pub struct Repair {
 
 impl Rotations {
     /// Takes a step from the lane of `author`, in a mint whose quorum is `t`.
-    pub(crate) fn apply(&mut self, author: GuardianId, step: &RotationStep, t: usize) {
+    pub(crate) fn apply(&mut self, author: GuardianId, step: &RotationStep, t: usize, roster: u32) {
         let is_meant = |sharing: &Sharing| sharing.attempt == step.attempt;
         let kept = self.sharings.values_mut().find(|it| is_meant(it));
         let current = self.current.as_mut().filter(|it| is_meant(&it.sharing));
         match (&step.act, kept, current) {
             (Act::Deal(dealing), None, Some(Rotation { sharing, barred, .. })) => {
-                let may_deal = dealing.body.dealer == author && !barred.contains(&author);
+                let may_deal = (dealing.body.dealer, dealing.body.roster)
+                    == (author, sharing.roster)
+                    && !barred.contains(&author);
                 if may_deal && sharing.dealings.len() < t && sharing.dealing(author).is_none() {
                     sharing.dealings.push(dealing.clone());
                 }
@@ -97,12 +103,12 @@ impl Rotations {
                 sharing.complaints.entry((*dealer, author)).or_insert(*disclosure);
             }
             (Act::AskForRepair(helpers), Some(sharing), _) if !helpers.contains(&author) => {
-                let repair = Repair { helpers: helpers.clone(), pieces: BTreeMap::new() };
+                let repair = Repair { roster, helpers: helpers.clone(), pieces: BTreeMap::new() };
                 sharing.repairs.insert(author, repair);
             }
             (Act::Help(asker, helpers, piece), Some(sharing), _) if helpers.contains(&author) => {
                 if let Some(repair) = sharing.repairs.get_mut(asker)
-                    && repair.helpers == *helpers
+                    && (&repair.helpers, repair.roster) == (helpers, roster)
                 {
                     repair.pieces.entry(author).or_insert_with(|| piece.clone());
                 }
@@ -112,8 +118,8 @@ impl Rotations {
     }
 
     /// Begins the rotation that the amendment with this id orders.
-    pub(crate) fn begin(&mut self, terms: RotationTerms, amendment: Digest) {
-        self.current = Some(Rotation::new(terms, amendment, BTreeSet::new()));
+    pub(crate) fn begin(&mut self, terms: RotationTerms, amendment: Digest, roster: u32) {
+        self.current = Some(Rotation::new(terms, (amendment, roster), BTreeSet::new()));
     }
 
     /// Acts on a proposal that has `t` votes. Returns the change that is to be carried for it.
@@ -153,12 +159,17 @@ impl Rotation {
     /// No dealing is used again, or cheats could know the difference between two keys.
     fn begin_again(&mut self) {
         let attempt = hash("harbormint/1/attempt", &self.sharing.attempt);
-        *self = Self::new(self.terms, attempt, std::mem::take(&mut self.barred));
+        *self =
+            Self::new(self.terms, (attempt, self.sharing.roster), std::mem::take(&mut self.barred));
     }
 
-    fn new(terms: RotationTerms, attempt: Digest, barred: BTreeSet<GuardianId>) -> Self {
+    fn new(
+        terms: RotationTerms,
+        (attempt, roster): (Digest, u32),
+        barred: BTreeSet<GuardianId>,
+    ) -> Self {
         let (dealings, complaints, repairs, votes) = Default::default();
-        let sharing = Sharing { attempt, dealings, complaints, repairs };
+        let sharing = Sharing { attempt, roster, dealings, complaints, repairs };
         Self { terms, stage: Stage::Dealing, since_s: 0, sharing, barred, votes }
     }
 
@@ -186,7 +197,7 @@ mod tests {
     #[test]
     fn two_false_clocks_of_five_do_not_set_the_time() {
         let terms = RotationTerms { note_fee: Default::default(), notice_s: 3, overlap_s: 0 };
-        let mut rotation = Rotation::new(terms, Digest([0; 32]), BTreeSet::new());
+        let mut rotation = Rotation::new(terms, (Digest([0; 32]), 0), BTreeSet::new());
         for (guardian, clock_s) in (0..).zip([0, 502, 0, 500, 501]) {
             rotation.votes.insert(GuardianId(guardian), (Proposal::Activate, clock_s));
         }

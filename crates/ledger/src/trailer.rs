@@ -28,6 +28,8 @@ pub enum Section {
     Rotations = 5,
     /// The first block that has a key in the ledger, and the newest keys.
     BlockKeys = 6,
+    /// The key shares on their way to newcomers.
+    Replacements = 8,
     /// The programs that operators have staged.
     Programs = 9,
 }

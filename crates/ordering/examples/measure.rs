@@ -114,6 +114,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
         lane_window_bytes: harbormint_ordering::limits::LANE_WINDOW_BYTES_MAX,
         namespace: [0; 32],
         restart: None,
+        former_rosters: Vec::new(),
         signer: signers[me].clone(),
         roster: signers.iter().map(PrivateKey::public_key).collect(),
         frontier: Frontier::origin([0; 32], 0, GUARDIANS),

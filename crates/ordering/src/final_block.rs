@@ -79,7 +79,7 @@ impl FinalBlock {
 
 /// The guardians' identity keys, as [`Config::roster`](crate::Config::roster) takes them.
 pub fn roster(federation: &Federation) -> Result<Vec<PeerKey>, harbormint_transport::Error> {
-    federation.charter().guardians.iter().map(|it| keys::to_peer(&it.identity)).collect()
+    federation.guardians().iter().map(|it| keys::to_peer(&it.identity)).collect()
 }
 
 /// Borsh would set aside up to 1 MiB for a byte string, whatever follows its length.

@@ -25,6 +25,8 @@ pub(crate) struct Roster {
     pub namespace: [u8; 32],
     pub era: Era,
     pub keys: Vec<PublicKey>,
+    /// See [`Config::former_rosters`](crate::Config::former_rosters).
+    pub former: Vec<Vec<PublicKey>>,
     pub me: u8,
 }
 
@@ -170,6 +172,7 @@ impl Checker {
                 Some(message) if self.is_authentic(&message) => {
                     drop(checked.send((peer, message)).await);
                 }
+                Some(Bulk::Batches(all)) if self.were_authentic(&all) => self.count_drop(peer),
                 // An honest guardian has checked every batch that it passes on.
                 Some(_) => channel.muter().mute(&key, "a batch that its author did not sign"),
                 None => self.count_drop(peer),
@@ -197,6 +200,13 @@ impl Checker {
             Bulk::Batches(all) => all.iter().all(authentic),
             Bulk::Blocks(_) => true,
         }
+    }
+
+    fn were_authentic(&self, all: &[SignedBatch]) -> bool {
+        let Roster { namespace, keys, former, .. } = &*self.roster;
+        let rosters = || former.iter().chain([keys]);
+        !former.is_empty()
+            && all.iter().all(|it| rosters().any(|keys| it.is_authentic(namespace, keys)))
     }
 
     fn admits_control(&self, message: &Control) -> bool {

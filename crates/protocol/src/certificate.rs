@@ -20,7 +20,10 @@ pub enum Outcome {
     Refused(FinalRefusal),
 }
 
-/// A fact with the attestations of a quorum.
+/// A fact with the attestations of t guardians.
+///
+/// Any t that later answer a read include an honest one of these. For a refusal one honest guardian
+/// would do, but a wallet that has not heard of a replacement may face a leaver and f more cheats.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate<F> {
     /// What is claimed.
@@ -31,51 +34,29 @@ pub struct Certificate<F> {
 
 /// A kind of statement that can be certified.
 pub trait Fact: Copy {
-    /// How many guardians must sign it.
-    fn quorum(federation: &Federation) -> usize;
-
     /// What they sign.
     fn statement(self) -> Statement;
 }
 
 impl Fact for Acceptance {
-    /// Any t guardians that later answer a read include an honest one of these.
-    fn quorum(federation: &Federation) -> usize {
-        federation.t()
-    }
-
     fn statement(self) -> Statement {
         Statement::Accepted(self)
     }
 }
 
 impl Fact for Refusal {
-    /// One honest guardian is enough, since nothing spent is ever unspent.
-    fn quorum(federation: &Federation) -> usize {
-        federation.f() + 1
-    }
-
     fn statement(self) -> Statement {
         Statement::Refused(self)
     }
 }
 
 impl Fact for Deposit {
-    fn quorum(federation: &Federation) -> usize {
-        federation.t()
-    }
-
     fn statement(self) -> Statement {
         Statement::Deposited(self)
     }
 }
 
 impl Fact for OpenEra {
-    /// Any t guardians that have sealed the era include an honest one of these.
-    fn quorum(federation: &Federation) -> usize {
-        federation.t()
-    }
-
     fn statement(self) -> Statement {
         Statement::Open(self)
     }
@@ -97,12 +78,20 @@ impl<F: Fact> Certificate<F> {
     pub fn verify_with(
         &self,
         federation: &Federation,
+        is_valid: impl FnMut(&Signed) -> bool,
+    ) -> bool {
+        self.attestations.len() >= federation.t() && self.is_signed(federation, is_valid)
+    }
+
+    /// Whether every attestation is good, and by another guardian.
+    pub(crate) fn is_signed(
+        &self,
+        federation: &Federation,
         mut is_valid: impl FnMut(&Signed) -> bool,
     ) -> bool {
         let statement = self.fact.statement();
         let attestations = &self.attestations;
-        attestations.len() >= F::quorum(federation)
-            && attestations.is_sorted_by(|a, b| a.guardian() < b.guardian())
+        attestations.is_sorted_by(|a, b| a.guardian() < b.guardian())
             && attestations
                 .iter()
                 .all(|a| a.signed(federation, &statement).is_some_and(|signed| is_valid(&signed)))

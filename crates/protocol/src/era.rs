@@ -1,4 +1,4 @@
-//! Eras: the runs of the consensus engine between signed restarts.
+//! Eras: the runs of the consensus engine between signed restarts and changes of roster.
 
 use std::io;
 
@@ -10,7 +10,7 @@ use harbormint_crypto::{
 
 use crate::{
     Carried, Digest, Federation, FederationId, LedgerHead, Line, Motion, Position, ReserveInfo,
-    hash,
+    Seating, hash,
 };
 
 /// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
@@ -76,7 +76,7 @@ pub struct Resolution {
     countersignature: Signature,
 }
 
-/// Every seal and restart of a mint, in their order. With the federation file, it proves the era.
+/// Every seal, restart and handover of a mint, in their order. With the federation file, it proves the era.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Eras(Vec<Resolution>);
 
@@ -160,6 +160,13 @@ impl Resolution {
             && reserve.verify(&message, &self.countersignature)
             && self.carried.verify(federation)
     }
+
+    /// Whether the roster and the reserve after the valid steps `earlier` have signed it.
+    fn may_follow(&self, earlier: &[Self], federation: &Federation) -> bool {
+        let signers = signers_after(earlier, federation);
+        self.is_signed(&signers, reserve_after(earlier, federation))
+            && self.carried.motion.seating().is_none_or(|it| signers.could_seat(it))
+    }
 }
 
 impl Motion {
@@ -167,8 +174,18 @@ impl Motion {
     fn sealed_era(&self) -> Option<Era> {
         match self {
             Self::Seal(era) | Self::ReplaceReserve(Succession { era, .. }) => Some(*era),
-            Self::Restart(_) | Self::Adopt(_) => None,
+            Self::Restart(_) | Self::Handover(..) | Self::Adopt(_) => None,
         }
+    }
+
+    /// Where the next era takes over, if it begins one.
+    fn restart(&self) -> Option<&Restart> {
+        if let Self::Restart(it) | Self::Handover(it, _) = self { Some(it) } else { None }
+    }
+
+    /// The newcomer that it seats, if it is a handover.
+    fn seating(&self) -> Option<&Seating> {
+        if let Self::Handover(_, seating) = self { Some(seating) } else { None }
     }
 }
 
@@ -188,14 +205,26 @@ impl Eras {
         self.0.last()?.carried.approvals.first().map(|(_, number, _)| *number)
     }
 
-    /// Whether `era` has been sealed.
+    /// Whether `era` has been sealed, or handed over.
     pub fn has_ended(&self, era: Era) -> bool {
-        self.motions().any(|motion| motion.sealed_era() == Some(era))
+        self.motions().any(|motion| motion.sealed_era() == Some(era)) || self.is_handed_over(era)
+    }
+
+    /// Whether `era` has ended because its ledger seated a newcomer. No applied block is then void.
+    pub fn is_handed_over(&self, era: Era) -> bool {
+        self.motions().any(|it| matches!(it, Motion::Handover(end, _) if end.previous == era))
     }
 
     /// The restart that began each era but the first, oldest first.
     pub fn restarts(&self) -> impl Iterator<Item = &Restart> {
-        self.motions().filter_map(|it| if let Motion::Restart(it) = it { Some(it) } else { None })
+        self.motions().filter_map(Motion::restart)
+    }
+
+    /// The number of the roster that orders the block at `height`.
+    pub fn roster_number_at(&self, height: u64) -> u32 {
+        let is_earlier =
+            |it: &&Motion| matches!(it, Motion::Handover(end, _) if end.height < height);
+        self.motions().filter(is_earlier).count() as u32
     }
 
     /// The steps that have replaced the reserve, oldest first.
@@ -242,8 +271,8 @@ impl Eras {
     /// Whether `motion` can be the next step. No restart goes back behind an earlier one.
     pub fn allows(&self, motion: &Motion) -> bool {
         match motion {
-            Motion::Restart(restart) => {
-                self.is_sealed()
+            Motion::Restart(restart) | Motion::Handover(restart, _) => {
+                (self.is_sealed() || motion.seating().is_some())
                     && restart.previous == self.current()
                     && self.restarts().all(|earlier| earlier.height <= restart.height)
             }
@@ -284,41 +313,49 @@ impl Eras {
 
     /// Whether each step follows the one before, and t operators and the reserve have signed it.
     pub fn verify(&self, federation: &Federation) -> bool {
+        self.last_signers(federation).is_some()
+    }
+
+    /// The mint with the roster of the newest era, if every step is valid.
+    pub(crate) fn last_signers(&self, federation: &Federation) -> Option<Federation> {
         let mut earlier = Self::default();
-        self.0.iter().all(|step| {
-            let is_next = earlier.allows(&step.carried.motion)
-                && step.is_signed(federation, earlier.reserve(federation));
-            earlier.0.push(step.clone());
-            is_next
-        })
+        let are_valid = self
+            .0
+            .iter()
+            .all(|it| earlier.allows(&it.carried.motion) && earlier.add(it, federation));
+        are_valid.then(|| signers_after(&self.0, federation))
     }
 
     /// The steps in parts that each fit a message. Only [`Self::gather`] can use any but the first.
     pub fn parts(&self) -> impl ExactSizeIterator<Item = Self> {
-        self.0.chunks(PART_STEPS).map(|steps| Self(steps.to_vec()))
+        // A newcomer's name and addresses may be long.
+        let are_short = |a: &Resolution, b: &Resolution| {
+            a.carried.motion.seating().or(b.carried.motion.seating()).is_none()
+        };
+        let parts = self.0.chunk_by(are_short).flat_map(|steps| steps.chunks(PART_STEPS));
+        Vec::from_iter(parts).into_iter().map(|steps| Self(steps.to_vec()))
     }
 
     /// Adds the valid steps of `part` that come next. Returns whether these now go as far as it does.
     pub fn gather(&mut self, part: &Self, federation: &Federation) -> bool {
-        for step in &part.0 {
-            if self.allows(&step.carried.motion) {
-                if !step.is_signed(federation, self.reserve(federation)) {
-                    return false;
-                }
-                self.0.push(step.clone());
-            }
-        }
-        part.0.last().is_some_and(|last| {
-            let place = self.motions().position(|ours| *ours == last.carried.motion);
-            place.is_some_and(|it| {
-                last.is_signed(federation, reserve_after(&self.0[..it], federation))
+        part.0.iter().all(|it| !self.allows(&it.carried.motion) || self.add(it, federation))
+            && part.0.last().is_some_and(|last| {
+                let place = self.motions().position(|ours| *ours == last.carried.motion);
+                place.is_some_and(|it| last.may_follow(&self.0[..it], federation))
             })
-        })
+    }
+
+    fn add(&mut self, step: &Resolution, federation: &Federation) -> bool {
+        step.may_follow(&self.0, federation).then(|| self.0.push(step.clone())).is_some()
     }
 
     fn motions(&self) -> impl Iterator<Item = &Motion> {
         self.0.iter().map(|step| &step.carried.motion)
     }
+}
+
+fn signers_after(steps: &[Resolution], federation: &Federation) -> Federation {
+    federation.after_seatings(steps.iter().filter_map(|it| it.carried.motion.seating()))
 }
 
 fn reserve_after(steps: &[Resolution], federation: &Federation) -> PublicKey {

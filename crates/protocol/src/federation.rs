@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     fmt, mem,
-    sync::{Arc, PoisonError, RwLock},
+    sync::{
+        Arc, PoisonError, RwLock,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,13 +14,14 @@ use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Chain, Change, Digest, Invite, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit,
-    hash,
+    Account, Chain, Change, Digest, Eras, Invite, Keyset, KeysetId, KeysetSpec, Link, NoteFee,
+    Seating, Unit, hash,
     keysets::Keysets,
     limits::{
         DENOMINATIONS, EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX,
         NOTE_FEE_MAX, ROTATIONS_BYTES_MAX, SEGMENT_ENTRIES_MAX,
     },
+    roster::{FOUNDERS, RosterIndex, Rosters},
     unit::{self, CODE_LEN_MAX, DECIMALS_MAX},
 };
 
@@ -29,8 +33,20 @@ use crate::{
 #[serde(try_from = "File", into = "File")]
 pub struct Federation {
     id: FederationId,
-    file: File,
+    file: Arc<File>,
+    learnt: Arc<Learnt>,
+    /// Set in a [view of one roster](Self::under_each_roster).
+    fixed_roster: Option<RosterIndex>,
+}
+
+/// What changes after the founding.
+struct Learnt {
     keysets: Keysets,
+    rosters: Rosters,
+    /// The one whose word counts. It changes only under the lock of `amendments`.
+    roster: AtomicUsize,
+    /// Those that it has last [entered](Federation::enter).
+    eras: RwLock<Option<Eras>>,
     amendments: RwLock<Arc<Chain>>,
     /// The ids of the amendments that [`Self::rely_on`] has taken back.
     dropped: RwLock<BTreeSet<Digest>>,
@@ -175,19 +191,40 @@ impl Federation {
     }
 
     /// The file after `guardian` has moved to these addresses, if it is on the roster.
-    pub fn after_move(mut self, guardian: Guardian) -> Option<Self> {
-        let was = self.file.relist(guardian.clone())?;
+    pub fn after_move(self, guardian: Guardian) -> Option<Self> {
+        let mut file = File::clone(&self.file);
+        let was = file.relist(guardian.clone())?;
         if was != guardian {
-            self.file.former.insert(0, was);
-            self.file.former.truncate(MOVES_MAX);
+            file.former.insert(0, was);
+            file.former.truncate(MOVES_MAX);
         }
-        Some(self)
+        Some(self.copy_with(file.into()))
     }
 
     /// The file with this fingerprint, if it is this one or this one before some moves.
-    pub fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
-        self.file = self.file.pinned_by(fingerprint)?;
-        Some(self)
+    pub fn pinned_by(self, fingerprint: Digest) -> Option<Self> {
+        Some(self.copy_with(File::clone(&self.file).pinned_by(fingerprint)?.into()))
+    }
+
+    /// Unlike a clone, it goes on learning all that this one does.
+    pub fn share(&self) -> Self {
+        Self { file: self.file.clone(), learnt: self.learnt.clone(), ..*self }
+    }
+
+    /// A clone whose file has other addresses, or the same.
+    fn copy_with(&self, file: Arc<File>) -> Self {
+        // The lock keeps the keysets, the roster and the chain in step.
+        let chain = self.learnt.amendments.read().unwrap_or_else(PoisonError::into_inner);
+        let learnt = Learnt {
+            keysets: self.learnt.keysets.clone(),
+            rosters: self.learnt.rosters.copy(&file.charter.guardians),
+            roster: self.learnt.roster.load(SeqCst).into(),
+            eras: self.entered_eras().into(),
+            amendments: RwLock::new(chain.clone()),
+            dropped: RwLock::default(),
+            successors: RwLock::new(self.successors()),
+        };
+        Self { file, learnt: learnt.into(), ..*self }
     }
 
     /// The name that every request and statement is bound to.
@@ -202,37 +239,43 @@ impl Federation {
 
     /// The amendments that it has followed.
     pub fn amendments(&self) -> Arc<Chain> {
-        self.amendments.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.learnt.amendments.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Takes each of `links` that comes next and is valid. It never takes one back.
     pub fn follow(&self, links: &[Link]) {
-        let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
-        let mut head = chain.head(self.id);
+        let mut chain = self.learnt.amendments.write().unwrap_or_else(PoisonError::into_inner);
+        let (mut head, mut signers) = (chain.head(self.id), self.after_chain(&chain));
         for link in links {
-            if link.amendment.previous == head && link.verify(self) && self.add_keyset(link) {
-                head = link.amendment.id();
+            if link.amendment.previous == head
+                && link.verify(&signers)
+                && let Some(next) = signers.after_link(link)
+                && self.add_keyset(link)
+            {
+                (head, signers) = (link.amendment.id(), next);
                 Arc::make_mut(&mut chain).0.push(link.clone());
             }
         }
+        self.take_amended_roster(&signers);
     }
 
     /// Replaces its amendments and their keysets with a ledger's, which lacks any that a signed restart has lost.
     ///
     /// Returns whether they were others.
     pub fn rely_on(&self, ledger: &Chain) -> bool {
-        let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
+        let mut chain = self.learnt.amendments.write().unwrap_or_else(PoisonError::into_inner);
         let is_other = chain.head(self.id) != ledger.head(self.id);
         if is_other {
             let announced = Vec::from_iter(ledger.announced().map(KeysetSpec::id));
             let lost = chain.announced().map(KeysetSpec::id).filter(|id| !announced.contains(id));
-            lost.for_each(|id| self.keysets.lose(id));
+            lost.for_each(|id| self.learnt.keysets.lose(id));
             // A keyset that is here already is refused as a repeat, and stays.
             ledger.0.iter().for_each(|link| _ = self.add_keyset(link));
             let ids = chain.0.iter().map(|link| link.amendment.id());
-            let mut dropped = self.dropped.write().unwrap_or_else(PoisonError::into_inner);
+            let mut dropped = self.learnt.dropped.write().unwrap_or_else(PoisonError::into_inner);
             dropped.extend(ids.filter(|id| !ledger.passes(self.id, *id)));
             *chain = Arc::new(ledger.clone());
+            self.take_amended_roster(&self.after_chain(ledger));
         }
         is_other
     }
@@ -242,14 +285,16 @@ impl Federation {
     pub fn supersedes(&self, saved: &Chain) -> bool {
         let (chain, head) = (self.amendments(), saved.head(self.id));
         let is_dropped =
-            self.dropped.read().unwrap_or_else(PoisonError::into_inner).contains(&head);
+            self.learnt.dropped.read().unwrap_or_else(PoisonError::into_inner).contains(&head);
         chain.0.len() > saved.0.len() || is_dropped && !chain.passes(self.id, head)
     }
 
     /// Adds the keyset that `link` announces. Returns false if it names one that cannot be used.
     fn add_keyset(&self, link: &Link) -> bool {
         match &link.amendment.changes[..] {
-            [Change::AnnounceKeyset(spec, fee)] => self.keysets.add(spec, *fee, self.n()).is_ok(),
+            [Change::AnnounceKeyset(spec, fee)] => {
+                self.learnt.keysets.add(spec, *fee, self.n()).is_ok()
+            }
             [Change::ActivateKeyset(id) | Change::RetireBefore(id)] => self.keyset(*id).is_some(),
             _ => true,
         }
@@ -257,7 +302,7 @@ impl Federation {
 
     /// Whether an amendment could announce these keys: they are valid points, and all new.
     pub fn could_add(&self, spec: &KeysetSpec) -> bool {
-        self.keysets.check(spec, NoteFee::default(), self.n()).is_ok()
+        self.learnt.keysets.check(spec, NoteFee::default(), self.n()).is_ok()
     }
 
     /// How many keysets amendments may announce before no more rotations are carried.
@@ -271,17 +316,12 @@ impl Federation {
         self.guardian_ids().map(|id| self.sites(id).swap_remove(0)).collect()
     }
 
-    /// Where a guardian may be: where amendments have last moved it, and where the file has it.
+    /// Where a guardian may be: where amendments have last moved it, and where it took its seat.
     ///
     /// Neither has a date, so whoever calls the guardian tries both.
     pub fn sites(&self, id: GuardianId) -> Vec<Guardian> {
         let Some(listed) = self.guardian(id) else { return Vec::new() };
-        let amended = self.amendments().sites(id).next_back().map(|site| Guardian {
-            peer_address: site.peer_address.to_string(),
-            client_address: site.client_address.to_string(),
-            url: site.url.to_string(),
-            ..listed.clone()
-        });
+        let amended = self.listing(&listed.identity).map(|(_, it)| it);
         amended.filter(|it| it != listed).into_iter().chain([listed.clone()]).collect()
     }
 
@@ -330,12 +370,12 @@ impl Federation {
 
     /// What [`Self::follow_successors`] has taken.
     pub fn successors(&self) -> Vec<ReserveInfo> {
-        self.successors.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.learnt.successors.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Takes the [successors](crate::Eras::successors) of verified eras. It never takes one back.
     pub fn follow_successors(&self, named: Vec<ReserveInfo>) {
-        let mut known = self.successors.write().unwrap_or_else(PoisonError::into_inner);
+        let mut known = self.learnt.successors.write().unwrap_or_else(PoisonError::into_inner);
         if named.len() > known.len() {
             *known = named;
         }
@@ -358,22 +398,22 @@ impl Federation {
 
     /// The seats and their thresholds.
     pub fn committee(&self) -> Committee {
-        self.charter().committee()
+        Committee::of(self.n())
     }
 
     /// The number of guardians.
     pub fn n(&self) -> usize {
-        self.charter().guardians.len()
+        self.guardians().len()
     }
 
     /// How many guardians may crash or cheat.
     pub fn f(&self) -> usize {
-        self.charter().f()
+        self.committee().faults()
     }
 
     /// How many guardians it takes to issue a note, sign a receipt or pay out.
     pub fn t(&self) -> usize {
-        self.charter().t()
+        self.committee().quorum()
     }
 
     /// How many unpaid payouts the ledger takes from one guardian's lane.
@@ -388,22 +428,22 @@ impl Federation {
 
     /// The guardian with this number, if there is one.
     pub fn guardian(&self, id: GuardianId) -> Option<&Guardian> {
-        self.charter().guardians.get(id.index())
+        self.guardians().get(id.index())
     }
 
     /// The keyset with this name, if there is one.
     pub fn keyset(&self, id: KeysetId) -> Option<&Keyset> {
-        self.keysets.get(id)
+        self.learnt.keysets.get(id)
     }
 
     /// The same, even if [`rely_on`](Self::rely_on) has dropped it, so that work that has begun can end.
     pub fn once_known_keyset(&self, id: KeysetId) -> Option<&Keyset> {
-        self.keysets.once_known(id)
+        self.learnt.keysets.once_known(id)
     }
 
     /// Every keyset, oldest first.
     pub fn keysets(&self) -> impl Iterator<Item = &Keyset> {
-        self.keysets.iter()
+        self.learnt.keysets.iter()
     }
 
     /// The keysets that are or have been active, oldest first.
@@ -421,6 +461,108 @@ impl Federation {
     /// The mint's account at the reserve. No single key controls it.
     pub fn account(&self) -> Account {
         Account(self.id.0)
+    }
+}
+
+/// Whose signatures count.
+///
+/// Guardians and the reserve change their roster with the era, and all others with the amendment.
+impl Federation {
+    /// The guardians, with the addresses at which they took their seats.
+    pub fn guardians(&self) -> &[Guardian] {
+        &self.learnt.rosters.get(self.roster_index()).guardians
+    }
+
+    /// How many guardians have been replaced.
+    pub fn roster_number(&self) -> u32 {
+        self.learnt.rosters.get(self.roster_index()).number
+    }
+
+    /// The seat of the guardian with this identity key.
+    pub fn find(&self, identity: &ed25519::PublicKey) -> Option<GuardianId> {
+        let index = self.guardians().iter().position(|it| it.identity == *identity)?;
+        Some(GuardianId(index as u8))
+    }
+
+    /// The seat and the latest addresses of a founder, or of a newcomer that operators have approved.
+    pub fn listing(&self, identity: &ed25519::PublicKey) -> Option<(GuardianId, Guardian)> {
+        let founders = self.charter();
+        let founder =
+            founders.find(identity).map(|it| (it, founders.guardians[it.index()].clone()));
+        self.amendments().listing(identity, founder)
+    }
+
+    /// Whether this newcomer could take its seat.
+    pub fn could_seat(&self, seating: &Seating) -> bool {
+        self.learnt.rosters.preview(self.roster_index(), seating).is_some()
+    }
+
+    /// The mint with this roster, and then with each earlier one. The views are cheap.
+    ///
+    /// They are for what was signed in the past. Former guardians can still sign as an earlier roster.
+    pub fn under_each_roster(&self) -> impl Iterator<Item = Self> {
+        self.learnt.rosters.back_from(self.roster_index()).map(|it| self.under(it))
+    }
+
+    /// The one of those that has this number.
+    pub fn under_roster(&self, number: u32) -> Option<Self> {
+        self.under_each_roster().find(|it| it.roster_number() == number)
+    }
+
+    /// Takes the roster and the reserve of the newest era, if `eras` are valid. Amendments then no
+    /// longer change its roster.
+    pub fn enter(&self, eras: &Eras) -> bool {
+        let Some(last) = eras.last_signers(self) else { return false };
+        let _turn = self.learnt.amendments.write().unwrap_or_else(PoisonError::into_inner);
+        *self.learnt.eras.write().unwrap_or_else(PoisonError::into_inner) = Some(eras.clone());
+        self.learnt.roster.store(last.roster_index(), SeqCst);
+        self.follow_successors(eras.successors());
+        true
+    }
+
+    /// Those that it has last [entered](Self::enter).
+    pub fn entered_eras(&self) -> Option<Eras> {
+        self.learnt.eras.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// The mint with the roster that signs the next link of a verified `chain`.
+    pub fn after_chain(&self, chain: &Chain) -> Self {
+        self.after_seatings(chain.seatings())
+    }
+
+    /// The mint with the roster that verified `seatings` have made of the founders.
+    pub(crate) fn after_seatings<'a>(&self, seatings: impl Iterator<Item = &'a Seating>) -> Self {
+        seatings.fold(self.under(FOUNDERS), |then, it| then.after_seating(it).unwrap_or(then))
+    }
+
+    /// t guardians must have signed `seating`. `None` if the newcomer does not fit.
+    pub(crate) fn after_seating(&self, seating: &Seating) -> Option<Self> {
+        Some(self.under(self.learnt.rosters.after(self.roster_index(), seating)?))
+    }
+
+    /// Whether these are exactly t seats, in ascending order.
+    pub(crate) fn is_quorum(&self, seats: &[GuardianId]) -> bool {
+        seats.len() == self.t()
+            && seats.is_sorted_by(|a, b| a < b)
+            && seats.iter().all(|it| it.index() < self.n())
+    }
+
+    fn after_link(&self, link: &Link) -> Option<Self> {
+        link.amendment.seating().map_or_else(|| Some(self.share()), |it| self.after_seating(it))
+    }
+
+    fn take_amended_roster(&self, amended: &Self) {
+        if self.learnt.eras.read().unwrap_or_else(PoisonError::into_inner).is_none() {
+            self.learnt.roster.store(amended.roster_index(), SeqCst);
+        }
+    }
+
+    fn under(&self, roster: RosterIndex) -> Self {
+        Self { fixed_roster: Some(roster), ..self.share() }
+    }
+
+    fn roster_index(&self) -> RosterIndex {
+        self.fixed_roster.unwrap_or_else(|| self.learnt.roster.load(SeqCst))
     }
 }
 
@@ -535,36 +677,29 @@ impl TryFrom<File> for Federation {
             None => hash("harbormint/1/federation", &constitution),
             Some(unit) => hash("harbormint/1/federation", &(constitution, unit)),
         };
-        Ok(Self {
-            id: FederationId(id.0),
-            file,
+        let learnt = Learnt {
             keysets,
+            rosters: Rosters::new(guardians),
+            roster: FOUNDERS.into(),
+            eras: RwLock::default(),
             amendments: RwLock::default(),
             dropped: RwLock::default(),
             successors: RwLock::default(),
-        })
+        };
+        let (file, learnt) = (file.into(), learnt.into());
+        Ok(Self { id: FederationId(id.0), file, learnt, fixed_roster: None })
     }
 }
 
 impl Clone for Federation {
     fn clone(&self) -> Self {
-        // The lock keeps the keysets and the chain in step.
-        let chain = self.amendments.read().unwrap_or_else(PoisonError::into_inner);
-        let (file, keysets) = (self.file.clone(), self.keysets.clone());
-        Self {
-            id: self.id,
-            file,
-            keysets,
-            amendments: RwLock::new(chain.clone()),
-            dropped: RwLock::default(),
-            successors: RwLock::new(self.successors()),
-        }
+        self.copy_with(self.file.clone())
     }
 }
 
 impl From<Federation> for File {
     fn from(federation: Federation) -> Self {
-        federation.file
+        Arc::unwrap_or_clone(federation.file)
     }
 }
 

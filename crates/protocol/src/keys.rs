@@ -11,8 +11,8 @@ use zeroize::Zeroizing;
 
 use crate::{
     Charter, Denomination, DenominationKeys, EpochRules, Federation, FederationError, Guardian,
-    GuardianId, KeysetId, KeysetSpec, Note, NoteFee, OwnedNote, ReserveInfo, Serial, Suite, decode,
-    encode,
+    GuardianId, KeysetId, KeysetSpec, Note, NoteFee, OwnedNote, ReserveInfo, Seating, Serial, Site,
+    Suite, decode, encode,
 };
 
 /// All that one guardian must keep secret, and all that its operator must back up.
@@ -49,7 +49,10 @@ impl GuardianKeys {
     ///
     /// A guardian that signed with a damaged share would convict itself, so it asks this first.
     pub fn owner(&self, federation: &Federation) -> Option<GuardianId> {
-        let me = federation.charter().find(&self.identity.public())?;
+        let Some(me) = federation.charter().find(&self.identity.public()) else {
+            // A newcomer's shares are in the ledger.
+            return federation.listing(&self.identity.public()).map(|(seat, _)| seat);
+        };
         let matches = |spec: &KeysetSpec| {
             let public = spec.denominations.iter().map(|keys| keys.shares[me.index()]);
             let shares = self.shares.get(&spec.id());
@@ -82,6 +85,29 @@ impl GuardianKeys {
 }
 
 impl Dealt {
+    /// Draws a newcomer that fits `seat`, at the addresses of its holder.
+    pub fn newcomer(
+        federation: &Federation,
+        seat: GuardianId,
+        rng: &mut impl CryptoRng,
+    ) -> (SigningKey, Seating) {
+        let leaver = &federation.guardians()[seat.index()];
+        let line = |text: &str| text.parse().or("none".parse()).expect("that is a line");
+        let site = Site {
+            peer_address: line(&leaver.peer_address),
+            client_address: line(&leaver.client_address),
+            url: line(&leaver.url),
+        };
+        loop {
+            let key = SigningKey::random(rng);
+            let (name, identity) = (line("newcomer"), key.public());
+            let seating = Seating { seat, name, identity, site: site.clone() };
+            if federation.could_seat(&seating) {
+                return (key, seating);
+            }
+        }
+    }
+
     /// Deals the keys of `n` guardians. `describe` fills in addresses and adjusts the rules.
     pub fn new(
         n: usize,

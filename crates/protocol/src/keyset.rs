@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
-    bls::{EncodedKey, PublicKey},
+    bls::{EncodedKey, PublicKey, SecretKey},
     byte_array,
 };
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,13 @@ impl Keyset {
     /// The key that checks `guardian`'s shares. Panics if the federation has no such guardian.
     pub fn share_key(&self, denomination: Denomination, guardian: GuardianId) -> &PublicKey {
         &self.share_keys[usize::from(denomination.exponent())][guardian.index()]
+    }
+
+    /// Whether these are `guardian`'s shares. One that signed with a false share would convict itself.
+    pub fn has_shares(&self, guardian: GuardianId, shares: &[SecretKey]) -> bool {
+        Denomination::all()
+            .map(|it| self.share_key(it, guardian).encode())
+            .eq(shares.iter().map(|it| it.public().encode()))
     }
 
     pub(crate) fn decode(spec: &KeysetSpec, note_fee: NoteFee, guardians: usize) -> Option<Self> {

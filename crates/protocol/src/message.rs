@@ -133,6 +133,8 @@ pub enum Notice {
     Paused(Topic),
     /// The guardian is ready for the requests that others admit, but turns new ones away.
     OnlySigns,
+    /// The guardian is about to close this session and start again, with all the others. That takes seconds.
+    BackSoon,
 }
 
 /// What a query is about.

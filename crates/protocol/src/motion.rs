@@ -1,12 +1,14 @@
 //! What takes the word of t operators, and how they give it.
 //!
 //! Each operator signs an [`Approval`] with its guardian's identity key, and leaves it on a board at
-//! the reserve. No running guardian signs one by itself.
+//! the reserve. No running guardian signs one by itself, but for a handover.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use crate::{Adoption, Era, Federation, FederationId, GuardianId, Restart, Succession, hash};
+use crate::{
+    Adoption, Era, Federation, FederationId, GuardianId, Restart, Seating, Succession, hash,
+};
 
 /// Something that operators can decide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +21,9 @@ pub enum Motion {
     Adopt(Adoption),
     /// A reserve with another key is to take over. It seals the era too.
     ReplaceReserve(Succession),
+    /// The era is to end at the block in which its ledger has seated a newcomer. No guardian applies
+    /// a later one, so it needs no seal. Guardians approve it by themselves, once they have stopped answering.
+    Handover(Restart, Box<Seating>),
 }
 
 /// The one motion that an operator is in favour of, if there is one.

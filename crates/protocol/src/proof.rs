@@ -13,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::BlindedMessage;
 
 use crate::{
-    Attested, Certificate, Federation, GuardianId, Listing, Nonce, OpenEra, Outcome, Position,
-    Reading, Receipt, Request, Statement, Summary, hash,
+    Attestation, Attested, Certificate, Federation, GuardianId, Listing, Nonce, OpenEra, Outcome,
+    Position, Reading, Receipt, Request, Statement, Summary, hash,
 };
 
 /// A signed statement, with what shows it to be false.
@@ -54,8 +54,8 @@ pub enum Proof {
     },
     /// A header that names an era which had not begun.
     ///
-    /// An era begins only once t guardians have sealed the one before. Any t that call it open
-    /// include an honest one of those, which spoke before it sealed, and after the lie was signed.
+    /// An era begins only once t guardians have left the one before. Any t that call it open
+    /// include an honest one of those, which spoke before it left, and after the lie was signed.
     FalseEra {
         /// Any statement under that header.
         lie: Attested,
@@ -74,6 +74,11 @@ impl Proof {
         let holds = match self {
             Self::BadShare { summary, output, .. } => {
                 is_bad_share(federation, guardian, said, summary, usize::from(*output))?
+            }
+            // A stored proof may have a refusal by only f+1. `is_of_one_era` has counted that many.
+            Self::FalseOutcome { truth: truth @ Outcome::Refused(refusal), .. } => {
+                denies(said, truth)
+                    && refusal.is_signed(federation, |it| it.key.verify(&it.message, &it.signature))
             }
             Self::FalseOutcome { truth, .. } => denies(said, truth) && truth.verify(federation),
             Self::FalseAbsence { request, receipt, .. } => {
@@ -108,6 +113,21 @@ impl Proof {
         let era = self.lie().attestation.header.mark.era_number();
         let in_era = witnesses.iter().filter(|it| it.header.mark.era_number() == era);
         federation.committee().includes_honest(in_era.count())
+    }
+
+    /// The guardians on whose word it rests.
+    pub fn witnesses(&self) -> Vec<GuardianId> {
+        let attestations = match self {
+            Self::BadShare { .. } => return Vec::new(),
+            Self::Outvoted { others, .. } => {
+                return others.iter().map(|it| it.attestation.guardian()).collect();
+            }
+            Self::FalseOutcome { truth: Outcome::Refused(refusal), .. } => &refusal.attestations,
+            Self::FalseOutcome { truth: Outcome::Accepted(receipt), .. }
+            | Self::FalseAbsence { receipt, .. } => &receipt.attestations,
+            Self::FalseEra { truth, .. } => &truth.attestations,
+        };
+        attestations.iter().map(Attestation::guardian).collect()
     }
 
     /// The statement that is said to be false.

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Federation, FederationId, LedgerKey, Position, Receipt, RequestId, Summary, hash};
+use crate::{
+    Attestation, Federation, FederationId, LedgerKey, Position, Receipt, RequestId, Summary, hash,
+};
 
 /// A receipt, with what a ledger needs to look for it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,9 +22,25 @@ impl ShownReceipt {
     }
 
     /// Whether t guardians signed the receipt, and any summary is of its request.
+    ///
+    /// Former guardians could sign as an earlier roster. So f+1 of the signers must still have their seats.
     pub fn verify(&self, federation: &Federation) -> bool {
+        self.signers(federation).is_some_and(|then| {
+            let seats = self.receipt.attestations.iter().map(Attestation::guardian);
+            let seated = seats.filter(|it| then.guardian(*it) == federation.guardian(*it));
+            federation.committee().includes_honest(seated.count())
+        })
+    }
+
+    /// The same whoever has left since. It is only for a receipt that was verified in its time.
+    pub fn was_signed(&self, federation: &Federation) -> bool {
+        self.signers(federation).is_some()
+    }
+
+    fn signers(&self, federation: &Federation) -> Option<Federation> {
         let is_its_own = |summary: &Summary| summary.id(federation.id()) == self.receipt.fact.id;
-        self.summary.as_ref().is_none_or(is_its_own) && self.receipt.verify(federation)
+        self.summary.as_ref().is_none_or(is_its_own).then_some(())?;
+        federation.under_each_roster().find(|then| self.receipt.verify(then))
     }
 }
 

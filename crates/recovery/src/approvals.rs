@@ -49,6 +49,11 @@ impl<A> Approvals<A> {
         Ok(is_newer)
     }
 
+    /// Drops those that are not `kept`, such as a replaced guardian's.
+    pub fn retain(&mut self, kept: impl Fn(&A) -> bool) {
+        self.places.retain(|_, (_, approval)| kept(approval));
+    }
+
     /// The approvals, in ascending order of their operators.
     pub fn iter(&self) -> impl Iterator<Item = &A> {
         self.places.values().map(|(_, approval)| approval)

@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_checkpoint::Provenance;
-use harbormint_protocol::{Era, Eras, trailing};
+use harbormint_protocol::{Era, Eras, Restart, trailing};
 use harbormint_refs::{block::BlockRef, vote::LastVotes};
 
 use crate::approvals;
@@ -141,6 +141,9 @@ impl RunNote {
     /// signed nothing in the era that follows, so the restart needs no roll call. That holds only for a
     /// restart that was approved in the run of the reserve that it heard. An image of the reserve can
     /// call an era sealed long after the next has begun.
+    ///
+    /// A handover voids no answer. So a guardian that was open before it on this machine has signed
+    /// nothing after it, just as the note would show within one era.
     pub fn at_start(self, eras: &Eras) -> Option<Self> {
         let restart = eras.restarts().last().filter(|it| it.previous == self.era);
         let approved_in = eras.last_approval_number().map(approvals::run_of);
@@ -150,14 +153,18 @@ impl RunNote {
             (Run::Sealed { reserve_run }, Some(restart))
                 if !eras.is_sealed() && approved_in == Some(reserve_run) =>
             {
-                Some(Self {
-                    era: eras.current(),
-                    block: BlockRef { height: restart.height, digest: restart.block.0 },
-                    run: Run::default(),
-                })
+                Some(Self::first_after(restart))
+            }
+            (Run::Open(_), Some(restart)) if !eras.is_sealed() && eras.is_handed_over(self.era) => {
+                Some(Self::first_after(restart))
             }
             _ => Some(self).filter(|_| !eras.has_ended(self.era)),
         }
+    }
+
+    fn first_after(restart: &Restart) -> Self {
+        let block = BlockRef { height: restart.height, digest: restart.block.0 };
+        Self { era: restart.era(), block, run: Run::default() }
     }
 
     /// The height of the last block that the guardian may have answered from, if the note says.

@@ -17,6 +17,8 @@ pub struct Permissions {
     pub was_answering: bool,
     /// The position of a receipt that the ledger has lost.
     pub halt: Option<Position>,
+    /// Whether its ledger has ended the era by seating a newcomer, and it approves the handover.
+    pub is_handing_over: bool,
 }
 
 /// How far the first comparison of the ledger with the reserve's payouts has come.
@@ -39,11 +41,12 @@ impl Permissions {
         payouts: Comparison::Asking,
         was_answering: false,
         halt: None,
+        is_handing_over: false,
     };
 
     /// Whether ordering may sign votes and milestones, once its probe or recovery has ended too.
     pub fn may_vote(&self) -> bool {
-        self.freshness.is_ok() && self.halt.is_none()
+        self.freshness.is_ok() && self.halt.is_none() && !self.is_handing_over
     }
 
     /// Whether the ledger is past all that this guardian has signed, so that peers and auditors can
@@ -93,6 +96,7 @@ mod tests {
             (Permissions { was_answering: true, ..uncompared }, [1, 1, 1, 0]),
             (uncompared, [1, 1, 0, 0]),
             (Permissions { halt: Some(Position(7)), ..live }, [0, 1, 0, 0]),
+            (Permissions { is_handing_over: true, ..live }, [0, 1, 0, 0]),
             (Permissions { is_caught_up: false, ..live }, [1, 0, 0, 0]),
             (Permissions { freshness: Err(Wait::Ledger), ..live }, [0; 4]),
             (Permissions::AT_START, [0; 4]),

@@ -120,7 +120,7 @@ impl Survey {
     ) -> Self {
         inventories.retain(|_, inventory| inventory.era == eras.current());
         for inventory in inventories.values_mut() {
-            inventory.halted_for.take_if(|shown| !shown.verify(federation));
+            inventory.halted_for.take_if(|shown| !shown.was_signed(federation));
         }
         let mut votes = Vec::from_iter(rows.iter().filter_map(|row| Some(row.vote?.block.height)));
         votes.sort_unstable();

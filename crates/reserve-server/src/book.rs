@@ -7,7 +7,7 @@ use std::{
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Approval, Deposit, Digest, Era, Federation, FederationId,
+    Acceptance, Account, Amount, Approval, Deposit, Digest, Era, Eras, Federation, FederationId,
     GuardianId, Nonce, Paid, Position, Receipt, TransferId,
 };
 use harbormint_recovery::approvals::Approvals;
@@ -44,8 +44,8 @@ pub(crate) struct Book {
 /// The book's answer to a call.
 pub(crate) type Answer<T> = Result<Result<T, Rejection>>;
 
-/// A receipt that t guardians have signed.
-pub(crate) struct Genuine(Receipt);
+/// A receipt that t guardians have signed, and the number of their roster.
+pub(crate) struct Genuine(Receipt, u32);
 
 struct Mint {
     federation: Federation,
@@ -117,6 +117,25 @@ impl Book {
         self.load_amendments().map_err(io::Error::other)
     }
 
+    /// Takes only the newest era's roster from now on. After a change, it delivers again what is unpaid.
+    pub fn enter_era(&mut self, mint: FederationId, eras: &Eras) {
+        let Some(Mint { federation, endorsements, .. }) = self.mints.get_mut(&Account(mint.0))
+        else {
+            return;
+        };
+        let before = federation.roster_number();
+        if federation.enter(eras) && federation.roster_number() != before {
+            *endorsements = Endorsements::new(federation);
+            // The leaver's number must not bind the newcomer.
+            self.approvals.entry(mint).and_modify(|all| all.retain(|it| it.verify(federation)));
+        }
+    }
+
+    /// A call is verified before its turn, and the roster may have changed since.
+    fn has_roster(&self, mint: FederationId, number: u32) -> bool {
+        self.mints.get(&Account(mint.0)).is_some_and(|it| it.federation.roster_number() == number)
+    }
+
     pub fn is_mint(&self, account: Account) -> bool {
         self.mints.contains_key(&account)
     }
@@ -145,7 +164,8 @@ impl Book {
     pub fn endorse(&mut self, mint: FederationId, delivery: &Delivery) -> Result<Paid> {
         let (mut paid, mut all_paid) = (Vec::new(), true);
         let written_off = self.eras(mint)?.written_off();
-        for (fact, attest) in delivery.redemptions() {
+        let is_current = self.has_roster(mint, delivery.roster);
+        for (fact, attest) in delivery.redemptions().filter(|_| is_current) {
             // Paying removes the attestations, so the journal need not be asked about what is held.
             let was_paid =
                 !self.endorsements(mint).holds(&fact) && self.is_paid(mint, &fact)? == Some(true);
@@ -166,7 +186,13 @@ impl Book {
         let request = receipt.0.fact.id;
         let length = self.tables.length();
         let written_off = self.eras(mint)?.written_off();
-        let paid = self.pay(mint, receipt.0, written_off)?.then_some(request);
+        // A former roster's word moves nothing. The present one delivers what that has accepted.
+        let is_paid = if self.has_roster(mint, receipt.1) {
+            self.pay(mint, receipt.0, written_off)?
+        } else {
+            self.is_paid(mint, &receipt.0.fact)? == Some(true)
+        };
+        let paid = is_paid.then_some(request);
         if self.tables.length() > length {
             self.tables.add_undelivered(mint, length + 1)?;
         }
@@ -278,7 +304,8 @@ impl Book {
 
 impl Genuine {
     pub fn verify(federation: &Federation, receipt: Receipt) -> Result<Self, Rejection> {
-        receipt.verify(federation).then_some(Self(receipt)).ok_or(Rejection::BadSignature)
+        let signers = federation.under_each_roster().find(|it| receipt.verify(it));
+        Ok(Self(receipt, signers.ok_or(Rejection::BadSignature)?.roster_number()))
     }
 }
 

@@ -14,7 +14,11 @@ use harbormint_reserve::{
 };
 
 /// Bulletins whose signatures are good. Opening them needs no book, so any thread may do it.
-pub(crate) struct Delivery(Vec<OpenBulletin>);
+pub(crate) struct Delivery {
+    bulletins: Vec<OpenBulletin>,
+    /// The number of the roster that has signed them.
+    pub roster: u32,
+}
 
 /// One mint's unpaid redemptions. Each guardian has a pile of its own, and can fill no other.
 pub(crate) struct Endorsements {
@@ -33,13 +37,17 @@ impl Delivery {
         {
             return Err(Rejection::Malformed);
         }
+        let roster = federation.roster_number();
         let opened = bulletins.into_iter().map(|bulletin| bulletin.open(federation));
-        opened.collect::<Option<_>>().map(Self).ok_or(Rejection::BadSignature)
+        opened
+            .collect::<Option<_>>()
+            .map(|bulletins| Self { bulletins, roster })
+            .ok_or(Rejection::BadSignature)
     }
 
     /// Each redemption, with the way to make its attestation. Most never need one.
     pub fn redemptions(&self) -> impl Iterator<Item = (Acceptance, impl FnOnce() -> Attestation)> {
-        self.0.iter().flat_map(|bulletin| {
+        self.bulletins.iter().flat_map(|bulletin| {
             bulletin.statements().iter().enumerate().filter_map(move |(index, statement)| {
                 Some((redemption(statement)?, move || bulletin.attestation(index)))
             })

@@ -31,8 +31,9 @@ impl LocalReserve {
     pub fn new(identity: SigningKey, federation: &Federation) -> Self {
         let connection = Connection::open_in_memory().expect(IN_MEMORY);
         let mut book = Book::open(connection, identity, Terms::PLAY, 0).expect(IN_MEMORY);
-        book.register(federation.clone(), false).expect("it names this reserve");
-        Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
+        let federation = federation.clone();
+        book.register(federation.share(), false).expect("it names this reserve");
+        Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation) }
     }
 
     /// Another reserve, started from a copy of this one's database.

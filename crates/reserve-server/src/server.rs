@@ -118,6 +118,7 @@ async fn run(
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
     let witnesses = FreshnessSources::new(&mints, witness)?;
+    let mints = book.federations().map(Federation::share).collect();
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let metrics = Arc::new(Metrics::new());
     let (commits, answers) = (metrics.clone(), metrics.clone());

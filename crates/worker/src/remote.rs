@@ -101,8 +101,8 @@ impl Remote {
             let mut keys = None;
             loop {
                 match before_silence(context, wire::recv(&mut receiver)).await? {
-                    ToWorker::Keys(federation, chain, successors, shares) => {
-                        keys = Some(Arc::new(shares.into_keys(&federation, &chain, successors)?));
+                    ToWorker::Keys(federation, chain, eras, shares) => {
+                        keys = Some(Arc::new(shares.into_keys(&federation, &chain, &eras)?));
                     }
                     ToWorker::Job(number, tasks) => {
                         let keys = keys.clone().ok_or(Error::Malformed)?;

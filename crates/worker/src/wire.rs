@@ -7,7 +7,7 @@ use bytes::Bytes;
 use commonware_runtime::{Sink, Stream};
 use harbormint_crypto::{bls::Hint, ed25519::SigningKey};
 use harbormint_protocol::{
-    Chain, Federation, GuardianKeys, Rejection, ReserveInfo, encode, limits::FRAME_BYTES_MAX,
+    Chain, Eras, Federation, GuardianKeys, Rejection, encode, limits::FRAME_BYTES_MAX,
 };
 use harbormint_transport::session::{Receiver, Sender};
 use zeroize::Zeroizing;
@@ -54,8 +54,8 @@ pub(crate) struct Hello {
 /// What a guardian sends after its hello.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum ToWorker {
-    /// For all later jobs: the federation as JSON, its amendments and successors, and a key file whose identity is zeros.
-    Keys(Vec<u8>, Arc<Chain>, Vec<ReserveInfo>, Secret),
+    /// For all later jobs: the federation as JSON, its amendments and eras, and a key file whose identity is zeros.
+    Keys(Vec<u8>, Arc<Chain>, Eras, Secret),
     /// A job's number and its tasks.
     Job(u64, Arc<[Task]>),
     /// Sent when there has been nothing else for a while. The worker answers `None`.
@@ -103,7 +103,7 @@ impl From<&Keys> for ToWorker {
         Self::Keys(
             federation,
             keys.federation.amendments(),
-            keys.federation.successors(),
+            keys.federation.entered_eras().unwrap_or_default(),
             Secret(file.to_bytes().to_vec()),
         )
     }
@@ -114,12 +114,12 @@ impl Secret {
         self,
         federation: &[u8],
         chain: &Chain,
-        successors: Vec<ReserveInfo>,
+        eras: &Eras,
     ) -> Result<Keys, Error> {
         let federation: Federation =
             serde_json::from_slice(federation).or(Err(Error::Malformed))?;
         federation.follow(&chain.0);
-        federation.follow_successors(successors);
+        federation.enter(eras).then_some(()).ok_or(Error::Malformed)?;
         let shares = GuardianKeys::from_bytes(&self.0).ok_or(Error::Malformed)?.shares;
         Ok(Keys::new(Arc::new(federation), shares))
     }

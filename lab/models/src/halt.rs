@@ -57,6 +57,7 @@ impl Guardian {
     fn permissions(self) -> Permissions {
         let is_held = self.is_halted && !self.is_caught_up;
         Permissions {
+            is_handing_over: false,
             freshness: if is_held { Err(Wait::Halt) } else { Ok(FreshnessSource::RollCall) },
             is_caught_up: self.is_caught_up,
             payouts: Comparison::Done,

@@ -153,3 +153,8 @@ fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
 fn keys_are_rotated_amid_any_faults() {
     endure(Ordeal::Rotations, 0..4, "signing in a later keyset");
 }
+
+#[test]
+fn guardians_are_replaced_amid_faults() {
+    endure(Ordeal::Replacements, 0..4, "a guardian was replaced");
+}

@@ -8,6 +8,7 @@ import {
   canTakeBack,
   Receipt,
   saleIn,
+  signersOf,
   type Federation,
   type Operation,
   type Quote,
@@ -238,11 +239,7 @@ function ReceiptCard({ mint, receipt }: { mint: Federation; receipt: Receipt }) 
         <dt>
           Signed by {attestations.length} of the {mint.n} who run the mint
         </dt>
-        <dd>
-          {attestations
-            .map(({ header }) => mint.charter.guardians[header.guardian]?.name)
-            .join(", ")}
-        </dd>
+        <dd>{signersOf(mint, receipt).join(", ")}</dd>
         <dt>Position in the ledger</dt>
         <dd>{fact.position.toLocaleString()}</dd>
         <dt>Request</dt>

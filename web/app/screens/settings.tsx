@@ -62,7 +62,7 @@ export function Settings({ wallet, balance, join, isBackedUp, mayBeDeleted }: Pr
           <dt>
             Run together by these {n}, of whom {t} must agree
           </dt>
-          <dd>{charter.guardians.map(({ name }) => name).join(", ")}</dd>
+          <dd>{wallet.mint.guardians.map(({ name }) => name).join(", ")}</dd>
           <dt>Fees</dt>
           <dd>
             {noteFee === 0n

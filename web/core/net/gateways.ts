@@ -10,7 +10,14 @@ import {
   READS_AT_ONCE_MAX,
   SURVEY_TIMEOUT_MS,
 } from "../limits.ts";
-import { agreedHead, amendmentId, HeadReports, Link, verifyLink } from "../protocol/amendments.ts";
+import {
+  agreedHead,
+  amendmentId,
+  extend,
+  HeadReports,
+  Link,
+  verifyLink,
+} from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Listing, Question, ReadKind } from "../protocol/readings.ts";
@@ -18,7 +25,7 @@ import { Answer, inputsDigest, Issued, Request, requestId, Summary } from "../pr
 import { AttestedDeposit, verifyDeposit, verifyRefusal } from "../protocol/statements.ts";
 import type { Deposit, Receipt, Record } from "../protocol/statements.ts";
 import { InviteText } from "../protocol/text.ts";
-import { ask, utf8, type Connection } from "./http.ts";
+import { ask, utf8, type Call, type Connection, type Fetch } from "./http.ts";
 import { checkUrl } from "./routes.ts";
 
 /** Turns blind signatures into notes, or throws. A gateway that sends bad ones is passed over. */
@@ -64,25 +71,33 @@ export class Gateways {
     request: Request,
     open: Open<Notes>,
   ): Promise<Accepted<Notes> | { conflict: number }> {
-    const summary = { inputsDigest: inputsDigest(request.inputs), terms: request.terms };
-    const call = {
+    const { inputs, terms } = request;
+    const summary = { inputsDigest: inputsDigest(inputs), terms };
+    const call: Call<Accepted<Notes> | { conflict: number }> = {
       path: "/submit",
       body: Request.write(request),
       delays: request.terms.payout
         ? [Code.payoutsBacklogged, Code.paused]
-        : request.inputs.kind === "deposit"
+        : inputs.kind === "deposit"
           ? [Code.paused]
           : [],
-    };
-    return ask(this.connection, this.urls, {
-      ...call,
+      // A former roster may have attested the deposit. The request's id does not cover who did.
+      mend: async (fetch, code) => {
+        if (code === undefined) return this.#follow(fetch);
+        if (code !== Code.unattestedDeposit || inputs.kind !== "deposit") return;
+        await this.#follow(fetch);
+        const { fact } = inputs.value;
+        const value = this.#attested(fact, await fetch(attestation(fact)));
+        call.body = Request.write({ ...request, inputs: { kind: "deposit", value } });
+      },
       verify: async (bytes) => {
         const answer = decode(Answer, bytes);
         if (answer.kind === "issued") return this.#accepted(summary, answer.value, open);
         verifyRefusal(this.mint, answer.value, requestId(this.mint.id, summary));
         return { conflict: answer.value.fact.conflict };
       },
-    });
+    };
+    return ask(this.connection, this.urls, call);
   }
 
   /** Fetches the notes of a request that was accepted earlier. */
@@ -92,16 +107,37 @@ export class Gateways {
   }
 
   attest(deposit: Deposit): Promise<AttestedDeposit> {
-    return ask(this.connection, this.urls, {
-      path: "/attest-deposit",
-      body: bytes32.write(deposit.transfer),
+    return this.#ask({
+      ...attestation(deposit),
       delays: [Code.paused],
-      verify: (bytes) => {
-        const attested = decode(AttestedDeposit, bytes);
-        verifyDeposit(this.mint, attested, deposit);
-        return attested;
-      },
+      verify: (bytes) => this.#attested(deposit, bytes),
     });
+  }
+
+  #attested(deposit: Deposit, bytes: Uint8Array): AttestedDeposit {
+    const attested = decode(AttestedDeposit, bytes);
+    verifyDeposit(this.mint, attested, deposit);
+    return attested;
+  }
+
+  /** An answer that does not verify may bear a newcomer's signature, and will at the next try. */
+  #ask<T>(call: Call<T>): Promise<T> {
+    const mend = async (fetch: Fetch, code?: number) => {
+      if (code === undefined) await this.#follow(fetch);
+    };
+    return ask(this.connection, this.urls, { ...call, mend });
+  }
+
+  /** Takes the links that one gateway has. The wallet's next write stores them. */
+  async #follow(fetch: Fetch): Promise<void> {
+    for (;;) {
+      const count = this.mint.chain.length;
+      const bytes = await fetch({ path: `/amendments/${count + 1}`, mayBeAbsent: true });
+      if (bytes.length === 0) return;
+      const link = decode(Link, bytes);
+      verifyLink(this.mint, count, link);
+      extend(this.mint, link);
+    }
   }
 
   /** A gateway can withhold the next amendment, but not forge one. */
@@ -169,8 +205,8 @@ export class Gateways {
   }
 
   /**
-   * The same as `spent`, as of the first `count` restore notices or later. A notice takes only f+1 guardians,
-   * so the t that then call its notes unspent may all be behind them, or cheat.
+   * The same as `spent`, as of the first `count` restore notices or later. Those who call a notice's
+   * notes unspent may be behind those who have listed it, or cheat.
    */
   async spentAfterNotices(serials: Hex[], count: number): Promise<Set<Hex>> {
     const { crew, mint } = this;
@@ -180,7 +216,7 @@ export class Gateways {
       const question = { nonce: random32(), keys };
       let listedBy: bigint | undefined;
       // As in `#freeAfter`, one gateway answers both, and the lowest position counts.
-      return ask(this.connection, this.urls, {
+      return this.#ask({
         before: { path: "/notices", body: List.write(end) },
         path: "/check",
         body: Read.write(question),
@@ -234,8 +270,8 @@ export class Gateways {
   }
 
   /**
-   * Whether the tag was still free when the note was spent. If not, it has a record now. "Spent" takes
-   * only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
+   * Whether the tag was still free when the note was spent. If not, it has a record now. Positions are
+   * compared, since with a leaver among the cheats two quorums may share no honest guardian.
    */
   async isFreeAfter(spent: Hex, tag: Hex): Promise<boolean> {
     return (await this.#freeAfter([spent], tag)) !== null;
@@ -261,7 +297,7 @@ export class Gateways {
     const question = { nonce: random32(), keys: [tag] };
     let spentBy: bigint | undefined;
     // One gateway answers both, so a position that is too high is a miss of the one that gave it.
-    return ask(this.connection, this.urls, {
+    return this.#ask({
       before: { path: "/check", body: Read.write(notes) },
       path: "/find",
       body: Read.write(question),
@@ -312,8 +348,12 @@ export class Gateways {
     body: Uint8Array,
     verify: (answer: Uint8Array) => T | Promise<T>,
   ): Promise<T> {
-    return ask(this.connection, this.urls, { path, body, verify });
+    return this.#ask({ path, body, verify });
   }
+}
+
+function attestation({ transfer }: Deposit) {
+  return { path: "/attest-deposit", body: bytes32.write(transfer) };
 }
 
 function pagesOf(keys: Hex[], size: number): Hex[][] {

@@ -30,7 +30,14 @@ export interface Call<T> {
   before?: { path: string; body: Uint8Array };
   /** Throws unless the answer is true, and answers this very call. */
   verify(answer: Uint8Array, toBefore?: Uint8Array): T | Promise<T>;
+  /** Runs before a URL is tried again, if its answer did not verify or it rejected the call with `code`. */
+  mend?(fetch: Fetch, code?: number): Promise<void>;
 }
+
+/** One try at one URL. */
+export type Fetch = (page: Page) => Promise<Uint8Array>;
+
+type Page = Pick<Call<unknown>, "party" | "path" | "body" | "mayBeAbsent">;
 
 /**
  * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
@@ -63,7 +70,7 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
 
   const pursue = async (url: string, onFailure: () => void) => {
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
-      let heldMs = 0;
+      let [heldMs, isDoubted] = [0, false];
       try {
         const isRetry = tries++ > 0;
         const first =
@@ -73,6 +80,7 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
         const start = performance.now();
         const answer = await (async () => call.verify(bytes, first))().catch((error) => {
           owedMs += heldMs = performance.now() - start;
+          isDoubted = true;
           throw error;
         });
         urls.unshift(...urls.splice(urls.indexOf(url), 1));
@@ -86,6 +94,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
         // One gateway's word for that may be a lie, so it takes all to end the wait.
         if (urls.every((url) => delayed.has(url))) end.abort();
         onFailure();
+        const code = error instanceof Rejected ? error.code : undefined;
+        // A failure here is one more of this URL, which is tried again in any case.
+        if (code !== undefined || isDoubted)
+          await call
+            .mend?.((it) => fetchOnce(connection, url, it, false, signal), code)
+            .catch(() => {});
       }
       const fairMs = 2 * urls.length * heldMs;
       await sleep(Math.max(jitter(pauseMs), fairMs, quietUntil - performance.now()), signal);
@@ -136,12 +150,7 @@ class Rejected {
 async function fetchOnce(
   connection: Connection,
   url: string,
-  {
-    party,
-    path,
-    body,
-    mayBeAbsent,
-  }: Pick<Call<unknown>, "party" | "path" | "body" | "mayBeAbsent">,
+  { party, path, body, mayBeAbsent }: Page,
   isRetry: boolean,
   signal: AbortSignal,
 ): Promise<Uint8Array> {

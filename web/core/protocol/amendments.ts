@@ -14,22 +14,31 @@ const Line = where(
   (text) => /^\P{Cc}+$/u.test(text) && new TextEncoder().encode(text).length <= LINE_BYTES_MAX,
 );
 const WindDown = struct({ notice: Line, successor: option(Line) });
+const Site = { peerAddress: Line, clientAddress: Line, url: Line };
+const RotationTerms = struct({
+  noteFee: NoteFee,
+  noticeS: where(u32, (it) => it >= NOTICE_S_MIN),
+  overlapS: u32,
+});
+/** The lists could hold more, but a roster keeps its size so far. */
+const Seating = where(
+  struct({ seats: list(u8), newcomers: list(struct({ name: Line, identity: bytes32, ...Site })) }),
+  ({ seats, newcomers }) => seats.length === 1 && newcomers.length === 1,
+);
 const Change = oneOf({
-  moveGuardian: struct({ guardian: u8, peerAddress: Line, clientAddress: Line, url: Line }),
+  moveGuardian: struct({ guardian: u8, ...Site }),
   moveReserve: Line,
   addGateway: Line,
   removeGateway: Line,
   windDown: WindDown,
-  rotateKeys: struct({
-    noteFee: NoteFee,
-    noticeS: where(u32, (it) => it >= NOTICE_S_MIN),
-    overlapS: u32,
-  }),
+  rotateKeys: RotationTerms,
   announceKeyset: struct({ keyset: Keyset, noteFee: NoteFee }),
   activateKeyset: KeysetId,
   retireBefore: KeysetId,
   payFees: where(Payout, ({ amount }) => amount > 0n),
   replaceReserve: struct({ identity: bytes32, url: Line }),
+  replaceGuardian: struct({ seating: Seating, terms: RotationTerms }),
+  seatGuardian: Seating,
 });
 const Amendment = struct({
   previous: bytes32,
@@ -66,7 +75,7 @@ export function endorsed(mint: Federation, amendment: Amendment): Hex {
 
 /** Throws unless the link comes next after the first `count` of the chain. */
 export function verifyLink(mint: Federation, count: number, link: Link): void {
-  const [{ amendment, endorsements }, { guardians }] = [link, mint.charter];
+  const [{ amendment, endorsements }, guardians] = [link, mint.rosters(count).at(-1)!];
   believe(amendment.previous === idAfter(mint, count), "it is of another chain");
   believe(endorsements.length >= mint.t, "too few have endorsed it");
   const digest = endorsed(mint, amendment);
@@ -87,7 +96,18 @@ export function verifyLink(mint: Federation, count: number, link: Link): void {
       believe(isAlone && mint.keysets.areNew(value.keyset), "it repeats a key");
     if (kind === "activateKeyset" || kind === "retireBefore")
       believe(isAlone && mint.keysets.has(value), "its keyset is unknown");
+    if (kind === "seatGuardian") believe(isAlone && fits(mint, value), "its newcomer has no seat");
   }
+}
+
+/** The newcomer's key must be new, and sort into its seat. */
+function fits(mint: Federation, { seats, newcomers }: Value<typeof Seating>): boolean {
+  const [seat, { identity }, { guardians }] = [seats[0]!, newcomers[0]!, mint];
+  return (
+    seat < mint.n &&
+    guardians.every((it, i) => i === seat || it.identity < identity === i < seat) &&
+    mint.rosters().every((roster) => roster.every((it) => it.identity !== identity))
+  );
 }
 
 /** Adds a verified link, and returns true, unless the chain has moved past its place. */
@@ -110,7 +130,7 @@ export function reportedHead(mint: Federation, nonce: Hex, head: Hex): Hex {
 
 /** The head that t different guardians state in answer to `nonce`. It throws if there is none. */
 export function agreedHead(mint: Federation, nonce: Hex, reports: Value<typeof HeadReports>): Hex {
-  const heads = mint.charter.guardians.flatMap(({ identity }, number) => {
+  const heads = mint.guardians.flatMap(({ identity }, number) => {
     const it = reports.find(({ guardian }) => guardian === number);
     return it && isSigned(identity, reportedHead(mint, nonce, it.head), it.signature)
       ? it.head
@@ -132,6 +152,7 @@ export function amended({ charter }: Federation, invited: string[], chain: Amend
   const now: Amended = { gateways: [...invited], guardians, reserve, reserveIdentity };
   for (const { kind, value } of chain.flatMap(({ changes }) => changes)) {
     if (kind === "moveGuardian") guardians[value.guardian] = value.url;
+    else if (kind === "seatGuardian") guardians[value.seats[0]!] = value.newcomers[0]!.url;
     else if (kind === "moveReserve") now.reserve = value;
     else if (kind === "replaceReserve")
       [now.reserveIdentity, now.reserve] = [value.identity, value.url];

@@ -51,8 +51,11 @@ export const FederationFile = where(
 );
 export type FederationFile = Value<typeof FederationFile>;
 
+/** Who has a seat. */
+export type Holder = Pick<Value<typeof Guardian>, "name" | "identity" | "url">;
+
 /** What it takes to check the guardians' statements. It is plain data. */
-export type Roster = Pick<Federation, "id" | "charter" | "n" | "f" | "t">;
+export type Roster = Pick<Federation, "id" | "guardians" | "n" | "f" | "t">;
 
 /** The JSON that is served. After a move it also has the guardians as they were. */
 const Served: Pick<
@@ -127,9 +130,23 @@ export class Federation {
     for (const it of file.keysets) keysets.activate(keysets.announce(it, charter.note_fee));
   }
 
+  /** The founders, and then the guardians after each seating among the first `count` links. */
+  rosters(count = this.chain.length): Holder[][] {
+    const all: Holder[][] = [this.charter.guardians];
+    const changes = this.chain.slice(0, count).flatMap(({ link }) => link.amendment.changes);
+    for (const { kind, value } of changes)
+      if (kind === "seatGuardian") all.push(all.at(-1)!.with(value.seats[0]!, value.newcomers[0]!));
+    return all;
+  }
+
+  /** Those whose word counts now, with the addresses at which they took their seats. */
+  get guardians(): Holder[] {
+    return this.rosters().at(-1)!;
+  }
+
   get roster(): Roster {
-    const { id, charter, n, f, t } = this;
-    return { id, charter, n, f, t };
+    const { id, guardians, n, f, t } = this;
+    return { id, guardians, n, f, t };
   }
 
   /** What each new note costs now. */

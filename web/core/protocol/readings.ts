@@ -194,10 +194,8 @@ function agreed<Answer>(mint: Roster, answers: Answer[], codec: Codec<Answer>): 
     const form = bytesToHex(codec.write(answer));
     votes.set(form, { answer, count: (votes.get(form)?.count ?? 0) + 1 });
   }
-  // "Yes" needs one honest guardian. "No" must include an honest signer of any receipt.
-  const settled = [...votes.values()].find(
-    ({ answer, count }) => count >= (answer ? mint.f + 1 : mint.t),
-  );
+  // "No" must include an honest signer of any receipt. "Yes" must outnumber f cheats and a leaver.
+  const settled = [...votes.values()].find(({ count }) => count >= mint.t);
   believe(settled, "too few guardians agree");
   return settled.answer;
 }

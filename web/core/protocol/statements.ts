@@ -18,7 +18,7 @@ import {
   where,
 } from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
-import type { Roster } from "./federation.ts";
+import type { Federation, Holder, Roster } from "./federation.ts";
 import { KeysetId } from "./keysets.ts";
 import { Denomination, G1 } from "./notes.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
@@ -85,31 +85,41 @@ export function verifyReceipt(mint: Roster, receipt: Receipt, id: Hex, payout: P
     fact.id === id && equal(option(Payout), fact.payout, payout),
     "another request's receipt",
   );
-  verifyCertificate(mint, { kind: "accepted", value: fact }, attestations, mint.t);
+  verifyCertificate(mint, { kind: "accepted", value: fact }, attestations);
 }
 
-/** Throws unless f+1 guardians attest that the request `id` can never be accepted. */
+/** Throws unless t guardians attest that the request `id` can never be accepted. */
 export function verifyRefusal(mint: Roster, { fact, attestations }: FinalRefusal, id: Hex) {
   believe(fact.id === id, "another request's refusal");
-  verifyCertificate(mint, { kind: "refused", value: fact }, attestations, mint.f + 1);
+  verifyCertificate(mint, { kind: "refused", value: fact }, attestations);
 }
 
 /** Throws unless t guardians attest this very deposit. */
 export function verifyDeposit(mint: Roster, attested: AttestedDeposit, deposit: Deposit) {
   believe(equal(Deposit, attested.fact, deposit), "another deposit");
-  verifyCertificate(mint, { kind: "deposited", value: deposit }, attested.attestations, mint.t);
+  verifyCertificate(mint, { kind: "deposited", value: deposit }, attested.attestations);
+}
+
+/** The names of a receipt's signers, who may have left since. */
+export function signersOf(mint: Federation, { fact, attestations }: Receipt): string[] {
+  const [statement, rosters] = [{ kind: "accepted", value: fact } as const, mint.rosters()];
+  return attestations.flatMap((attestation) => {
+    const hasSigned = (guardians: Holder[]) =>
+      rosters.length === 1 || isAttested({ ...mint.roster, guardians }, { statement, attestation });
+    return rosters.findLast(hasSigned)?.[attestation.header.guardian]?.name ?? [];
+  });
 }
 
 export function isAttested(mint: Roster, { statement, attestation }: Attested): boolean {
   const { header, path, signature } = attestation;
   const root = path.reduce(parent, hash("leaf", Statement.write(statement)));
   const digest = hash("bulletin", hexToBytes(mint.id), Header.write(header), hexToBytes(root));
-  const guardian = mint.charter.guardians[header.guardian];
+  const guardian = mint.guardians[header.guardian];
   return guardian !== undefined && isSigned(guardian.identity, digest, signature);
 }
 
-function verifyCertificate(mint: Roster, statement: Statement, by: Attestation[], needed: number) {
-  believe(by.length >= needed, "too few guardians signed");
+function verifyCertificate(mint: Roster, statement: Statement, by: Attestation[]) {
+  believe(by.length >= mint.t, "too few guardians signed");
   let last = -1;
   for (const attestation of by) {
     believe(attestation.header.guardian > last, "a guardian is counted twice");

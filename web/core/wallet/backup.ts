@@ -18,7 +18,7 @@ export function backupOf(mint: Federation, purse: Purse): Backup {
   const { words, operations, formerWords } = purse;
   // A browser cannot use the guardians, but the command line can.
   const { gateways, guardians: amended } = amendedFor(mint, purse);
-  const listed = mint.charter.guardians.map(({ url }) => url);
+  const listed = mint.guardians.map(({ url }) => url);
   const guardians = amended.concat(listed.filter((url, i) => url !== amended[i]));
   const payees = operations.flatMap(({ payee, status, lacksMemo }) =>
     payee && lacksMemo && (status === "unclaimed" || status === "pending")

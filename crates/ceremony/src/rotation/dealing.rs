@@ -58,8 +58,15 @@ pub fn deal(
         Some(shares.seal(&pad(&secret, attempt, dealer, to)))
     };
     let shares = federation.guardian_ids().map(seal).collect::<Option<_>>()?;
-    let body =
-        DealingBody { attempt, dealer, commitments, proof, ephemeral: ephemeral.public(), shares };
+    let body = DealingBody {
+        attempt,
+        roster: federation.roster_number(),
+        dealer,
+        commitments,
+        proof,
+        ephemeral: ephemeral.public(),
+        shares,
+    };
     let signatures = [identity, &ephemeral].map(|key| key.sign(&body.digest().0));
     Some(Dealing { body, signatures })
 }
@@ -116,8 +123,9 @@ impl Commitments {
 }
 
 impl FalseDealing {
-    /// The dealer, if the proof holds.
-    pub fn culprit(&self, federation: &Federation) -> Option<GuardianId> {
+    /// The dealer, if the proof holds and the dealer still has its seat.
+    pub fn culprit(&self, now: &Federation) -> Option<GuardianId> {
+        let federation = &now.under_roster(self.dealing.body.roster)?;
         let dealing = Some(&self.dealing).filter(|it| it.verify(federation))?;
         if let Some(commitments) = Commitments::of(dealing, federation) {
             let (accuser, disclosure) = self.complaint?;
@@ -125,7 +133,7 @@ impl FalseDealing {
             let secret = disclosure.open(identity, &dealing.body.ephemeral)?;
             (!commitments.cover(dealing, accuser, &secret)).then_some(())?;
         }
-        Some(dealing.body.dealer)
+        now.find(&federation.guardian(dealing.body.dealer)?.identity)
     }
 }
 

@@ -6,7 +6,11 @@
 
 use commonware_cryptography::bls12381::primitives::group::Scalar;
 use commonware_math::algebra::{Field, Ring};
-use harbormint_crypto::{agreement::SharedSecret, bls::SecretKey, ed25519::SigningKey};
+use harbormint_crypto::{
+    agreement::SharedSecret,
+    bls::SecretKey,
+    ed25519::{PublicKey, SigningKey},
+};
 use harbormint_protocol::{Federation, GuardianId, KeysetId, SealedShares, hash};
 
 use super::sealed::Scalars;
@@ -19,7 +23,9 @@ pub struct Repair<'a> {
     pub keyset: KeysetId,
     /// Who lacks them.
     pub asker: GuardianId,
-    /// t others.
+    /// The key of that seat's holder, or of its newcomer.
+    pub recipient: PublicKey,
+    /// t guardians.
     pub helpers: &'a [GuardianId],
 }
 
@@ -44,7 +50,7 @@ impl Repair<'_> {
             let mask = self.pad(identity, other)?;
             piece = if me < other { piece.plus(&mask) } else { piece.minus(&mask) };
         }
-        Some(piece.seal(&self.pad(identity, self.asker)?))
+        Some(piece.seal(&self.pad_with(identity, &self.recipient)?))
     }
 
     /// What the helpers' pieces add up to for the asker. It must check that against the keyset.
@@ -61,8 +67,12 @@ impl Repair<'_> {
 
     /// The same request always gets the same pieces, so asking again reveals nothing.
     fn pad(&self, identity: &SigningKey, other: GuardianId) -> Option<Scalars> {
-        let secret = SharedSecret::new(identity, &self.federation.guardian(other)?.identity)?;
-        let request = (self.federation.id(), self.keyset, self.asker, self.helpers);
+        self.pad_with(identity, &self.federation.guardian(other)?.identity)
+    }
+
+    fn pad_with(&self, identity: &SigningKey, other: &PublicKey) -> Option<Scalars> {
+        let secret = SharedSecret::new(identity, other)?;
+        let request = (self.federation.id(), self.keyset, self.asker, self.recipient, self.helpers);
         Some(Scalars::pad(&secret, hash("harbormint/1/repair", &request)))
     }
 }

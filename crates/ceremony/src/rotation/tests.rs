@@ -94,7 +94,13 @@ fn no_dealer_can_draw_a_complaint_that_opens_the_shares_of_another() {
 fn any_five_repair_a_share_and_one_false_piece_shows() {
     for helpers in [[0, 2, 3, 4, 5], [2, 3, 4, 5, 6]].map(|it| it.map(GuardianId)) {
         let (federation, asker) = (&MINT.federation, GuardianId(1));
-        let repair = Repair { federation, keyset: SPEC.id(), asker, helpers: &helpers };
+        let repair = Repair {
+            federation,
+            keyset: SPEC.id(),
+            asker,
+            recipient: guardian(1).1.public(),
+            helpers: &helpers,
+        };
         let piece = |id| repair.piece(guardian(id), &open(&DEALINGS, guardian(id)).unwrap());
         let mut pieces = Vec::from_iter((0..7).map(piece));
         let join = |pieces: &[Option<_>], key| repair.join(key, |it| pieces[it.index()].as_ref());
@@ -111,7 +117,13 @@ fn any_five_repair_a_share_and_one_false_piece_shows() {
 fn nobody_helps_in_a_repair_by_fewer_than_five() {
     let (federation, asker) = (&MINT.federation, GuardianId(1));
     for helpers in [&[GuardianId(0)][..], &[GuardianId(0); 5]] {
-        let repair = Repair { federation, keyset: SPEC.id(), asker, helpers };
+        let repair = Repair {
+            federation,
+            keyset: SPEC.id(),
+            asker,
+            recipient: guardian(1).1.public(),
+            helpers,
+        };
         assert_eq!(repair.piece(guardian(0), &open(&DEALINGS, guardian(0)).unwrap()), None);
     }
 }

@@ -1,7 +1,7 @@
 //! What several guardians' answers to one read add up to.
 //!
-//! Promise 3. The ledger only grows, so "spent" or "found" needs one honest guardian: f+1 equal
-//! answers. "Unspent" or "absent" needs t, which include an honest signer of any earlier receipt.
+//! Promise 3. Every answer takes t. For "unspent" or "absent", those include an honest signer of any
+//! earlier receipt. For "spent" or "found", they outnumber f cheats and a guardian that has left.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
@@ -112,7 +112,7 @@ pub(crate) fn spent<'a>(
         Statement::Checked(reading) => Some(reading),
         _ => None,
     });
-    settle(federation, nonce, serials, readings, |spent| *spent)
+    settle(federation, nonce, serials, readings)
 }
 
 /// [`Readings::records`], for statements already known to be by different guardians.
@@ -126,7 +126,7 @@ pub(crate) fn records<'a>(
         Statement::Found(reading) => Some(reading),
         _ => None,
     });
-    settle(federation, nonce, tags, readings, Option::is_some)
+    settle(federation, nonce, tags, readings)
 }
 
 /// [`Readings::memos`], for statements already known to be by different guardians.
@@ -140,7 +140,7 @@ pub(crate) fn memos<'a>(
         Statement::Recalled(reading) => Some(reading),
         _ => None,
     });
-    settle(federation, nonce, tags, readings, Option::is_some)
+    settle(federation, nonce, tags, readings)
 }
 
 /// [`Readings::notices`], for statements already known to be by different guardians.
@@ -158,7 +158,7 @@ pub(crate) fn notices<'a>(
     let mut on_page = Vec::new();
     for place in 0..PAGE_NOTICES {
         let answers = listings.iter().map(|listing| listing.reading.items.get(place));
-        let Some(notice) = agreed(federation, answers, Option::is_some)? else { break };
+        let Some(notice) = agreed(federation, answers)? else { break };
         on_page.push(*notice);
     }
     listings.sort_unstable_by_key(|listing| listing.count);
@@ -170,7 +170,6 @@ fn settle<'a, K: Eq + 'a, V: Eq + Clone + 'a>(
     nonce: Nonce,
     keys: &[K],
     readings: impl Iterator<Item = &'a Reading<(K, V)>>,
-    is_present: impl Fn(&V) -> bool,
 ) -> Option<Vec<V>> {
     let is_relevant = |reading: &&Reading<(K, V)>| {
         reading.nonce == nonce && reading.items.iter().map(|(key, _)| key).eq(keys)
@@ -178,24 +177,16 @@ fn settle<'a, K: Eq + 'a, V: Eq + Clone + 'a>(
     let readings: Vec<_> = readings.filter(is_relevant).take(federation.n()).collect();
     let settle_item = |index: usize| {
         let answers = readings.iter().map(|reading| &reading.items[index].1);
-        agreed(federation, answers, |answer| is_present(answer)).cloned()
+        agreed(federation, answers).cloned()
     };
     (0..keys.len()).map(settle_item).collect()
 }
 
-/// The answer about one item that enough guardians have given.
-fn agreed<V: Eq>(
-    federation: &Federation,
-    answers: impl Iterator<Item = V> + Clone,
-    is_present: impl Fn(&V) -> bool,
-) -> Option<V> {
+/// The answer about one item that t guardians have given. See [`Certificate`](harbormint_protocol::Certificate).
+fn agreed<V: Eq>(federation: &Federation, answers: impl Iterator<Item = V> + Clone) -> Option<V> {
     let committee = federation.committee();
     answers.clone().find(|answer| {
         let alike = answers.clone().filter(|other| other == answer).count();
-        if is_present(answer) {
-            committee.includes_honest(alike)
-        } else {
-            committee.is_quorum(alike)
-        }
+        committee.is_quorum(alike)
     })
 }

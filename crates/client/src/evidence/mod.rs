@@ -26,6 +26,8 @@ pub struct Evidence {
     convictions: watch::Sender<Vec<Conviction>>,
     banned_until: Vec<SystemTime>,
     published: Counter,
+    /// The number of the roster that the convictions are of.
+    roster: u32,
 }
 
 impl Said {
@@ -55,7 +57,25 @@ impl Evidence {
         published: Counter,
     ) -> Self {
         let banned_until = vec![SystemTime::UNIX_EPOCH; federation.n()];
-        Self { federation, convictions, banned_until, published }
+        Self {
+            roster: federation.roster_number(),
+            federation,
+            convictions,
+            banned_until,
+            published,
+        }
+    }
+
+    /// A proof convicts a key, so it must neither ban the seat's next holder nor stand in for one against it.
+    pub fn forget_leavers(&mut self) {
+        let now = self.federation.roster_number();
+        if std::mem::replace(&mut self.roster, now) != now {
+            self.convictions.send_modify(|all| {
+                for void in all.extract_if(.., |it| it.proof.culprit(&self.federation).is_none()) {
+                    self.banned_until[void.guardian.index()] = SystemTime::UNIX_EPOCH;
+                }
+            });
+        }
     }
 
     /// Acts on a lie that this client was told.
@@ -66,6 +86,7 @@ impl Evidence {
         sessions: &mut Sessions,
         now: SystemTime,
     ) {
+        self.forget_leavers();
         let suspect = proof.lie().attestation.guardian();
         if self.banned(now).contains(suspect) && self.has_like(&proof) {
             return;

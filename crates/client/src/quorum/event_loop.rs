@@ -253,6 +253,7 @@ impl<E: Runtime> EventLoop<E> {
                 if let Some(receipt) = self.requests.shared.receipts.furthest() {
                     self.sessions.send(guardian, Query::Show(Box::new(receipt)));
                 }
+                self.evidence.forget_leavers();
                 for proof in self.evidence.proofs() {
                     self.sessions.send(guardian, Query::Accuse(Box::new(proof)));
                 }
@@ -342,7 +343,7 @@ impl<E: Runtime> EventLoop<E> {
             Notice::AskAgain(Topic::Read(_)) => {}
             Notice::AskAgain(Topic::Deposit(transfer)) => self.polls.put_off(guardian, transfer),
             // The link has noted it.
-            Notice::Ready(_) | Notice::OnlySigns => {}
+            Notice::Ready(_) | Notice::OnlySigns | Notice::BackSoon => {}
         }
     }
 

@@ -92,7 +92,7 @@ impl Tally {
         self.claims.push(said);
         let statement = fact.statement();
         let agrees = |said: &Said| *said.statement() == statement;
-        if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(federation) {
+        if self.claims.iter().filter(|said| agrees(said)).count() < federation.t() {
             return;
         }
         let mut others = std::mem::take(&mut self.claims);

@@ -20,9 +20,9 @@ use super::{price, readiness::Ready};
 use crate::{
     Direction, Runtime, Tap,
     limits::{
-        PING_INTERVAL, READY_INTERVAL, READY_SILENCE_MAX, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN,
-        SILENCE_TIMEOUT, UNASKED_BUDGET, UNREAD_FRAMES_MAX, UNSENT_BYTES_MAX, WRITE_GAP,
-        WRITE_QUERIES_MAX,
+        BACK_SOON_TIMEOUT, PING_INTERVAL, READY_INTERVAL, READY_SILENCE_MAX, REDIAL_DELAY_MAX,
+        REDIAL_DELAY_MIN, SILENCE_TIMEOUT, UNASKED_BUDGET, UNREAD_FRAMES_MAX, UNSENT_BYTES_MAX,
+        WRITE_GAP, WRITE_QUERIES_MAX,
     },
     set::Set,
 };
@@ -101,15 +101,15 @@ fn lasting(
 impl Link {
     pub async fn run(self, mut context: impl Runtime) {
         let guardian = self.guardian;
-        let identity = self.federation.charter().guardians[guardian.index()].identity;
         let namespace = self.federation.id().0;
         let unread = Arc::new(Semaphore::new(UNREAD_FRAMES_MAX));
         let budget = Budget::start(context.child("unasked"), UNASKED_BUDGET);
         let allowance = budget.allowance(Ipv4Addr::UNSPECIFIED.into());
         let mut delay = REDIAL_DELAY_MIN;
-        let mut warned = None;
+        let (mut warned, mut awaited_until) = (None, None);
         loop {
             let (mut dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
+            let identity = self.federation.guardians()[guardian.index()].identity;
             let me =
                 self.identity.clone().unwrap_or_else(|| SigningKey::random(&mut dialer).into());
             let me = &me;
@@ -129,7 +129,9 @@ impl Link {
                 Ok((sender, receiver)) => {
                     warned = None;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;
-                    let end = self.converse(&context, sender, receiver, &unread, &allowance).await;
+                    let (end, is_back_soon) =
+                        self.converse(&context, sender, receiver, &unread, &allowance).await;
+                    awaited_until = is_back_soon.then(|| context.current() + BACK_SOON_TIMEOUT);
                     debug!(%guardian, %end, "session ended");
                     self.report(News::Disconnected);
                     self.set_ready(Notice::Ready(false));
@@ -144,7 +146,12 @@ impl Link {
                     {
                         warn!("{warning}");
                     }
-                    self.report(News::Unreachable);
+                    awaited_until.take_if(|until| context.current() >= *until);
+                    if awaited_until.is_some() {
+                        delay = REDIAL_DELAY_MIN;
+                    } else {
+                        self.report(News::Unreachable);
+                    }
                 }
             }
             // Clients that lost a guardian together should not all come back together.
@@ -154,6 +161,7 @@ impl Link {
         }
     }
 
+    /// Returns why it has ended, and whether the guardian has said that it will be back soon.
     async fn converse(
         &self,
         context: &impl Runtime,
@@ -161,7 +169,8 @@ impl Link {
         receiver: Receiver<impl Stream>,
         unread: &Arc<Semaphore>,
         allowance: &Allowance,
-    ) -> End {
+    ) -> (End, bool) {
+        let mut is_back_soon = false;
         let (queries, queue) = mpsc::channel(self.queries_max);
         let (hang_up, hung_up) = oneshot::channel();
         let unsent_bytes = Arc::new(Semaphore::new(UNSENT_BYTES_MAX));
@@ -169,9 +178,9 @@ impl Link {
         let Err(end) = select! {
             _ = hung_up => Err(End::Clogged),
             end = self.write(context, sender, queue, allowance) => end,
-            end = self.read(context, receiver, unread, allowance) => end,
+            end = self.read(context, receiver, unread, allowance, &mut is_back_soon) => end,
         };
-        end
+        (end, is_back_soon)
     }
 
     async fn write(
@@ -239,6 +248,7 @@ impl Link {
         mut receiver: Receiver<impl Stream>,
         unread: &Arc<Semaphore>,
         allowance: &Allowance,
+        is_back_soon: &mut bool,
     ) -> Result<Infallible, End> {
         loop {
             let permit = unread.clone().acquire_owned().await.expect("it is never closed");
@@ -262,6 +272,7 @@ impl Link {
                     {
                         self.set_ready(*said);
                     }
+                    *is_back_soon |= notices.contains(&Notice::BackSoon);
                     News::Notices(notices, permit)
                 }
                 Reply::Bulletin(bulletin) => {

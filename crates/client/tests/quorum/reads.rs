@@ -63,8 +63,10 @@ fn two_guardians_hide_no_restore_notice_and_a_gateway_cannot_cut_the_list_short(
             assert_eq!(readings.notices(&FEDERATION, NONCE, NoticePage(1)), None);
             for left_out in 0..readings.0.len() {
                 let mut fewer = readings.clone();
-                fewer.0.remove(left_out);
-                assert_eq!(fewer.notices(&FEDERATION, NONCE, page), None);
+                let is_false =
+                    [0, 6].contains(&fewer.0.remove(left_out).attestation.header.guardian.0);
+                let settled = fewer.notices(&FEDERATION, NONCE, page);
+                assert_eq!(settled.map(|it| it.on_page), is_false.then(|| notices.on_page.clone()));
             }
             let repeated = Readings(vec![readings.0[0].clone(); 5]);
             assert_eq!(repeated.notices(&FEDERATION, NONCE, page), None);
@@ -83,7 +85,7 @@ fn mixed_answers_are_asked_for_again() {
         (2..5).for_each(|guardian| scene.fakes.set(guardian, Conduct::Behind));
         let catch_up = async {
             scene.sleep(300).await;
-            scene.fakes.set(2, Conduct::Honest);
+            (2..5).for_each(|guardian| scene.fakes.set(guardian, Conduct::Honest));
         };
         let serials = [serial(0)];
         assert_eq!(join!(spent(scene, &serials), catch_up).0, [true]);
@@ -106,11 +108,11 @@ fn two_questions_under_one_nonce_are_kept_apart() {
 fn a_wallet_takes_no_readings_that_are_too_few_repeated_old_or_forged() {
     simulate(async |scene| {
         scene.reissue(0, Route::Any).await;
-        for (number, is_spent, quorum) in [(0, true, 3), (1, false, 5)] {
+        for (number, is_spent) in [(0, true), (1, false)] {
             let serials = [serial(number)];
             let Readings(all) = scene.quorum.check(NONCE, serials.to_vec()).await.unwrap();
             let read = |some: &[_]| Readings(some.to_vec()).spent(&FEDERATION, NONCE, &serials);
-            assert_eq!((all.len(), read(&all)), (quorum, Some(vec![is_spent])));
+            assert_eq!((all.len(), read(&all)), (5, Some(vec![is_spent])));
             assert_eq!(read(&all[1..]), None);
             assert_eq!(read(&[&all[1..2], &all[1..]].concat()), None);
             let mut forged = all.clone();

@@ -103,7 +103,7 @@ impl Recorder {
         };
         show(&gauges.quorum, federation.t());
         let folder = setup.folder.clone();
-        let me = federation.charter().find(&keys.identity.public()).expect("the keys are checked");
+        let me = federation.listing(&keys.identity.public()).expect("the keys are checked").0;
         let day = settings.run_folder.join(format!("{}-{me}.day", federation.id()));
         Self {
             context,
@@ -377,7 +377,7 @@ impl Recorder {
         let mut heights: Vec<_> = heard.iter().map(|it| it.map_or(0, |it| it.height)).collect();
         heights.sort_unstable();
         let front = heights[self.federation.t() - 1];
-        let roster = self.federation.charter().guardians.iter().zip(heard);
+        let roster = self.federation.guardians().iter().zip(heard);
         let mut peers: Vec<_> =
             roster.map(|(guardian, heard)| Peer::new(&guardian.name, heard, front, now)).collect();
         let muted_until = self.monitor.muted_until();

@@ -26,14 +26,17 @@ impl Inspection {
     /// Checks the public parts, and this guardian's shares.
     pub fn check_dealings(&mut self, sharing: &Sharing, keyring: &Keyring) {
         let (me, identity) = keyring.owner();
+        // A newcomer cannot read what was dealt to its seat before.
+        let then = keyring.federation.under_roster(sharing.roster);
+        let Some(then) = &then.filter(|it| it.find(&identity.public()).is_some()) else { return };
         for dealing in &sharing.dealings {
             let (dealer, ephemeral) = (dealing.body.dealer, &dealing.body.ephemeral);
             if self.commitments.contains_key(&dealer) {
                 continue;
             }
             // Its batch may have been taken on others' word, and a disclosure must not rest on that.
-            let is_signed = dealing.verify(&keyring.federation);
-            let public = is_signed.then(|| Commitments::of(dealing, &keyring.federation)).flatten();
+            let is_signed = dealing.verify(then);
+            let public = is_signed.then(|| Commitments::of(dealing, then)).flatten();
             match public.as_ref().zip(SharedSecret::new(identity, ephemeral)) {
                 Some((public, secret)) if public.cover(dealing, me, &secret) => {}
                 Some(_) => {

@@ -6,8 +6,10 @@ use commonware_utils::sync::Mutex;
 use harbormint_ceremony::rotation::{self, Repair};
 use harbormint_crypto::{bls::SecretKey, ed25519::SigningKey};
 use harbormint_ledger::{Amendments, Sharing};
-use harbormint_protocol::{Denomination, Federation, GuardianId, GuardianKeys, KeysetId};
+use harbormint_protocol::{Federation, GuardianId, GuardianKeys, KeysetId};
 use harbormint_worker::Keys;
+
+use super::inherit;
 
 /// It keeps the later shares in memory only, so the first key file stays the whole backup.
 pub(crate) struct Keyring {
@@ -40,30 +42,35 @@ impl Keyring {
     pub fn follow(&self, amendments: &Amendments) -> Option<Keys> {
         self.federation.follow(&amendments.chain.0);
         let mut shares = self.shares.lock();
-        let lacking = amendments.rotations.sharings.iter().filter(|it| !shares.contains_key(it.0));
-        let gained =
-            Vec::from_iter(lacking.filter_map(|(id, it)| Some((*id, self.open(*id, it)?))));
-        (!gained.is_empty()).then(|| {
-            gained
-                .iter()
-                .for_each(|(keyset, _)| tracing::info!(%keyset, "signing in a later keyset"));
-            shares.extend(gained);
-            Keys::new(self.federation.clone(), shares.clone())
-        })
+        let before = shares.len();
+        if let Some(replacement) =
+            amendments.replacements.done.get(&self.me).filter(|_| before == 0)
+        {
+            shares.extend(
+                inherit(&self.federation, replacement, &self.keys.identity).unwrap_or_default(),
+            );
+        }
+        for (keyset, sharing) in &amendments.rotations.sharings {
+            if !shares.contains_key(keyset)
+                && let Some(opened) = self.open(*keyset, sharing)
+            {
+                tracing::info!(%keyset, "signing in a later keyset");
+                shares.insert(*keyset, opened);
+            }
+        }
+        (shares.len() > before).then(|| Keys::new(self.federation.clone(), shares.clone()))
     }
 
-    /// A guardian that signed with a false share would convict itself, so each is checked.
     fn open(&self, id: KeysetId, sharing: &Sharing) -> Option<Vec<SecretKey>> {
         let (federation, asker) = (&*self.federation, self.me);
         let keyset = federation.keyset(id)?;
-        let are_true = |shares: &Vec<SecretKey>| {
-            Denomination::all()
-                .zip(shares)
-                .all(|(d, it)| it.public() == *keyset.share_key(d, asker))
-        };
+        let are_true = |shares: &Vec<SecretKey>| keyset.has_shares(asker, shares);
         rotation::open(&sharing.dealings, self.owner()).filter(are_true).or_else(|| {
             let asked = sharing.repairs.get(&asker)?;
-            let repair = Repair { federation, keyset: id, asker, helpers: &asked.helpers };
+            let (federation, recipient) =
+                (&federation.under_roster(asked.roster)?, self.keys.identity.public());
+            let repair =
+                Repair { federation, keyset: id, asker, recipient, helpers: &asked.helpers };
             let piece_of = |helper| asked.pieces.get(&helper).map(Arc::as_ref);
             repair.join(&self.keys.identity, piece_of).filter(are_true)
         })

@@ -4,6 +4,7 @@
 mod inspection;
 mod keyring;
 mod lost;
+mod replacement;
 mod rotator;
 mod staging;
 
@@ -19,7 +20,7 @@ use std::{
 
 use commonware_macros::select;
 use harbormint_ledger::{Amendments, Rotations};
-use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId};
+use harbormint_protocol::{AmendmentStep, Ballot, Chain, Endorsement, GuardianId, Petition};
 use harbormint_reserve::{Board, LinkReport};
 use rotator::{Due, Rotator};
 use tokio::sync::{mpsc, watch};
@@ -37,6 +38,7 @@ use crate::{
 };
 
 pub(crate) use keyring::Keyring;
+pub use replacement::inherit;
 pub(crate) use staging::Staging;
 
 /// Takes this guardian's steps in amendments.
@@ -58,9 +60,21 @@ pub(crate) struct Amender<E> {
 pub(crate) struct Ballots {
     /// Each operator's newest that was handed in here, verified.
     pub handed_in: watch::Sender<BTreeMap<GuardianId, Ballot>>,
+    /// The newcomer's newest that was handed in here, verified.
+    pub petition: watch::Sender<Option<Petition>>,
 }
 
 impl Ballots {
+    /// `petition` must be verified.
+    pub fn hear(&self, petition: Petition, ledger: &Amendments) {
+        let is_wanted = ledger.replacements.current.as_ref().is_some_and(|it| it.wants(&petition));
+        let rank = |it: &Petition| (it.order == petition.order, it.number, it.helpers.is_none());
+        self.petition.send_if_modified(|held| {
+            let is_news = is_wanted && held.as_ref().is_none_or(|it| rank(it) < rank(&petition));
+            is_news.then(|| *held = Some(petition.clone())).is_some()
+        });
+    }
+
     /// `ballot` must be verified. To hand it in again costs the lane nothing.
     pub fn hand_in(&self, ballot: Ballot) {
         self.handed_in.send_if_modified(|all| {
@@ -98,6 +112,7 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
     let mut handed_in = ballots.handed_in.subscribe();
     let (mut under_way, mut retry_at) = (Vec::new(), clock.current());
     let mut staged = amender.staging.0.subscribe();
+    let mut petition = ballots.petition.subscribe();
     let mut rotator = Rotator::new(amender.keyring.clone());
     loop {
         // An endorsement is an answer: a ledger that may have gone back must give none.
@@ -115,6 +130,11 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
         for proof in rotating.proofs {
             amender.evidence.try_case(Misconduct::Dealing(proof)).await;
         }
+        // One that came before the guardian knew its era was checked against another roster.
+        ballots.handed_in.send_if_modified(|all| {
+            all.retain(|_, it| !amendments.is_news(it) || it.verify(&amender.seat.federation));
+            false
+        });
         let cast = handed_in.borrow_and_update().clone().into_values();
         let cast = cast.filter(|ballot| amendments.is_news(ballot)).map(AmendmentStep::Ballot);
         let mut due = Vec::from_iter(cast.chain(endorsement(amender, &amendments)));
@@ -124,6 +144,11 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
             || amendments.programs.staged.contains_key(&amender.seat.me);
         if may_answer {
             due.extend(amender.staging.step(amender.seat.me, &amendments.programs));
+        }
+        let heard = petition.borrow_and_update().clone();
+        if let Some(current) = &amendments.replacements.current {
+            due.extend(heard.filter(|it| current.wants(it)).map(AmendmentStep::Petition));
+            due.extend(replacement::help(&amender.keyring, current));
         }
         due.retain(|step| steps == Steps::All || matches!(step, AmendmentStep::Endorsement(..)));
 
@@ -138,8 +163,7 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
         due.retain(|step| may_answer && !under_way.contains(step));
         for step in due {
             under_way.push(step.clone());
-            let entry =
-                Admitted::amendment(step, &amender.seat.federation).expect("it is verified");
+            let Some(entry) = Admitted::amendment(step, &amender.seat.federation) else { continue };
             amender.lane.send(entry).await.map_err(|_| Error::Stopped)?;
         }
         let retry = async {
@@ -152,6 +176,7 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
             _ = ledger.until(|it| !Arc::ptr_eq(it, &amendments)) => {},
             _ = handed_in.changed() => {},
             _ = staged.changed() => {},
+            _ = petition.changed() => {},
             () = retry => {},
         }
     }

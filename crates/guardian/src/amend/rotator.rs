@@ -51,7 +51,10 @@ impl Rotator {
         let (keyring, mut due) = (&*self.keyring, Due::default());
         let mut earlier = std::mem::take(&mut self.attempts);
         let (me, _) = keyring.owner();
-        let making = ledger.current.iter().filter(|it| !matches!(it.stage, Stage::Active(_)));
+        let making = ledger.current.iter().filter(|it| {
+            !matches!(it.stage, Stage::Active(_))
+                && it.sharing.roster == keyring.federation.roster_number()
+        });
         let kept = ledger.sharings.iter().map(|(keyset, sharing)| (Some(*keyset), sharing));
         for (keyset, sharing) in kept.chain(making.map(|it| (None, &it.sharing))) {
             let mut attempt = earlier.remove(&sharing.attempt).unwrap_or_default();
@@ -184,7 +187,11 @@ fn help(keyring: &Keyring, keyset: KeysetId, sharing: &Sharing) -> impl Iterator
     sharing.repairs.iter().filter_map(move |(&asker, asked)| {
         let helpers = &asked.helpers;
         (helpers.contains(&me) && !asked.pieces.contains_key(&me)).then_some(())?;
-        let repair = Repair { federation, keyset, asker, helpers };
+        let recipient = federation
+            .guardian(asker)
+            .filter(|_| asked.roster == federation.roster_number())?
+            .identity;
+        let repair = Repair { federation, keyset, asker, recipient, helpers };
         let piece = repair.piece(owner, &keyring.shares(keyset)?)?;
         Some(Act::Help(asker, helpers.clone(), Arc::new(piece)))
     })

@@ -12,7 +12,7 @@ use commonware_macros::select;
 use commonware_p2p::Sender;
 use futures::FutureExt;
 use harbormint_ordering::{BlockRef, Events, Frontier, Handle, Role};
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{Digest, GuardianId, Motion, Restart, Seating};
 use harbormint_recovery::permissions::Permissions;
 use tokio::sync::{mpsc, watch};
 
@@ -48,6 +48,8 @@ pub(crate) struct Stages<E: Runtime, S: Sender> {
     pub lane: mpsc::Sender<Admitted>,
     pub staging: Staging,
     pub announcer: mpsc::Sender<Decided>,
+    /// Takes the motion that this guardian is to approve.
+    pub due_handover: watch::Sender<Option<Motion>>,
 }
 
 struct Follower<E: Runtime, S: Sender> {
@@ -57,6 +59,7 @@ struct Follower<E: Runtime, S: Sender> {
     announcer: mpsc::Sender<Decided>,
     ordering: watch::Receiver<harbormint_ordering::Status>,
     live: watch::Sender<bool>,
+    due_handover: watch::Sender<Option<Motion>>,
     freshness: FreshnessCheck<E>,
     history: Arc<History<E>>,
     lost_history: Arc<LostHistory<E>>,
@@ -110,6 +113,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         lane,
         staging,
         announcer,
+        due_handover,
     } = stages;
     let applier = catch_up.applier.clone();
     let checkpoint = catch_up.restore().await?;
@@ -129,6 +133,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         handle: ordering,
         announcer,
         live,
+        due_handover,
         replayed: false,
         stuck_since: None,
         chase: None,
@@ -165,7 +170,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         select! {
             () = &mut tick => {
                 follower.take_stock().await?;
-                tick.set(pause(*follower.live.borrow()));
+                tick.set(pause(*follower.live.borrow() && follower.newcomer().is_none()));
             },
             step = async { match ahead.take() { Some(step) => step, None => begin(events.recv().await) } } => {
                 ahead = events.recv().now_or_never().map(begin);
@@ -180,6 +185,8 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         match step {
             // It was queued before we jumped over it.
             Step::Block(block) if block.frontier.height() <= self.place.height => {}
+            // The era has ended, so later blocks are void.
+            Step::Block(_) if self.newcomer().is_some() => {}
             Step::Block(block) => self.apply(block).await?,
             Step::Replayed => self.replayed = true,
             Step::Evidence(evidence) => self.evidence.accuse(Misconduct::Ordering(evidence)),
@@ -197,6 +204,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
                 self.freshness.tell_sources(id).await?;
             }
         }
+        let roster = self.ledger_roster();
         block.stretches.apply(&self.applier, &self.announcer).await?;
         let first_keyed_height = {
             let state = &mut *self.applier.state.write().await;
@@ -214,10 +222,35 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         place.epoch_batch_bytes += block.bytes;
         if place.epoch_blocks >= rules.blocks_max
             || place.epoch_batch_bytes >= rules.batch_bytes_max
+            || self.ledger_roster() > roster
         {
             self.end_epoch(block.frontier).await?;
         }
         Ok(())
+    }
+
+    fn ledger_roster(&self) -> u32 {
+        self.applier.monitor.amendments().chain.roster_number()
+    }
+
+    /// Whom the ledger has seated, if this era's roster lacks them.
+    fn newcomer(&self) -> Option<Seating> {
+        let Applier { seat, monitor, .. } = &*self.applier;
+        monitor.amendments().chain.seatings().nth(seat.federation.roster_number() as usize).cloned()
+    }
+
+    /// The end of this era, once the block that seats a newcomer has a certified checkpoint.
+    ///
+    /// The new roster takes no batch that the leaver has signed. So those who are behind need that
+    /// checkpoint, and only the old roster is sure to be able to certify it.
+    fn handover(&self) -> Option<Motion> {
+        let Applier { seat, monitor, .. } = &*self.applier;
+        let (ledger, certified_epoch) = monitor.read(|it| (it.mark, it.certified_epoch));
+        let seating = self.newcomer().filter(|_| certified_epoch >= self.place.epoch)?;
+        let (previous, last) = (seat.eras.current(), self.history.last());
+        let (height, block) = (last.height, Digest(last.digest));
+        let end = Restart { previous, height, block, ledger, writes_off: false, amendments: None };
+        Some(Motion::Handover(end, seating.into()))
     }
 
     /// Freezes the state. Writing and signing it go on beside the next blocks.
@@ -344,7 +377,9 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         let (applier, lost_history) = (self.applier.clone(), self.lost_history.clone());
         let Applier { cursor, monitor, metrics, .. } = &*applier;
         let role = self.ordering.borrow().role;
+        let handover = self.handover();
         let mut permissions = Permissions {
+            is_handing_over: handover.is_some(),
             freshness: self.freshness.verdict,
             is_caught_up: role == Role::Voting && progress == Phase::Live,
             payouts: lost_history.comparison(),
@@ -371,6 +406,11 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             cursor.became_known();
         }
         show(&metrics.live, u8::from(is_live));
+        // Only now, so that no t of the old roster still answer when the new one begins.
+        if handover.is_some() && self.due_handover.borrow().is_none() {
+            self.handle.halt();
+            self.due_handover.send_replace(handover);
+        }
         Ok(())
     }
 

@@ -308,7 +308,8 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Certifier<E, S> {
             && newest.heading.epoch > self.newest_epoch()
             && !epochs::is_void(&self.seat.eras, &newest.heading)
         {
-            if !newest.verify(&self.seat.federation) {
+            let roster = self.seat.eras.roster_number_at(newest.heading.height);
+            if !self.seat.federation.under_roster(roster).is_some_and(|it| newest.verify(&it)) {
                 return self.muter.mute(&self.roster[peer], "an endorsement that no quorum signed");
             }
             self.note(newest);

@@ -49,7 +49,9 @@ pub(crate) async fn load(
     let mut kept = VecDeque::new();
     for (name, bytes) in whole::read_all(disk, quarantine, PARTITION).await? {
         match decode::<Certified>(&bytes) {
-            Ok(certified) if certified.verify(federation) => kept.push_back(certified),
+            Ok(certified) if federation.under_each_roster().any(|it| certified.verify(&it)) => {
+                kept.push_back(certified)
+            }
             _ => return Err(Error::ForeignFile(PARTITION.path(&name))),
         }
     }
@@ -73,12 +75,14 @@ pub(crate) async fn fallback<E: Runtime>(
 }
 
 /// Moves aside the checkpoints that a restart has voided, and the files that only they name.
+///
+/// Returns the height of the newest that stays.
 pub(crate) async fn set_aside_void(
     disk: &impl Storage,
     quarantine: &Quarantine,
     federation: &Federation,
     eras: &Eras,
-) -> Result<(), Error> {
+) -> Result<Option<u64>, Error> {
     let all = load(disk, quarantine, federation).await?.into_iter();
     let (void, valid): (Vec<_>, _) = all.partition(|it| is_void(eras, &it.endorsement.heading));
     let files = |some: &[Certified]| {
@@ -92,7 +96,7 @@ pub(crate) async fn set_aside_void(
     for certified in &void {
         quarantine.take(disk, PARTITION, &name(certified)).await?;
     }
-    Ok(())
+    Ok(valid.last().map(|it| it.endorsement.heading.height))
 }
 
 pub(crate) async fn write(disk: &impl Storage, certified: &Certified) -> Result<(), Error> {

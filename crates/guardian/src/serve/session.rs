@@ -21,7 +21,7 @@ use harbormint_transport::{
     price as wire,
     session::{Call, Receiver},
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::{
     admit,
@@ -98,6 +98,14 @@ pub(crate) async fn listen<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let (mut sessions, seats) = (FuturesUnordered::new(), ConnectionSlots::new(sessions_max));
     let sockets_max = sessions_max + SESSIONS_CLOSING_MAX;
+    // It has no permits. Closing it wakes every session, which the ledger's other amendments need not.
+    let era_goes_on = Arc::new(Semaphore::new(0));
+    let mut watch_era = pin!(async {
+        let roster = server.seat.federation.roster_number();
+        server.monitor.shown_amendments().until(|it| it.will_leave_roster(roster)).await;
+        era_goes_on.close();
+        std::future::pending().await
+    });
     loop {
         // Callers wait while too many are closing. To hang up would hit whoever came next.
         let is_overfull = sessions.len() >= sockets_max;
@@ -112,6 +120,7 @@ pub(crate) async fn listen<E: Runtime>(
             moving = next_to_end(&mut sessions) => {
                 sessions.extend(moving.map(|task| task.spawn(&context, &server.context)));
             },
+            () = &mut watch_era => {},
             () = context.sleep(SAMPLE_INTERVAL) => {},
             accepted = accept => match accepted {
                 Ok((address, sink, stream)) if *live.borrow() => {
@@ -123,6 +132,7 @@ pub(crate) async fn listen<E: Runtime>(
                         reserve.clone(),
                         resources.clone(),
                         slot,
+                        era_goes_on.clone(),
                         (sink, stream),
                     );
                     let task = Task { work: work.boxed(), resources, is_established: false };
@@ -177,6 +187,7 @@ async fn serve<E: Runtime>(
     reserve: impl Reserve,
     resources: Arc<Resources>,
     mut slot: ConnectionSlot,
+    era_goes_on: Arc<Semaphore>,
     (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
     resources.attach(&sink, &server.links);
@@ -202,7 +213,13 @@ async fn serve<E: Runtime>(
     let session = Session { outbox, admit, jobs, deposits };
     let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
     let read = read_frames(&server, &session.outbox, &mut slot, receiver, received);
+    let warn = async {
+        _ = era_goes_on.acquire().await;
+        session.outbox.notify(Notice::BackSoon);
+        std::future::pending().await
+    };
     select! {
+        () = warn => {},
         () = join(read, answer_queries(&server, &session, queries)).map(drop) => {},
         () = reply::write(&server.context, (&server.seat, &server.monitor), &server.metrics, replies, sender) => {},
         () = admit::run(&server.intake.admission, &session.admit) => {},
@@ -299,6 +316,10 @@ fn weigh(frame: &[u8], queries: &[Query]) -> usize {
 }
 
 async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Vec<Query>) {
+    // The next era may have begun before this session is closed.
+    if server.monitor.lifecycle().is_handing_over {
+        return;
+    }
     let mut questions = Vec::new();
     for query in queries {
         match query {

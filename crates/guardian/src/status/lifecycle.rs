@@ -36,6 +36,7 @@ impl Lifecycle {
             return Phase::Halted { receipt_position };
         }
         match (self.progress, self.role, self.freshness) {
+            _ if self.is_handing_over => Phase::Waiting(Wait::Handover),
             (Phase::CatchingUp { .. } | Phase::DiskFull, ..) => self.progress,
             (.., Err(Wait::Restart)) => Phase::Waiting(Wait::Restart),
             (_, Role::Recovering, _) => Phase::Recovering,

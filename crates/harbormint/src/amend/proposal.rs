@@ -3,12 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use harbormint_protocol::{
-    Address, Amount, Change, Federation, Invite, Line, NoteFee, Payout, RotationTerms, WindDown,
-    limits::NOTICE_S_MIN, parse_amount,
+    Address, Amount, Change, Federation, GuardianCode, Invite, Line, NoteFee, Payout,
+    RotationTerms, Seating, WindDown, limits::NOTICE_S_MIN, parse_amount,
 };
 
 use crate::{
-    setup::roster::{Site, parse_url},
+    setup::roster::{Site, parse_name, parse_url, seat_of},
     unit::parse_fee,
     wallet::gateway_url,
 };
@@ -23,6 +23,14 @@ pub struct Proposal {
     /// What each new note is to cost, such as 0.01. Digits alone count the smallest amounts. A fee belongs to its keys, so this rotates them.
     #[arg(long, value_name = "AMOUNT", group = "keys_change")]
     note_fee: Option<String>,
+
+    /// The name of a guardian that is to leave. The keys are then rotated too.
+    #[arg(long, value_name = "NAME", group = "keys_change", requires = "with")]
+    replace_guardian: Option<String>,
+
+    /// The code that `harbormint setup join` has printed at the newcomer.
+    #[arg(long, value_name = "CODE", requires = "replace_guardian")]
+    with: Option<GuardianCode>,
 
     /// How long the new keys are announced before they are used, so that payees who are seldom online learn them.
     #[arg(long, value_name = "TIME", requires = "keys_change", default_value = "14days", value_parser = seconds)]
@@ -73,16 +81,7 @@ impl Proposal {
     pub fn changes(self, federation: &Federation) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         if let Some((name, address)) = self.move_guardian.zip(self.address) {
-            let mut roster = federation.guardian_ids().zip(&federation.charter().guardians);
-            let named = roster.find(|(_, it)| it.name.to_lowercase() == name.trim().to_lowercase());
-            let (id, guardian) = named.with_context(|| format!("no guardian is called {name}"))?;
-            let moved = address.guardian(&guardian.name, guardian.identity);
-            let site = harbormint_protocol::Site {
-                peer_address: moved.peer_address.parse()?,
-                client_address: moved.client_address.parse()?,
-                url: moved.url.parse()?,
-            };
-            changes.push(Change::MoveGuardian(id, site));
+            changes.push(Change::MoveGuardian(seat_of(federation, &name)?, address.lines()?));
         }
         for (urls, change) in [
             (Vec::from_iter(self.reserve_url), Change::MoveReserve as fn(Line) -> Change),
@@ -93,13 +92,19 @@ impl Proposal {
                 changes.push(change(url.parse()?));
             }
         }
-        if self.rotate_keys || self.note_fee.is_some() {
+        if self.rotate_keys || self.note_fee.is_some() || self.with.is_some() {
             let note_fee = match &self.note_fee {
                 Some(text) => parse_fee(text, federation.charter().unit.as_ref())?,
                 None => last_approved_fee(federation),
             };
             let (notice_s, overlap_s) = (self.notice.max(NOTICE_S_MIN), self.overlap);
-            changes.push(Change::RotateKeys(RotationTerms { note_fee, notice_s, overlap_s }));
+            let terms = RotationTerms { note_fee, notice_s, overlap_s };
+            changes.push(match self.replace_guardian.zip(self.with) {
+                Some((leaver, code)) => {
+                    Change::ReplaceGuardian(seating(federation, &leaver, code)?.into(), terms)
+                }
+                None => Change::RotateKeys(terms),
+            });
         }
         if let Some((amount, Address(account))) = self.pay_fees.zip(self.to) {
             let amount = parse_amount(&amount, federation.charter().unit.as_ref())?;
@@ -127,6 +132,21 @@ impl Proposal {
 fn last_approved_fee(federation: &Federation) -> NoteFee {
     let terms = federation.amendments().0.iter().rev().find_map(|link| link.amendment.rotation());
     terms.map_or(federation.active_keyset().note_fee(), |it| it.note_fee)
+}
+
+fn seating(federation: &Federation, leaver: &str, code: GuardianCode) -> Result<Seating> {
+    let (seat, name) = (seat_of(federation, leaver)?, parse_name(&code.name)?);
+    ensure!(
+        seat_of(federation, &name).ok().is_none_or(|it| it == seat),
+        "another guardian is called {name}"
+    );
+    let site = code.address.parse::<Site>()?.lines()?;
+    let seating = Seating { seat, name: name.parse()?, identity: code.identity, site };
+    ensure!(
+        federation.could_seat(&seating),
+        "that code was not made for the seat of {leaver}: see `harbormint setup join --help`"
+    );
+    Ok(seating)
 }
 
 fn seconds(text: &str) -> Result<u32> {

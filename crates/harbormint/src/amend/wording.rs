@@ -85,5 +85,5 @@ fn changes(federation: &Federation, amendment: &Amendment) -> impl Iterator<Item
 }
 
 fn name(federation: &Federation, guardian: GuardianId) -> &str {
-    &federation.charter().guardians[guardian.index()].name
+    &federation.guardians()[guardian.index()].name
 }

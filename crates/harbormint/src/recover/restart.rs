@@ -203,7 +203,7 @@ async fn survey(
 
     let state = if eras.is_sealed() { "sealed" } else { "not sealed" };
     say(&format!("The mint is in era {}, which is {state}.", number(eras)))?;
-    for ((id, answer), guardian) in answers.iter().zip(&federation.charter().guardians) {
+    for ((id, answer), guardian) in answers.iter().zip(federation.guardians()) {
         let holds =
             answer.as_ref().map_or_else(|why| format!("no answer: {why}"), |it| holds(it, eras));
         say(&format!("  {id:>2}  {holds:<56}  {}", guardian.name))?;

@@ -2,6 +2,7 @@
 
 mod checks;
 mod founder;
+mod newcomer;
 mod passphrase;
 pub mod roster;
 
@@ -53,6 +54,8 @@ pub enum Command {
     },
     /// Later: put the key file under another passphrase, or none.
     Passphrase(passphrase::Change),
+    /// Later: take a guardian's seat in a running mint, and serve in it. If it is cut short, run it again.
+    Join(Box<newcomer::Newcomer>),
     /// Later: give a guardian a new address. The federation's id stays the same.
     Move {
         /// The guardian that moves.
@@ -106,6 +109,7 @@ impl Command {
                      When you have all of theirs, go on with `harbormint setup run`."
                 );
             }
+            Self::Join(newcomer) => newcomer.run()?,
             Self::Run(founder) => founder.run()?,
             Self::Invite { gateways, web_wallet, file } => {
                 println!("{}", file.invite(gateways, web_wallet)?)

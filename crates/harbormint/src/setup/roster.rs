@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, net::Ipv6Addr, str::FromStr};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Guardian, GuardianCode};
+use harbormint_protocol::{Federation, Guardian, GuardianCode, GuardianId};
 use harbormint_transport::address;
 
 /// A host, and the first of a guardian's three ports.
@@ -55,7 +55,25 @@ pub fn parse_url(url: &str) -> Result<String> {
     Ok(url.into())
 }
 
+/// The seat of the guardian that people call `name`.
+pub fn seat_of(federation: &Federation, name: &str) -> Result<GuardianId> {
+    let mut roster = federation.guardian_ids().zip(federation.guardians());
+    let named = roster.find(|(_, it)| it.name.to_lowercase() == name.trim().to_lowercase());
+    named.map(|(seat, _)| seat).with_context(|| format!("no guardian is called {name}"))
+}
+
 impl Site {
+    /// Its three addresses, as an amendment has them.
+    pub fn lines(&self) -> Result<harbormint_protocol::Site> {
+        let Guardian { peer_address, client_address, url, .. } =
+            self.guardian("", PublicKey([0; 32]));
+        Ok(harbormint_protocol::Site {
+            peer_address: peer_address.parse()?,
+            client_address: client_address.parse()?,
+            url: url.parse()?,
+        })
+    }
+
     pub fn guardian(&self, name: &str, identity: PublicKey) -> Guardian {
         let Self { host, port } = self;
         Guardian {

@@ -26,7 +26,7 @@ pub fn carry(local: &Local, options: &[&str]) {
 }
 
 /// Waits until the server at `url` shows the amendment with this number.
-fn wait_for_link(url: &str, number: u64) {
+pub fn wait_for_link(url: &str, number: u64) {
     let is_shown = || {
         let call = http::get(&format!("{url}/amendments/{number}"));
         call.is_ok() || {

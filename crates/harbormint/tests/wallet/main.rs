@@ -9,6 +9,7 @@ mod mishaps;
 mod payrolls;
 mod people;
 mod preload;
+mod replacements;
 mod reports;
 mod requests;
 mod rotations;

@@ -214,7 +214,8 @@ impl Books {
         era: u32,
         inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) {
-        let Some(carried) = Amendments::apply(&mut self.amendments, federation, lane, step) else {
+        let Some(carried) = Amendments::apply(&mut self.amendments, federation, (lane, step), era)
+        else {
             return;
         };
         self.advance(Change::Amended(carried.id()), era);

@@ -5,6 +5,7 @@
 mod amendments;
 mod books;
 mod pin;
+mod replacement;
 mod rotation;
 mod second_tags;
 mod version_0;

@@ -70,6 +70,15 @@ impl Log {
         watermark::forget(storage).await
     }
 
+    /// Deletes a log that nobody needs, and makes an empty one. It can be repeated after a crash.
+    pub async fn discard(storage: &impl Storage) -> Result<(), Error> {
+        for name in Partition::LOG.names(storage).await? {
+            Partition::LOG.remove(storage, &name).await?;
+        }
+        watermark::forget(storage).await?;
+        Self::create(storage).await
+    }
+
     pub fn append(&mut self, record: &Record, payload: Bytes) -> Location {
         let head = Frame::head(self.end, record, payload.len());
         let location = Location { offset: self.end, length: (head.len() + payload.len()) as u32 };

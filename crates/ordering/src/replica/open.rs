@@ -40,15 +40,16 @@ pub(crate) async fn recall<E: Runtime>(
     Ok(Recalled(opened, found))
 }
 
-/// Durably voids all that the log holds above `height`. If that is any final block, a copy is kept.
+/// Durably voids all that the log holds above `height`. If that is any final block, it `keeps_copy` or not.
 pub(crate) async fn rewind(
     context: &impl Runtime,
     quarantine: &Quarantine,
     height: u64,
+    keeps_copy: bool,
 ) -> Result<(), Error> {
     let Recalled(Opened { mut log, reader, task }, found) =
         recall(context.child("log"), quarantine).await?;
-    if found.greatest_height > height {
+    if found.greatest_height > height && keeps_copy {
         reader.keep_copy(context, quarantine, log.end()).await?;
     }
     log.append(&Record::Rewind(height), bytes::Bytes::new());

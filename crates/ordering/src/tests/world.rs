@@ -136,6 +136,7 @@ impl World {
         let config = Config {
             namespace: NAMESPACE,
             restart: *restart,
+            former_rosters: Vec::new(),
             signer,
             roster,
             frontier,

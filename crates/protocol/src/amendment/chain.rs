@@ -3,8 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
 
-use super::{Amendment, Change, Endorsement, Site, WindDown};
-use crate::{Digest, Federation, FederationId, GuardianId, KeysetId, KeysetSpec};
+use super::{Amendment, Change, Endorsement, WindDown};
+use crate::{
+    Digest, Federation, FederationId, Guardian, GuardianId, KeysetId, KeysetSpec, Seating,
+};
 
 /// An amendment with the endorsements of t guardians: its receipt.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,12 +48,46 @@ impl Chain {
         self.0.get(usize::try_from(number.checked_sub(1)?).ok()?)
     }
 
-    /// Each place that `guardian` has moved to, oldest first.
-    pub fn sites(&self, guardian: GuardianId) -> impl DoubleEndedIterator<Item = &Site> {
-        self.changes().filter_map(move |change| match change {
-            Change::MoveGuardian(moved, site) if *moved == guardian => Some(site),
-            _ => None,
-        })
+    /// The newcomers that it has seated, oldest first.
+    pub fn seatings(&self) -> impl Iterator<Item = &Seating> {
+        self.0.iter().filter_map(|link| link.amendment.seating())
+    }
+
+    /// The number of the roster that signs its next link.
+    pub fn roster_number(&self) -> u32 {
+        self.seatings().count() as u32
+    }
+
+    /// The id of the amendment by which this newcomer is to be seated, unless a later one has ended that.
+    pub fn pending_replacement(&self, newcomer: &PublicKey) -> Option<Digest> {
+        let last = self.0.iter().map(|it| &it.amendment).rfind(|it| it.rotation().is_some())?;
+        last.replacement().filter(|it| it.identity == *newcomer).map(|_| last.id())
+    }
+
+    /// See [`Federation::listing`].
+    pub(crate) fn listing(
+        &self,
+        identity: &PublicKey,
+        founder: Option<(GuardianId, Guardian)>,
+    ) -> Option<(GuardianId, Guardian)> {
+        let (mut is_seated, mut listing) = (founder.is_some(), founder);
+        for change in self.changes() {
+            match (change, &mut listing) {
+                (Change::ReplaceGuardian(it, _), _) if it.identity == *identity && !is_seated => {
+                    listing = Some((it.seat, it.guardian()))
+                }
+                (Change::SeatGuardian(it), Some((seat, _))) if it.seat == *seat => {
+                    is_seated = it.identity == *identity
+                }
+                (Change::MoveGuardian(moved, site), Some((seat, it)))
+                    if moved == seat && is_seated =>
+                {
+                    *it = site.guardian(it.name.clone(), it.identity)
+                }
+                _ => {}
+            }
+        }
+        listing
     }
 
     /// Where the reserve has last moved to.

@@ -10,6 +10,7 @@
 mod chain;
 mod head;
 mod line;
+mod petition;
 mod rotation;
 mod step;
 mod wording;
@@ -21,13 +22,14 @@ pub use chain::{Chain, Link};
 use harbormint_crypto::ed25519::PublicKey;
 pub use head::HeadReport;
 pub use line::Line;
+pub use petition::Petition;
 pub use rotation::{
     Act, Dealing, DealingBody, Proposal, RotationStep, RotationTerms, SealedShares,
 };
 pub use step::{AmendmentStep, Ballot, Endorsement};
 
 use crate::{
-    Amount, Digest, GuardianId, KeysetId, KeysetSpec, NoteFee, Payout, hash,
+    Amount, Digest, GuardianId, KeysetId, KeysetSpec, NoteFee, Payout, Seating, hash,
     limits::{AMENDMENT_CHANGES_MAX, NOTE_FEE_MAX, NOTICE_S_MIN},
 };
 
@@ -65,6 +67,10 @@ pub enum Change {
     PayFees(Payout),
     /// A reserve with this key, at this URL, has taken over by a signed restart.
     ReplaceReserve(PublicKey, Line),
+    /// The newcomer is to get the seat's key shares. Once it has them it is seated, and the keys are rotated.
+    ReplaceGuardian(Box<Seating>, RotationTerms),
+    /// The newcomer has the seat. All later links are signed by the new roster.
+    SeatGuardian(Box<Seating>),
 }
 
 /// Where a guardian is reached. See [`Guardian`](crate::Guardian).
@@ -91,15 +97,18 @@ impl Amendment {
         hash("harbormint/1/amendment", self)
     }
 
-    /// Whether a ballot may name it. A rotation's steps take the guardians' votes, and a new reserve a restart.
+    /// Whether a ballot may name it. A rotation's steps take the guardians' votes, a seating
+    /// the newcomer's word, and a new reserve a restart.
     pub fn is_for_operators(&self) -> bool {
-        !self.is_about_keysets()
-            && !self.changes.iter().any(|it| matches!(it, Change::ReplaceReserve(..)))
+        let takes_more =
+            |it: &Change| matches!(it, Change::ReplaceReserve(..) | Change::SeatGuardian(_));
+        !self.is_about_keysets() && !self.changes.iter().any(takes_more)
     }
 
-    /// Whether a ledger that has lost its link can take that in again. A rotation's shares are lost with it.
+    /// Whether a ledger that has lost its link can take that in again. The shares of a rotation or
+    /// of a newcomer are lost with it.
     pub fn can_be_taken_in(&self) -> bool {
-        !self.is_about_keysets() && self.rotation().is_none()
+        !self.is_about_keysets() && self.rotation().is_none() && self.seating().is_none()
     }
 
     fn is_about_keysets(&self) -> bool {
@@ -109,10 +118,24 @@ impl Amendment {
             .any(|it| matches!(it, AnnounceKeyset(..) | ActivateKeyset(_) | RetireBefore(_)))
     }
 
+    /// The newcomer that is to get its seat's shares. A later order of new keys overrides that.
+    pub fn replacement(&self) -> Option<&Seating> {
+        self.changes.iter().rev().find_map(|change| match change {
+            Change::ReplaceGuardian(seating, _) => Some(Some(&**seating)),
+            Change::RotateKeys(_) => Some(None),
+            _ => None,
+        })?
+    }
+
+    /// The newcomer that it seats.
+    pub fn seating(&self) -> Option<&Seating> {
+        if let [Change::SeatGuardian(seating)] = &self.changes[..] { Some(seating) } else { None }
+    }
+
     /// The terms of the rotation that it orders.
     pub fn rotation(&self) -> Option<RotationTerms> {
         self.changes.iter().rev().find_map(|change| match change {
-            Change::RotateKeys(terms) => Some(*terms),
+            Change::RotateKeys(terms) | Change::ReplaceGuardian(_, terms) => Some(*terms),
             _ => None,
         })
     }
@@ -121,7 +144,7 @@ impl Amendment {
     pub fn is_well_formed(&self, n: usize) -> bool {
         let is_sound = |change: &Change| match change {
             Change::MoveGuardian(guardian, _) => guardian.index() < n,
-            Change::RotateKeys(terms) => {
+            Change::RotateKeys(terms) | Change::ReplaceGuardian(_, terms) => {
                 terms.note_fee.0.0 <= NOTE_FEE_MAX && terms.notice_s >= NOTICE_S_MIN
             }
             Change::PayFees(payout) => payout.amount > Amount::ZERO,

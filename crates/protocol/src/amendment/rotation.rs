@@ -77,6 +77,8 @@ pub struct Dealing {
 pub struct DealingBody {
     /// See [`RotationStep::attempt`].
     pub attempt: Digest,
+    /// The number of the roster that it is for.
+    pub roster: u32,
     /// Whose it is.
     pub dealer: GuardianId,
     /// The public keys of the polynomials' values at 0 to t−1: t for 2^0, t for 2^1, and so on.
@@ -97,17 +99,12 @@ impl RotationStep {
     /// Whether it keeps to the limits, and a dealing is signed. Its curve points are not looked at.
     pub(super) fn verify(&self, federation: &Federation) -> bool {
         let is_listed = |guardian: &GuardianId| guardian.index() < federation.n();
-        let are_quorum = |helpers: &[GuardianId]| {
-            helpers.len() == federation.t()
-                && helpers.is_sorted_by(|a, b| a < b)
-                && helpers.iter().all(is_listed)
-        };
         match &self.act {
             Act::Deal(it) => it.body.attempt == self.attempt && it.verify(federation),
             Act::Complain(dealer, _) | Act::Vote(Proposal::Bar(dealer), _) => is_listed(dealer),
             Act::Vote(Proposal::Announce(spec), _) => spec.is_well_formed(federation.n()),
             Act::Vote(Proposal::Activate | Proposal::Retire | Proposal::DealAgain, _) => true,
-            Act::AskForRepair(helpers) | Act::Help(_, helpers, _) => are_quorum(helpers),
+            Act::AskForRepair(helpers) | Act::Help(_, helpers, _) => federation.is_quorum(helpers),
         }
     }
 }
@@ -117,7 +114,8 @@ impl Dealing {
     pub fn verify(&self, federation: &Federation) -> bool {
         let (body, [by_dealer, by_ephemeral]) = (&self.body, &self.signatures);
         let digest = body.digest().0;
-        body.commitments.len() == DENOMINATIONS * federation.t()
+        body.roster == federation.roster_number()
+            && body.commitments.len() == DENOMINATIONS * federation.t()
             && body.shares.len() == federation.n()
             && federation
                 .guardian(body.dealer)

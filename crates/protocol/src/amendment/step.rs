@@ -1,9 +1,11 @@
 //! The entries that make an amendment: the operators' ballots, and then the guardians' endorsements.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use super::{Amendment, Line, Link, RotationStep};
+use super::{Amendment, Line, Link, Petition, RotationStep, SealedShares};
 use crate::{
     Digest, Federation, FederationId, GuardianId, Resolution, hash,
     limits::PROGRAM_VERSION_BYTES_MAX,
@@ -20,6 +22,9 @@ pub enum AmendmentStep {
     Lost(Link),
     /// The operators' decision to replace the reserve, which carries the amendment that tells wallets.
     Succession(Resolution),
+    Petition(Petition),
+    /// A helper's answer to the petition with this order and number: a piece for each keyset.
+    Pieces(Digest, u64, Arc<Vec<SealedShares>>),
     /// After so many switches of program, the lane's author has staged the one with this version, or none.
     Staged(u64, Option<Line>),
 }
@@ -57,9 +62,15 @@ impl AmendmentStep {
             Self::Staged(_, version) => {
                 version.iter().all(|it| it.len() <= PROGRAM_VERSION_BYTES_MAX)
             }
-            Self::Succession(step) => {
-                step.succession().is_some_and(|it| step.is_signed(federation, it.previous))
-            }
+            // The roster may have changed before the ledger could carry it.
+            Self::Succession(step) => step.succession().is_some_and(|it| {
+                step.is_signed(federation, it.previous)
+                    || federation
+                        .entered_eras()
+                        .is_some_and(|eras| eras.successions().any(|it| it == step))
+            }),
+            Self::Petition(petition) => petition.verify(federation),
+            Self::Pieces(..) => true,
         }
     }
 }
@@ -80,10 +91,11 @@ impl Ballot {
     /// Whether it is well formed, and signed by its guardian's key.
     pub fn verify(&self, federation: &Federation) -> bool {
         let message = Self::message(federation.id(), self.number, self.amendment.as_ref());
-        self.amendment
-            .as_ref()
-            .is_none_or(|it| it.is_well_formed(federation.n()) && it.is_for_operators())
-            && is_signed(federation, self.guardian, &message, &self.signature)
+        self.amendment.as_ref().is_none_or(|it| {
+            it.is_well_formed(federation.n())
+                && it.is_for_operators()
+                && it.replacement().is_none_or(|it| federation.could_seat(it))
+        }) && is_signed(federation, self.guardian, &message, &self.signature)
     }
 
     fn message(mint: FederationId, number: u64, amendment: Option<&Amendment>) -> [u8; 32] {

@@ -8,13 +8,15 @@ use crate::{Address, Federation, Payout};
 impl Change {
     /// One sentence, without its full stop. The change must be of this federation.
     pub fn in_words(&self, federation: &Federation) -> String {
-        let charter = federation.charter();
         let time =
             |seconds: &u32| humantime::format_duration(Duration::from_secs((*seconds).into()));
         match self {
             Self::MoveGuardian(guardian, Site { peer_address, client_address, url }) => format!(
                 "{} moves: guardians dial {peer_address}, clients {client_address}, and its pages are at {url}",
-                charter.guardians[guardian.index()].name
+                format_args!(
+                    "Guardian {guardian} (now {})",
+                    federation.guardians()[guardian.index()].name
+                )
             ),
             Self::MoveReserve(url) => format!("The reserve moves to {url}"),
             Self::ReplaceReserve(identity, url) => {
@@ -39,6 +41,16 @@ impl Change {
             Self::RetireBefore(id) => {
                 format!("The keysets before {id} are retired. Their notes stay good")
             }
+            Self::ReplaceGuardian(it, terms) => format!(
+                "{} is to become guardian {} (now {}), at {} and with the key {}, and gets that seat's key shares. {}",
+                it.name,
+                it.seat,
+                federation.guardians().get(it.seat.index()).map_or("", |it| &it.name),
+                it.site.peer_address,
+                it.identity,
+                Self::RotateKeys(*terms).in_words(federation)
+            ),
+            Self::SeatGuardian(it) => format!("{} is guardian {}", it.name, it.seat),
             Self::PayFees(Payout { account, amount }) => {
                 format!("Up to {amount} of the fees are paid to {}", Address(*account))
             }

@@ -11,12 +11,12 @@ fn smallest_quorum<F: Fact>(fact: F) -> Option<u8> {
 }
 
 #[test]
-fn receipts_and_deposits_take_t_guardians_and_refusals_f_plus_one() {
+fn receipts_deposits_and_refusals_take_t_guardians() {
     let claim = key("claim").public();
     let deposit = Deposit { transfer: TransferId([1; 32]), amount: Amount(1), claim };
     assert_eq!(smallest_quorum(acceptance(ID, 1)), Some(5));
     assert_eq!(smallest_quorum(deposit), Some(5));
-    assert_eq!(smallest_quorum(refusal(ID)), Some(3));
+    assert_eq!(smallest_quorum(refusal(ID)), Some(5));
 }
 
 #[test]

@@ -295,7 +295,7 @@ const REFUSAL: Refusal = Refusal { id: RequestId([0x44; 32]), conflict: Conflict
 /// By the first guardians, each in a bulletin that holds nothing else.
 fn certify<F: Fact>(mint: &Mint, fact: F) -> Certificate<F> {
     let attest = |guardian| mint.bulletin(guardian, MARK, vec![fact.statement()]).attestation(0);
-    Certificate::new(fact, (0..F::quorum(mint.federation()) as u8).map(attest).collect())
+    Certificate::new(fact, (0..mint.federation().t() as u8).map(attest).collect())
 }
 
 fn seeded(byte: u8) -> SigningKey {

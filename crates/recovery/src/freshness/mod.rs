@@ -80,6 +80,8 @@ pub enum Wait {
     Restart,
     /// The guardian has halted. Only another folder or the operators' restart ends this.
     Halt,
+    /// The ledger has seated a newcomer, and the next era has not begun.
+    Handover,
 }
 
 /// How a block stands to the ledger.
@@ -428,6 +430,13 @@ impl fmt::Display for Wait {
                 return write!(
                     f,
                     "its era is sealed, until `harbormint recover` restarts the mint"
+                );
+            }
+            Self::Handover => {
+                return write!(
+                    f,
+                    "its ledger has seated a new guardian, and the reserve must countersign that. \
+                     If this lasts, see \"Replacing a guardian\" in the guide for operators"
                 );
             }
             Self::Halt => write!(f, "it has halted, since its ledger has lost history"),

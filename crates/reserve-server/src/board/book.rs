@@ -64,8 +64,10 @@ impl Book {
     }
 
     /// Acts on the motion that t operators approve, if there is one.
-    fn resolve(&self, mint: FederationId) -> Result<()> {
-        let Some(federation) = self.signer_of(mint, |_| true) else { return Ok(()) };
+    fn resolve(&mut self, mint: FederationId) -> Result<()> {
+        let Some(federation) = &self.signer_of(mint, |_| true).map(Federation::share) else {
+            return Ok(());
+        };
         let minutes = self.minutes(mint)?;
         let carried = minutes.carried(federation);
         // The operators of one mint cannot speak for another's members.
@@ -75,6 +77,7 @@ impl Book {
         {
             self.vouch()?;
         }
+        let is_restart = carried.as_ref().is_some_and(|it| matches!(it.motion, Motion::Restart(_)));
         if let Some(carried) = carried
             && self.reaches_rows(federation, &carried.motion)?
             && let Some(eras) = minutes.eras.resolve(&self.identity, mint, carried)
@@ -82,17 +85,17 @@ impl Book {
             && eras.verify(federation)
         {
             self.set_eras(mint, &eras)?;
-            if !eras.is_sealed() {
+            if is_restart {
                 self.tables.note_restart(mint, eras.current())?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn remind(&self, mint: FederationId, eras: &Eras) -> Result<()> {
+    pub(super) fn remind(&mut self, mint: FederationId, eras: &Eras) -> Result<()> {
         let known = self.eras(mint)?;
         let federation = self.signer_of(mint, |it| eras.extends(&known, it));
-        federation.map_or(Ok(()), |_| self.set_eras(mint, eras))
+        if federation.is_some() { self.set_eras(mint, eras) } else { Ok(()) }
     }
 
     /// Follows `link` if it is the mint's next, and no restart can have lost it. Returns how many links
@@ -155,7 +158,7 @@ impl Book {
         self.signer_of(mint, |_| true)?.amendments().link(number).cloned()
     }
 
-    /// Follows the links on disk. Guardians bring again any that have rotted.
+    /// Follows the links and eras on disk. Guardians bring again any links that have rotted.
     pub fn load_amendments(&self) -> Result<()> {
         for federation in self.federations() {
             let query = "SELECT chain FROM amendments WHERE mint = ?";
@@ -163,6 +166,7 @@ impl Book {
                 self.tables.read(query, [federation.id().0], |row| row.get(0))?;
             let chain = bytes.and_then(|bytes| decode::<Chain>(&bytes).ok());
             federation.follow(&chain.unwrap_or_default().0);
+            federation.enter(&self.eras(federation.id())?);
         }
         Ok(())
     }
@@ -176,9 +180,13 @@ impl Book {
     }
 
     /// Not even t operators restart a mint below a frozen row. A copy may lack such rows, so there
-    /// they must accept a loss.
+    /// they must accept a loss. Its original may have sealed the era, so it countersigns no handover.
     fn reaches_rows(&self, federation: &Federation, motion: &Motion) -> Result<bool> {
-        let Motion::Restart(restart) = motion else { return Ok(true) };
+        let restart = match motion {
+            Motion::Restart(restart) => restart,
+            Motion::Handover(..) => return Ok(!self.rows(federation.id())?.is_copy),
+            _ => return Ok(true),
+        };
         if !restart.writes_off && self.tables.is_copy()? {
             return Ok(false);
         }
@@ -186,12 +194,13 @@ impl Book {
         Ok(!rows.iter().any(|row| row.block.height() > restart.height && row.verify(federation)))
     }
 
-    fn set_eras(&self, mint: FederationId, eras: &Eras) -> Result<()> {
+    fn set_eras(&mut self, mint: FederationId, eras: &Eras) -> Result<()> {
         tracing::warn!(%mint, era = %eras.current(), sealed = eras.is_sealed(), "a mint's era has changed");
         let new_restarts = eras.restarts().skip(self.eras(mint)?.restarts().count());
         for head in new_restarts.filter_map(|restart| restart.amendments) {
             self.keep_amendments_to(mint, head)?;
         }
+        self.enter_era(mint, eras);
         self.tables.1.note(Kind::Eras, mint.0, Some(encode(eras)));
         self.tables.write("INSERT OR REPLACE INTO eras VALUES (?, ?)", (mint.0, encode(eras)))
     }

@@ -118,7 +118,7 @@ impl Minutes {
         keys: &GuardianKeys,
         motion: Option<Motion>,
     ) -> Option<Approval> {
-        let guardian = federation.charter().find(&keys.identity.public())?;
+        let guardian = federation.find(&keys.identity.public())?;
         let earlier = self.approval_of(guardian).filter(|it| it.verify(federation));
         let number = earlier.map_or(first_number(self.run), |it| it.number.saturating_add(1));
         Some(Approval::sign(&keys.identity, federation.id(), guardian, number, motion))

@@ -1,9 +1,9 @@
 //! Asking for amendments just when an answer or a token shows that the wallet lacks some.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use harbormint_client::Mint;
-use harbormint_protocol::{Conflict, KeysetId, Note};
+use harbormint_client::{Attempt, Mint};
+use harbormint_protocol::{Conflict, Inputs, KeysetId, Note, Request};
 use harbormint_reserve::{Accounts, Reserve};
 
 use super::Network;
@@ -19,6 +19,35 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             });
             let _ = followed.await;
         }
+    }
+
+    /// An answer that does not verify may bear a newcomer's signature, and will at the next try.
+    pub(super) async fn believe<T>(&self, mint: &M, verified: Option<T>) -> Result<T, Miss> {
+        if verified.is_none() {
+            mint.follow_amendments(&self.federation).await;
+        }
+        verified.ok_or_else(|| Miss::new("an answer did not verify"))
+    }
+
+    /// `request`, with its deposit attested anew if a former roster has done that. Its id stays.
+    pub(super) async fn for_this_roster(
+        &self,
+        mint: &M,
+        request: &Arc<Request>,
+        attempt: Attempt,
+    ) -> Result<Arc<Request>, Miss> {
+        let Inputs::Deposit(attested) = &request.inputs else { return Ok(request.clone()) };
+        if attempt == Attempt::Later {
+            mint.follow_amendments(&self.federation).await;
+        }
+        if self.federation.roster_number() == 0 || attested.verify(&self.federation) {
+            return Ok(request.clone());
+        }
+        let anew = mint.attest_deposit(attested.fact.transfer).await.map_err(Miss::of_pausable)?;
+        let inputs = self
+            .believe(mint, (anew.fact == attested.fact).then_some(Inputs::Deposit(anew)))
+            .await?;
+        Ok(Arc::new(Request { inputs, ..Request::clone(request) }))
     }
 
     /// A route that shows records in these keysets must show the keysets too.

@@ -167,7 +167,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let attested = self.mint.ask(self.timeout, |mint| async move {
             let attested = mint.attest_deposit(id).await.map_err(Miss::of_pausable)?;
             let genuine = attested.fact.transfer == id && attested.verify(&self.federation);
-            genuine.then_some(attested).ok_or_else(forged)
+            self.believe(mint, genuine.then_some(attested)).await
         });
         attested.await
     }
@@ -175,7 +175,8 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub(crate) async fn submit(&self, request: &Request) -> Result<Answer, Error> {
         let (summary, request) = (&request.summary(), &Arc::new(request.clone()));
         let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
-            let answer = mint.submit_as(request.clone(), attempt).await;
+            let attested = self.for_this_roster(mint, request, attempt).await?;
+            let answer = mint.submit_as(attested, attempt).await;
             // A signed restart may have lost the keyset.
             if answer.as_ref().is_err_and(|it| it.code() == Rejection::UnknownKeyset.code()) {
                 mint.follow_amendments(&self.federation).await;
@@ -183,7 +184,8 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             let answer = answer.map_err(|error| Miss::of_request(request, error))?;
             let (federation, summary) = (self.federation.clone(), summary.clone());
             let is_genuine = move |it: &Answer| it.verify(&federation, &summary, &mut rand::rng());
-            let answer = aside(|| Some(answer).filter(is_genuine)).await.ok_or_else(forged)?;
+            let answer =
+                self.believe(mint, aside(|| Some(answer).filter(is_genuine)).await).await?;
             if let Answer::Refused(refusal) = &answer {
                 self.learn_successor(mint, request.terms.keyset, refusal.fact.conflict).await?;
             }
@@ -202,7 +204,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             let issued = mint.collect(summary.clone()).await?;
             let (federation, summary) = (self.federation.clone(), summary.clone());
             let is_genuine = move |it: &Issued| it.verify(&federation, &summary, &mut rand::rng());
-            aside(|| Some(issued).filter(is_genuine)).await.ok_or_else(forged)
+            self.believe(mint, aside(|| Some(issued).filter(is_genuine)).await).await
         });
         issued.await
     }
@@ -272,7 +274,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         }
         let serials = &inputs.iter().map(|note| note.serial).collect::<Vec<_>>();
         let spent = self.mint.ask(self.timeout, |mint| async move {
-            // A refusal takes only f+1 guardians, so a read may come from others that are behind.
+            // A read may come from other guardians than the refusal, and those may be behind.
             let spent = Some(self.read(mint, serials).await?).filter(|spent| spent.contains(&true));
             spent.ok_or_else(behind)
         });
@@ -281,7 +283,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// Whether `tag` was still free when the note was spent. If not, it has a record now.
     ///
-    /// "Spent" takes only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
+    /// Positions are compared, since with a leaver among the cheats two quorums may share no honest guardian.
     pub(crate) async fn is_free_after(&self, spent: Serial, tag: Tag) -> Result<bool, Error> {
         Ok(self.free_after(&[spent], tag).await?.is_some())
     }
@@ -322,7 +324,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ) -> Result<Vec<Option<Record>>, Miss> {
         let nonce = Nonce(rand::random());
         let readings = mint.find(nonce, tags.to_vec()).await?;
-        let records = readings.records(&self.federation, nonce, tags).ok_or_else(forged)?;
+        let records = self.believe(mint, readings.records(&self.federation, nonce, tags)).await?;
         self.learn_at(mint, records.iter().flatten().map(|it| it.keyset).collect()).await?;
         let free = tags.iter().zip(&records).filter(|(_, record)| record.is_none());
         let free: Vec<_> = free.map(|(tag, _)| *tag).collect();
@@ -338,7 +340,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let tags: Vec<_> = requests.iter().map(|(tag, _)| *tag).collect();
         let nonce = Nonce(rand::random());
         let answers = mint.recall(nonce, tags.clone()).await?;
-        let memos = answers.memos(&self.federation, nonce, &tags).ok_or_else(forged)?;
+        let memos = self.believe(mint, answers.memos(&self.federation, nonce, &tags)).await?;
         let readings = answers.0.iter().filter_map(|attested| match &attested.statement {
             Statement::Recalled(reading) => Some(reading),
             _ => None,
@@ -351,8 +353,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     /// Whether an honest guardian has read `item` at this position or later. The readings must be verified.
     ///
-    /// That something is in the ledger takes only f+1 guardians, so the t that then deny what came
-    /// with it may all be behind them, or cheat.
+    /// Those who deny what came with something in the ledger may be behind those who have shown it, or cheat.
     fn is_so_since<'a, T: PartialEq + 'a>(
         &self,
         readings: impl Iterator<Item = &'a Reading<T>>,
@@ -366,7 +367,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     async fn read(&self, mint: &M, serials: &[Serial]) -> Result<Vec<bool>, Miss> {
         let nonce = Nonce(rand::random());
         let readings = mint.check(nonce, serials.to_vec()).await?;
-        readings.spent(&self.federation, nonce, serials).ok_or_else(forged)
+        self.believe(mint, readings.spent(&self.federation, nonce, serials)).await
     }
 }
 
@@ -385,8 +386,4 @@ pub(crate) async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
 
 fn behind() -> Miss {
     Miss::new("some guardians are behind")
-}
-
-fn forged() -> Miss {
-    Miss::new("an answer did not verify")
 }

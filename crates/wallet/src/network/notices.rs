@@ -12,7 +12,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{Accounts, Reserve};
 
-use super::{Network, at_once, behind, forged};
+use super::{Network, at_once, behind};
 use crate::{Error, Miss, limits::QUESTIONS_AT_ONCE_MAX};
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
@@ -79,7 +79,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ) -> Result<Vec<Serial>, Miss> {
         let nonce = Nonce(rand::random());
         let readings = mint.check(nonce, serials.to_vec()).await?;
-        let verdicts = readings.spent(&self.federation, nonce, serials).ok_or_else(forged)?;
+        let verdicts = self.believe(mint, readings.spent(&self.federation, nonce, serials)).await?;
         let readings = readings.0.iter().filter_map(|attested| match &attested.statement {
             Statement::Checked(reading) => Some(reading),
             _ => None,
@@ -98,7 +98,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     async fn list(&self, mint: &M, page: NoticePage) -> Result<(Notices, Readings), Miss> {
         let nonce = Nonce(rand::random());
         let readings = mint.list(nonce, page).await?;
-        Ok((readings.notices(&self.federation, nonce, page).ok_or_else(forged)?, readings))
+        Ok((self.believe(mint, readings.notices(&self.federation, nonce, page)).await?, readings))
     }
 }
 

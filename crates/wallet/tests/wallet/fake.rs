@@ -184,7 +184,7 @@ impl World {
             verify_all(&self.dealt.federation, [request.clone()], &mut harbormint_seeds::rng())
                 .remove(0)?;
         let (id, terms, mut state) = (verified.id(), &verified.request().terms, self.state());
-        let refuse = |conflict| Ok(Answer::Refused(self.certify(Refusal { id, conflict }, 2)));
+        let refuse = |conflict| Ok(Answer::Refused(self.certify(Refusal { id, conflict }, 3)));
         match state.records.get(&terms.tag) {
             Some(record) if record.acceptance.id == id => {
                 return Ok(self.issue(&state, &verified, record));
@@ -404,10 +404,7 @@ impl Mint for Route {
             return Ok(world.read([0, 1, 2].map(|guardian| (guardian, at(busy, true)))));
         }
         if *conduct == Conduct::Overstates {
-            let mut all = world.read([(0, at(end, true)), (1, at(now, true)), (2, at(now, true))]);
-            // A gateway waits for no more answers than settle the read.
-            all.0.truncate(if serials.iter().all(|&s| is_spent(s)) { 2 } else { 3 });
-            return Ok(all);
+            return Ok(world.read([(0, at(end, true)), (1, at(now, true)), (2, at(now, true))]));
         }
         let items = serials.into_iter().map(|s| (s, is_spent(s) || signers != 3));
         let reading = Reading { nonce, position: world.position(), items: items.collect() };

@@ -9,6 +9,7 @@ use std::{
 };
 
 use commonware_runtime::{Supervisor, deterministic};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::{self as guardian, Controls, Misconduct, Phase, Setup, Status};
 use harbormint_ordering::Evidence;
 use harbormint_protocol::{Dealt, Federation, GuardianId, GuardianKeys};
@@ -45,6 +46,8 @@ pub(super) struct Cluster {
     workers: Workers,
     setups: Vec<Setup<RemoteReserve>>,
     backups: Vec<Vec<Image>>,
+    /// The disk of a guardian that has never run.
+    first_disk: Image,
     /// At most f at a time.
     faulty: BTreeMap<GuardianId, Faultiness>,
     /// Those that have ever been [`Faultiness::Forgetful`].
@@ -111,6 +114,7 @@ impl Cluster {
             made.expect("the disk is sound");
             machine.stop(Stop::PowerCut);
         }
+        let first_disk = machines[0].disk.image();
         let mut clients = Vec::new();
         for machine in &mut machines[2 * n..] {
             clients.push(machine.idle().await);
@@ -157,6 +161,7 @@ impl Cluster {
             workers,
             setups,
             backups,
+            first_disk,
             faulty,
             forgetful: BTreeSet::new(),
             twins,
@@ -232,7 +237,7 @@ impl Cluster {
         let omissions = self.omissions.clone();
         self.machines[index].start(move |context| async move {
             let Err(error) = match switches {
-                None => match guardian::connect(&context, &setup) {
+                None => match guardian::connect(&context, &setup).await {
                     Ok(channels) => {
                         let channels = omissions.apply(id, channels);
                         guardian::run_on(context.child("clients"), context, setup, channels).await
@@ -271,7 +276,11 @@ impl Cluster {
             let Some(why) = self.machine(id).exit() else { continue };
             // A failing disk is to stop a guardian with a message.
             let is_excused = self.machine(id).disk.has_failed() && !why.starts_with("panicked");
-            if !is_excused && why != guardian::Error::Handover.to_string() {
+            if !is_excused
+                && [guardian::Error::Handover, guardian::Error::Replaced]
+                    .iter()
+                    .all(|it| why != it.to_string())
+            {
                 return Err(format!("machine {id} stopped: {why}"));
             }
             info!(machine = id, why, "a guardian stopped, and is restarted");
@@ -279,6 +288,19 @@ impl Cluster {
             self.start(id);
         }
         Ok(())
+    }
+
+    /// Gives the machine of `seat` to a newcomer with this `identity`.
+    pub fn replace(&mut self, seat: GuardianId, identity: SigningKey) {
+        info!(%seat, "a guardian was replaced");
+        self.stop(seat.0, Stop::PowerCut);
+        self.machine(seat.0).disk.restore(&self.first_disk);
+        self.log.record(Event::LostDisk(seat));
+        self.faulty.retain(|guardian, how| *guardian != seat || *how == Faultiness::Cheat);
+        self.attackers.remove(&seat);
+        self.backups[seat.index()] = vec![self.first_disk.clone()];
+        self.setups[seat.index()].keys = Arc::new(GuardianKeys { identity, shares: [].into() });
+        self.start(seat.0);
     }
 
     /// Keeps a copy of each guardian's disk.

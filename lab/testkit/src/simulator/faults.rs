@@ -153,6 +153,11 @@ impl Fault {
     pub(super) fn needs_backups(&self) -> bool {
         matches!(self, Self::OldDisk | Self::LostFolder)
     }
+
+    /// Whether it holds on to a guardian's disk or keys, which may be a leaver's when it uses them.
+    pub(super) fn keeps_a_copy(&self) -> bool {
+        matches!(self, Self::Twin | Self::JointRollback)
+    }
 }
 
 impl<'a> Storm<'a> {

@@ -8,8 +8,8 @@ use futures::future::{join_all, select};
 use harbormint_client::{Answer, Config, Direction, Error, Issued, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Denomination, Federation, GuardianId, Nonce, OutputSecret, OwnedNote, Payout,
-    Rejection, Request, Serial, Tag, Terms, TransferId, encode,
+    Account, Amount, Denomination, Federation, GuardianId, Inputs, Nonce, OutputSecret, OwnedNote,
+    Payout, Rejection, Request, Serial, Tag, Terms, TransferId, encode,
 };
 use harbormint_reserve::Transfer;
 use harbormint_reserve_server::LocalReserve;
@@ -293,8 +293,11 @@ impl Member {
             (Nonce(self.context.random()), members.log.now().as_micros() as u64);
         let (believed, readings) = if self.context.random_bool(0.7) {
             let readings = self.persist(|| client.check(nonce, serials.clone())).await;
-            let spent =
-                readings.spent(&members.federation, nonce, &serials).expect("it is settled");
+            let spent = members
+                .federation
+                .under_each_roster()
+                .find_map(|it| readings.spent(&it, nonce, &serials))
+                .expect("it is settled");
             (serials.into_iter().zip(spent).collect(), readings)
         } else {
             (Vec::new(), self.persist(|| client.find(nonce, tags.clone())).await)
@@ -354,11 +357,35 @@ impl Member {
                 .members
                 .log
                 .record(Event::Sent { bytes: encode(&draft.request), suspect: false });
-            let answer = member.persist(|| client.submit_via(draft.request.clone(), route)).await;
+            let answer = member
+                .persist(|| async {
+                    client
+                        .submit_via(member.attested_anew(&client, &draft.request).await?, route)
+                        .await
+                })
+                .await;
             member.record(&answer);
             member.keep(draft, &answer)
         };
         join_all(drafts.into_iter().zip(clients).zip(first..).map(submit)).await
+    }
+
+    /// `request`, with the present roster's word for its deposit.
+    async fn attested_anew(
+        &self,
+        client: &Quorum,
+        request: &Arc<Request>,
+    ) -> Result<Arc<Request>, Error> {
+        match &request.inputs {
+            Inputs::Deposit(old)
+                if self.members.federation.roster_number() > 0
+                    && !old.verify(&self.members.federation) =>
+            {
+                let inputs = Inputs::Deposit(client.attest_deposit(old.fact.transfer).await?);
+                Ok(Arc::new(Request { inputs, ..Request::clone(request) }))
+            }
+            _ => Ok(request.clone()),
+        }
     }
 
     fn keep(&self, Draft { request, secrets }: Draft, answer: &Answer) -> bool {
@@ -378,8 +405,8 @@ impl Member {
         loop {
             match call().await {
                 Ok(answer) => return answer,
-                // Guardians that are behind may not know the keyset yet.
-                Err(Error::Rejected(Rejection::UnknownKeyset))
+                // Guardians that are behind may not know the keyset yet, and the roster may have changed.
+                Err(Error::Rejected(Rejection::UnknownKeyset | Rejection::UnattestedDeposit))
                     if !self.members.federation.amendments().0.is_empty() => {}
                 Err(Error::Rejected(rejection)) => panic!("a sound call was rejected: {rejection}"),
                 Err(error) => debug!(%error, "a member tries again"),

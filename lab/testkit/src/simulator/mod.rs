@@ -14,6 +14,7 @@ mod omissions;
 mod operators;
 mod ordeal;
 mod prober;
+mod replacements;
 mod reserve;
 mod restarts;
 mod rotations;

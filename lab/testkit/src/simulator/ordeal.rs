@@ -66,6 +66,8 @@ pub enum Ordeal {
     Workers,
     /// Anything, for twice as long, while the keys are rotated.
     Rotations,
+    /// The same while guardians are replaced, but for twins and joint rollbacks.
+    Replacements,
 }
 
 impl Ordeal {
@@ -79,6 +81,13 @@ impl Ordeal {
                 let usual = Scenario::draw(seed);
                 Scenario { storm: usual.storm * 2, actions: usual.actions * 2, ..usual }
                     .with_rotations(seed, 1.0)
+            }
+            Self::Replacements => {
+                let mut scenario = Self::Rotations.draw(seed);
+                scenario.faults.retain(|it| !it.keeps_a_copy());
+                scenario.faults.push(Fault::CrashOne);
+                scenario.reserve_mishaps.clear();
+                scenario.with_replacements(seed, 1.0)
             }
             Self::Fees => Scenario { note_fee: NoteFee(Amount(1)), ..Scenario::draw(seed) },
             Self::RestoredReserve => Scenario { starts_calm: true, ..Scenario::draw(seed) }

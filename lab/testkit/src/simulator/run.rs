@@ -151,7 +151,7 @@ impl Run {
                 self.begin(action);
             }
             self.cluster.supervise()?;
-            self.rotations.advance(&self.cluster, self.log.now())?;
+            self.rotations.advance(&mut self.cluster, self.log.now())?;
             storm.advance(&mut self.cluster, now);
             self.keeper.iter_mut().for_each(|keeper| keeper.blunder(now));
             self.mend_reserve().await;
@@ -262,7 +262,7 @@ impl Run {
                 return Err(format!("waited in vain for {what}\n{}", self.describe()));
             }
             self.cluster.supervise()?;
-            self.rotations.advance(&self.cluster, self.log.now())?;
+            self.rotations.advance(&mut self.cluster, self.log.now())?;
             self.mend_reserve().await;
             self.runtime.sleep(TICK).await;
         }

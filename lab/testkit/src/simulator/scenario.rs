@@ -64,8 +64,8 @@ pub struct Scenario {
     pub traffic_gap: Option<Duration>,
     /// The guardian of each worker.
     pub workers: Vec<GuardianId>,
-    /// When operators order new keys, from the start of the storm.
-    pub rotations: Vec<Duration>,
+    /// When operators order new keys, from the start of the storm, and whom they replace with that.
+    pub rotations: Vec<(Duration, Option<GuardianId>)>,
     /// The guardians that cheat, at most f. They go on until every honest guardian is live again.
     pub cheats: BTreeMap<GuardianId, Orders>,
 }
@@ -110,6 +110,20 @@ impl Scenario {
             .with_restored_reserve(seed, 0.1)
             .with_workers(seed, 0.2)
             .with_rotations(seed, 0.1)
+            .with_replacements(seed, 0.4)
+    }
+
+    /// The same, with this `chance` that each rotation replaces a guardian, if no fault is in the way of that.
+    pub(super) fn with_replacements(mut self, seed: u64, chance: f64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(50);
+        if !self.faults.iter().any(Fault::keeps_a_copy) && self.reserve_mishaps.is_empty() {
+            for (_, leaver) in &mut self.rotations {
+                *leaver =
+                    rng.random_bool(chance).then(|| GuardianId(rng.random_range(0..self.n as u8)));
+            }
+        }
+        self
     }
 
     /// The same, with this `chance` that the keys are rotated once or twice.
@@ -118,7 +132,8 @@ impl Scenario {
         rng.set_stream(47);
         if rng.random_bool(chance) {
             let latest = [self.storm / 4, self.storm].into_iter().take(rng.random_range(1..=2));
-            self.rotations = latest.map(|end| rng.random_range(Duration::ZERO..end)).collect();
+            self.rotations =
+                latest.map(|end| (rng.random_range(Duration::ZERO..end), None)).collect();
         }
         self
     }

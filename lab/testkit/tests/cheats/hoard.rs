@@ -57,7 +57,7 @@ async fn come_back_from_afar(world: &mut World) {
     pass_epochs(world, 3).await;
 
     let (context, setup) = world.take_over(CHEAT).await;
-    let mut channels = connect(&context, &setup).unwrap();
+    let mut channels = connect(&context, &setup).await.unwrap();
     let all = complete_endorsements(&setup, &mut channels.checkpoints.1).await;
     // An odd epoch is signed for the shortest time.
     let hoarded = all.into_iter().rfind(|it| it.heading.epoch % 2 == 1).unwrap();
@@ -68,7 +68,7 @@ async fn come_back_from_afar(world: &mut World) {
 
     // It shows that endorsement once, and is never heard from again.
     let (context, setup) = world.take_over(CHEAT).await;
-    let (sender, receiver) = connect(&context, &setup).unwrap().checkpoints;
+    let (sender, receiver) = connect(&context, &setup).await.unwrap().checkpoints;
     let shown = Arc::new(Mutex::new(Some(hoarded)));
     context.child("hoarder").spawn(|_| answer(shown, BTreeMap::new(), sender, receiver));
     world.sleep(Duration::from_secs(2)).await;
@@ -102,7 +102,7 @@ async fn cut_the_power(world: &mut World) {
 
     // From here on the cheat only shows an endorsement, and sends a checkpoint's bytes if asked.
     let (context, setup) = world.take_over(CHEAT).await;
-    let channels = connect(&context, &setup).unwrap();
+    let channels = connect(&context, &setup).await.unwrap();
     let (mut sender, mut receiver) = channels.checkpoints;
     let all = complete_endorsements(&setup, &mut receiver).await;
     let [older, newer] = [all.first(), all.last()].map(|it| it.unwrap().clone());

@@ -13,6 +13,7 @@ mod floods;
 mod hoard;
 mod last_copy;
 mod leaders;
+mod leaver;
 mod leaving;
 mod member;
 mod pairs;

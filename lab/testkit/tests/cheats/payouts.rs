@@ -256,7 +256,7 @@ fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
     let setup = world.setups[usize::from(CHEAT)].clone();
     world.stop(CHEAT);
     world.machines[usize::from(CHEAT)].start(move |context| async move {
-        let mut channels = harbormint_guardian::connect(&context, &setup).unwrap();
+        let mut channels = harbormint_guardian::connect(&context, &setup).await.unwrap();
         let signer = keys::signer(&setup.keys.identity);
         let (lane, mut parent) = (LaneName { number: u64::MAX - 1, nonce: 0 }, [0; 32]);
         context.sleep(Duration::from_secs(2)).await;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use harbormint_ceremony::rotation::{Commitments, FalseDealing, deal};
 use harbormint_protocol::{
-    Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Digest, Disclosure,
-    Endorsement, GuardianId, Link, NoteFee, Payout, Proposal, RotationStep, RotationTerms,
-    WindDown,
+    Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Dealt, Digest, Disclosure,
+    Endorsement, GuardianId, Link, NoteFee, Payout, Petition, Proposal, RotationStep,
+    RotationTerms, Seating, WindDown,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -16,12 +16,17 @@ use crate::samples::*;
 const TERMS: RotationTerms =
     RotationTerms { note_fee: NoteFee(Amount(1)), notice_s: 3, overlap_s: 4 };
 
+fn seating() -> Box<Seating> {
+    Dealt::newcomer(federation(), GuardianId(1), &mut ChaCha20Rng::seed_from_u64(1)).1.into()
+}
+
 fn by_operators() -> Amendment {
     let line = || "https://example.org".parse().unwrap();
     let changes = vec![
         Change::MoveReserve(line()),
         Change::WindDown(WindDown { notice: line(), successor: Some(line()) }),
         Change::RotateKeys(TERMS),
+        Change::ReplaceGuardian(seating(), TERMS),
         Change::PayFees(Payout { account: Account([1; 32]), amount: Amount(2) }),
     ];
     Amendment { previous: Digest(federation().id().0), changes }
@@ -38,8 +43,9 @@ fn links() {
     };
     let spec = Arc::new(federation().keyset_specs()[0].clone());
     let of_keys = [Change::ActivateKeyset(spec.id()), Change::AnnounceKeyset(spec, TERMS.note_fee)];
-    let of_keys = of_keys.map(|change| Amendment { changes: vec![change], ..by_operators() });
-    let seeds = Vec::from_iter(of_keys.into_iter().chain([by_operators()]).map(endorsed));
+    let alone = of_keys.into_iter().chain([Change::SeatGuardian(seating())]);
+    let alone = alone.map(|change| Amendment { changes: vec![change], ..by_operators() });
+    let seeds = Vec::from_iter(alone.chain([by_operators()]).map(endorsed));
     target("amendment's link", seeds.clone()).fewer(10).check_every(50).run(
         canonical::<Link>,
         |link| {
@@ -59,6 +65,11 @@ fn steps() {
     let dealing = Arc::new(dealing.unwrap());
     let disclosure = Disclosure::new(key, &dealing.body.ephemeral).unwrap();
     let helpers = Vec::from_iter(federation().guardian_ids().skip(federation().f()));
+    let petition = Petition::sign(key, attempt, 1, Some(helpers.clone()));
+    let of_newcomers = [
+        AmendmentStep::Petition(petition.clone()),
+        AmendmentStep::Pieces(attempt, 1, vec![dealing.body.shares[0].clone()].into()),
+    ];
     let acts = [
         Act::Complain(me, disclosure),
         Act::Vote(Proposal::Bar(me), 1),
@@ -68,9 +79,8 @@ fn steps() {
     ];
     let ballot = Ballot::sign(key, federation().id(), me, 1, Some(by_operators()));
     let steps = acts.map(|act| AmendmentStep::Rotation(RotationStep { attempt, act }));
-    let seeds = steps
-        .into_iter()
-        .chain([AmendmentStep::Ballot(ballot), AmendmentStep::Staged(1, "2".parse().ok())]);
+    let seeds = steps.into_iter().chain([AmendmentStep::Ballot(ballot)]).chain(of_newcomers);
+    let seeds = seeds.chain([AmendmentStep::Staged(1, "2".parse().ok())]);
     target("amendment's step", seeds).fewer(10).check_every(50).run(
         canonical::<AmendmentStep>,
         |step| {
@@ -89,6 +99,9 @@ fn steps() {
                         complaint: Some((accuser, shown)),
                     };
                     assert_eq!(proof.culprit(federation()), None);
+                }
+                AmendmentStep::Petition(other) if other.identity == petition.identity => {
+                    assert!(!is_valid || other.helpers == petition.helpers);
                 }
                 _ => {}
             }

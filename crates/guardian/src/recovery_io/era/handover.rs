@@ -1,20 +1,26 @@
 //! Learns of a seal or a new era, saves it, and brings the data folder into line at the next start.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
-use harbormint_disk::{Partition, Quarantine, Register};
-use harbormint_ordering::{self as ordering, BlockRef};
-use harbormint_protocol::{Eras, Federation};
+use harbormint_disk::{Folder, Partition, Quarantine, Register};
+use harbormint_ordering::{self as ordering, BlockRef, EraEnd};
+use harbormint_protocol::{Approval, Eras, Federation, GuardianKeys, Motion};
 use harbormint_recovery::folder::{Run, RunNote};
-use harbormint_reserve::Board;
+use harbormint_reserve::{Board, Minutes};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, RunFile, Runtime, checkpoint::store, limits::BOARD_INTERVAL, recovery_io::lost_history,
-    reserve::ask_reserve, seat::Seat,
+    Error, Monitor, RunFile, Runtime,
+    checkpoint::store,
+    limits::{BOARD_INTERVAL, HANDOVER_INTERVAL, RESERVE_RETRY_INTERVAL},
+    recovery_io::{folder, lost_history},
+    reserve::ask_reserve,
+    seat::Seat,
 };
+
+const FILE: &str = "era";
 
 /// The era of a data folder.
 pub(crate) struct EraFile {
@@ -42,6 +48,48 @@ struct Handover {
     is_new_voter: bool,
 }
 
+/// Gives the federation the roster of the data folder's era. A newcomer whose folder is of none in
+/// which it has its seat first waits for the reserve to show one.
+pub(crate) async fn enter(
+    context: &impl Runtime,
+    (federation, keys): (&Federation, &GuardianKeys),
+    data: &Folder,
+    reserve: &impl Board,
+) -> Result<(), Error> {
+    let quarantine = data.quarantine();
+    let open = async || {
+        folder::claim(context, data, federation, async {}).await?;
+        Ok::<_, Error>(Register::<Saved>::open(context, &quarantine, Partition::STATE, FILE).await?)
+    };
+    let mut eras = Eras::default();
+    // A folder of the first release has no such file, and must not be touched yet.
+    if Partition::STATE.names(context).await?.iter().any(|it| it.starts_with(FILE.as_bytes())) {
+        eras = open().await?.get().map_err(Error::EraLost)?.cloned().unwrap_or_default().eras;
+    }
+    federation.enter(&eras).then_some(()).ok_or(Error::ForeignFolder)?;
+
+    let is_seated = |roster: &Federation| roster.find(&keys.identity.public()).is_some();
+    if is_seated(federation) {
+        return Ok(());
+    }
+    tracing::info!("asking the reserve for the era in which this guardian has its seat");
+    while !federation.under_each_roster().any(|it| is_seated(&it)) {
+        let minutes = ask_reserve(context, reserve.minutes()).await.ok();
+        match minutes.filter(|it| it.eras.extends(&eras, federation)) {
+            Some(later) if federation.enter(&later.eras) => eras = later.eras,
+            _ => context.sleep(RESERVE_RETRY_INTERVAL).await,
+        }
+    }
+    is_seated(federation).then_some(()).ok_or(Error::Replaced)?;
+    let mut register = open().await?;
+    // The folder must be this guardian's own before the handover touches it.
+    folder::occupy(context, data, keys).await?;
+    // Only the folder that `setup join` has made can say that this guardian has never voted.
+    let is_new_voter = !Partition::STANDING.names(context).await?.is_empty();
+    let handover = Some(Handover { height: 0, is_new_voter });
+    Ok(register.set(context, Saved { eras, answered_height: 0, handover }).await?)
+}
+
 impl EraFile {
     /// Reads it, and finishes any handover. No checkpoint, segment or vote may be open yet.
     pub async fn open(
@@ -50,7 +98,7 @@ impl EraFile {
         federation: &Federation,
         run_file: &RunFile,
     ) -> Result<Self, Error> {
-        let mut register = Register::open(context, quarantine, Partition::STATE, "era").await?;
+        let mut register = Register::open(context, quarantine, Partition::STATE, FILE).await?;
         let Saved { eras, answered_height, handover } =
             register.get().map_err(Error::EraLost)?.cloned().unwrap_or_default();
         let note = run_file.read()?;
@@ -60,9 +108,19 @@ impl EraFile {
             None => run_file.clear()?,
         }
         if let Some(Handover { height, is_new_voter }) = handover {
-            store::set_aside_void(context, quarantine, federation, &eras).await?;
-            lost_history::end_halt_before(context, quarantine, eras.start()).await?;
-            ordering::hand_over(context.child("handover"), quarantine, height, is_new_voter)
+            let checkpoint_height =
+                store::set_aside_void(context, quarantine, federation, &eras).await?;
+            let by_operators = eras.restarts().filter(|it| !eras.is_handed_over(it.previous));
+            let end = if let Some(last) = by_operators.filter(|it| it.height >= height).last() {
+                let start = eras.start_at(last.height.saturating_add(1));
+                lost_history::end_halt_before(context, quarantine, start).await?;
+                EraEnd::Restart
+            } else if checkpoint_height == Some(height) {
+                EraEnd::HandoverAtCheckpoint
+            } else {
+                EraEnd::Handover
+            };
+            ordering::hand_over(context.child("handover"), quarantine, (height, end), is_new_voter)
                 .await?;
             register
                 .set(context, Saved { eras: eras.clone(), answered_height, handover: None })
@@ -85,8 +143,8 @@ impl EraFile {
         seat: Arc<Seat>,
         page: watch::Sender<Eras>,
         reserve: impl Board,
-        ordering: watch::Receiver<ordering::Status>,
-        mut shown: mpsc::Receiver<Eras>,
+        (ordering, monitor): (watch::Receiver<ordering::Status>, Monitor),
+        (mut shown, handover): (mpsc::Receiver<Eras>, watch::Receiver<Option<Motion>>),
     ) -> Result<Infallible, Error> {
         page.send_modify(|known| _ = known.gather(&seat.eras, &seat.federation));
         let mut handed_in = page.subscribe();
@@ -96,12 +154,15 @@ impl EraFile {
         };
         let eras = select! {
             eras = handed_in => eras?,
-            eras = from_reserve(&context, &seat, reserve, &self.run_file) => eras?,
+            eras = from_reserve(&context, &seat, reserve, &self.run_file, handover) => eras?,
             eras = shown.recv() => eras.ok_or(Error::Stopped)?,
         };
         // A folder that is older than the new era is at worst a backup, which the probe notices. An
-        // empty one that never saw the seal alone may replace a folder that has voted in the new era.
-        let is_new_voter = self.eras.is_sealed() || !ordering.borrow().lost_disk;
+        // empty one that never saw the seal alone may replace a folder that has voted in the new era,
+        // unless it has since passed the freshness check in this one.
+        let is_new_voter = self.eras.is_sealed()
+            || !ordering.borrow().lost_disk
+            || monitor.lifecycle().may_testify();
         let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
         let handover = end.map(|end| Handover { height: end.height, is_new_voter });
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
@@ -119,10 +180,20 @@ async fn from_reserve<E: Runtime>(
     seat: &Seat,
     reserve: impl Board,
     run_file: &RunFile,
+    mut handover: watch::Receiver<Option<Motion>>,
 ) -> Result<Eras, Error> {
     let Seat { federation, eras: ours, .. } = seat;
     loop {
-        match ask_reserve(context, reserve.minutes()).await.map(|it| (it.eras, it.run)) {
+        let due = handover.borrow_and_update().clone();
+        let mut minutes = ask_reserve(context, reserve.minutes()).await;
+        if let (Ok(board), Some(motion)) = (&minutes, &due)
+            && let Some(approval) = approval(seat, board, motion)
+            && ask_reserve(context, reserve.approve(approval)).await.is_ok()
+        {
+            tracing::info!("the ledger has seated a newcomer: approving the handover");
+            minutes = ask_reserve(context, reserve.minutes()).await;
+        }
+        match minutes.map(|it| (it.eras, it.run)) {
             Ok((theirs, _)) if theirs.extends(ours, federation) => return Ok(theirs),
             Ok((theirs, _)) if ours.extends(&theirs, federation) => {
                 // The next round finds out whether that has worked.
@@ -142,6 +213,24 @@ async fn from_reserve<E: Runtime>(
             }
             _ => {}
         }
-        context.sleep(BOARD_INTERVAL).await;
+        let mut pause =
+            pin!(context.sleep(if due.is_some() { HANDOVER_INTERVAL } else { BOARD_INTERVAL }));
+        select! {
+            // Without a sender the guardian is stopping, and the stage that failed says why.
+            changed = handover.changed() => if changed.is_err() { pause.await },
+            () = &mut pause => {},
+        }
     }
+}
+
+/// This guardian's approval of `handover`, unless the board has it.
+fn approval(seat: &Seat, minutes: &Minutes, handover: &Motion) -> Option<Approval> {
+    let Seat { federation, keys, me, .. } = seat;
+    // Its operator may be replacing a lost reserve, which must come first.
+    let stands = |it: &Approval| match &it.motion {
+        Some(motion @ Motion::ReplaceReserve(_)) => minutes.eras.allows(motion),
+        motion => motion.as_ref() == Some(handover),
+    };
+    let is_due = minutes.eras.allows(handover) && !minutes.approval_of(*me).is_some_and(stands);
+    is_due.then(|| minutes.next_approval(federation, keys, Some(handover.clone())))?
 }

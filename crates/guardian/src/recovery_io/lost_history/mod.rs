@@ -141,8 +141,9 @@ impl<E: Runtime> LostHistory<E> {
     /// Takes up the halt of an earlier run.
     pub(crate) async fn resume_halt(&self, quarantine: &Quarantine) -> Result<(), Error> {
         for (name, bytes) in whole::read_all(&self.context, quarantine, PARTITION).await? {
-            let proof =
-                decode::<ShownReceipt>(&bytes).ok().filter(|it| it.verify(&self.seat.federation));
+            let proof = decode::<ShownReceipt>(&bytes)
+                .ok()
+                .filter(|it| it.was_signed(&self.seat.federation));
             self.halt_for(Arc::new(
                 proof.ok_or_else(|| Error::ForeignFile(PARTITION.path(&name)))?,
             ));

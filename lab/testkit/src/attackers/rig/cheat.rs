@@ -126,7 +126,7 @@ impl Cheat {
         informants: Vec<mpsc::Sender<Query>>,
     ) -> Result<Self, Error> {
         let Setup { federation, keys, .. } = setup;
-        let guardians = federation.charter().guardians.iter();
+        let guardians = federation.guardians().iter();
         let roster = guardians.map(|it| keys::to_peer(&it.identity));
         let roster: Vec<_> = roster.collect::<Result<_, _>>()?;
         let (domain, signer) = (vote_domain(&federation.id().0), keys::signer(&keys.identity));
@@ -134,7 +134,7 @@ impl Cheat {
         Ok(Self {
             federation: federation.clone(),
             keys: keys.clone(),
-            me: federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?,
+            me: federation.find(&keys.identity.public()).ok_or(Error::ForeignKeys)?,
             scheme: scheme.ok_or(Error::ForeignKeys)?,
             timing: setup.timing,
             share: 0.0,

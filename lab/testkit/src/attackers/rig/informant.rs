@@ -37,7 +37,7 @@ pub(super) async fn run(
         }
     };
     let mut sessions = Vec::new();
-    for session in federation.charter().guardians.iter().zip(queues) {
+    for session in federation.guardians().iter().zip(queues) {
         sessions.push(each(session));
     }
     futures::future::join_all(sessions).await;

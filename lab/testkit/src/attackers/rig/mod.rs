@@ -45,6 +45,8 @@ pub async fn run<E: Runtime>(
     let listener = context.bind(public).await;
     let listener = listener.map_err(|error| Error::Listen(public, error.to_string()))?;
 
+    // It settles the roster, in which the cheat may be a newcomer.
+    let channels = connect(&context, &setup).await?;
     let (informants, queries) = informant::queues(&setup.federation);
     let cheat = Cheat::new(context.child("cheat"), &setup, switches, informants)?;
     let attacks = Attack::ALL.into_iter().chain(Attack::STALLING).chain(Attack::SATURATING);
@@ -52,7 +54,7 @@ pub async fn run<E: Runtime>(
     let attackers = attacks.map(|attack| (attack, attack.attacker())).collect();
     let gang = Gang(Arc::new(Mutex::new(Members { cheat, attackers })));
 
-    let (channels, postman) = wiretap::attach(&context, &gang, connect(&context, &setup)?);
+    let (channels, postman) = wiretap::attach(&context, &gang, channels);
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
     let workers = setup.workers.clone();
     setup.workers = middleman::listing(&context, keys.identity.public(), workers.clone());

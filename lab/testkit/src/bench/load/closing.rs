@@ -1,7 +1,7 @@
 //! After the load: spends a sample of the new notes, and completes the record with the guardians'
 //! last words, the reserve's journal and every proof.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -106,6 +106,25 @@ impl Members {
         }
 
         let mut blames = Vec::new();
+        let check_newcomer = |seat: GuardianId| {
+            let own = faults.iter().filter(|it| {
+                it.guardians.contains(&seat)
+                    && (it.kind.is_dishonest() || it.kind == FaultKind::Replace)
+            });
+            if own
+                .max_by(|a, b| a.end_s.total_cmp(&b.end_s))
+                .is_some_and(|it| it.kind == FaultKind::Replace)
+            {
+                self.scores.update(|it| {
+                    it.failures.push(format!("a proof names the newcomer in seat {seat}"))
+                });
+            }
+        };
+        // Guardians list only the convictions of those who have their seats.
+        let statuses = self.federation.guardian_ids().filter_map(|it| watch.live(it));
+        BTreeSet::from_iter(statuses.flat_map(|(it, _)| it.convicted))
+            .into_iter()
+            .for_each(check_newcomer);
         for (guardian, charge) in watch.charges() {
             blames.push(Blame { guardian, lied_at_s: None, proved_at_s: clock.at(charge.seen_at) });
             self.diary.note(match charge.misconduct {
@@ -118,9 +137,12 @@ impl Members {
         for held in
             self.gateways.convictions().await.into_iter().chain(self.direct.quorum.convictions())
         {
-            if let Some(guardian) = held.proof.culprit(&self.federation) {
+            if let Some(guardian) =
+                self.federation.under_each_roster().find_map(|it| held.proof.culprit(&it))
+            {
                 let (lied_at_s, proved_at_s) = (clock.at(held.lied_at), clock.at(held.proved_at));
                 blames.push(Blame { guardian, lied_at_s: Some(lied_at_s), proved_at_s });
+                held.proof.culprit(&self.federation).into_iter().for_each(check_newcomer);
                 self.diary.note(Event::Proof(Box::new(held.proof)));
             }
         }

@@ -3,7 +3,7 @@
 //! Every machine follows all of them, since each holds its own end of the links and each generator
 //! must know who is away. It touches only its own processes.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, thread::JoinHandle};
 
 use anyhow::{Context, Result};
 use harbormint_protocol::GuardianId;
@@ -35,7 +35,17 @@ impl Servers<'_> {
                 self.begin(number, fault, now_s)?;
                 has_changed = true;
             }
-            if is_over && self.active.remove(&number) {
+            let is_seated = self.replacing.get(&number).is_some_and(JoinHandle::is_finished);
+            if let Some(replacing) = is_seated.then(|| self.replacing.remove(&number)).flatten() {
+                replacing.join().expect("it does not panic")?;
+                // They know the guardian by the leaver's key.
+                for (guardian, worker) in self.setup.workload.all_workers() {
+                    if self.seen.faults[&number].guardians.contains(&guardian) {
+                        self.processes.local.kill(Node::Worker(guardian, worker))?;
+                    }
+                }
+            }
+            if (is_over || is_seated) && self.active.remove(&number) {
                 if let Some(trouble) = self.links.end(number) {
                     self.seen.effects.insert(number, trouble.packets_affected());
                 }
@@ -115,6 +125,10 @@ impl Servers<'_> {
                         .with_context(|| format!("cannot replace guardian {guardian}'s data"))?;
                 }
             }
+            FaultKind::Replace => {
+                self.processes.kill(&guardians)?;
+                self.replacing.insert(number, self.replace(number, &guardians)?);
+            }
             FaultKind::Rot => {
                 self.processes.kill(&guardians)?;
                 for &guardian in guardians.iter().filter(|g| self.processes.is_here(**g)) {
@@ -135,7 +149,7 @@ impl Servers<'_> {
                 let exposure = Default::default();
                 self.links.begin(number, Trouble::Lossy { guardians, percent, exposure });
             }
-            FaultKind::RotateKeys if self.joined_s <= fault.at_s => self.order_rotation()?,
+            FaultKind::RotateKeys if self.joined_s <= fault.at_s => self.order_rotation(number),
             FaultKind::RotateKeys | FaultKind::FloodReads | FaultKind::FloodCollects => {}
             FaultKind::KillWorker | FaultKind::PauseWorker => {}
             FaultKind::KillGateway | FaultKind::PauseReserve => {}

@@ -51,6 +51,8 @@ pub struct Servers<'a> {
     floods: Floods,
     /// The numbers of the faults that last now.
     active: BTreeSet<usize>,
+    /// By the number of the fault, which lasts until its thread has seated the newcomers.
+    replacing: BTreeMap<usize, thread::JoinHandle<Result<()>>>,
     /// Which guardians have shown the stepped time, by the number of the fault.
     confirmed_steps: BTreeSet<(usize, GuardianId)>,
     /// How often a slow machine's guardians had been held up before, by the number of the fault.
@@ -93,6 +95,7 @@ impl<'a> Servers<'a> {
             processes: Processes::new(local, setup, machine)?,
             links: Links::new(network.clone(), packets.clone(), setup.seed),
             active: BTreeSet::new(),
+            replacing: BTreeMap::new(),
             confirmed_steps: BTreeSet::new(),
             holdups_before: BTreeMap::new(),
             gateways: hosts.gateways.len(),

@@ -54,7 +54,7 @@ impl Stranger {
     }
 
     async fn converse(&self, context: Context) -> Result<()> {
-        let guardian = &self.federation.charter().guardians[self.guardian.index()];
+        let guardian = &self.federation.guardians()[self.guardian.index()];
         let connection =
             socket::connect(self.number, self.source, &guardian.client_address).await?;
         let (me, peer) =

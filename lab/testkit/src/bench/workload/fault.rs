@@ -1,6 +1,6 @@
 //! What breaks during a run.
 
-use std::{fmt, time::Duration};
+use std::{collections::BTreeSet, fmt, time::Duration};
 
 use anyhow::{Result, ensure};
 use harbormint_protocol::GuardianId;
@@ -73,6 +73,7 @@ pub enum FaultKind {
     FloodReads,
     FloodCollects,
     RotateKeys,
+    Replace,
     #[serde(untagged)]
     Cheat(Attack),
 }
@@ -120,6 +121,15 @@ impl Fault {
         }
     }
 
+    /// How often it has the keys rotated.
+    pub(super) fn rotations(&self) -> usize {
+        match (self.kind, &self.guardians) {
+            (FaultKind::RotateKeys, _) => 1,
+            (FaultKind::Replace, Victims::Listed(seats)) => BTreeSet::from_iter(seats).len(),
+            _ => 0,
+        }
+    }
+
     pub(super) fn check(&self, workload: &Workload) -> Result<()> {
         check_numbers("[[fault]]", [self.at_s, self.for_s, self.delay_ms.unwrap_or(0.0)])?;
         ensure!((0.0..=1.0).contains(&self.share), "`share` must be from 0 to 1");
@@ -129,6 +139,9 @@ impl Fault {
         let kind = self.kind;
         match kind {
             FaultKind::RotateKeys => {}
+            FaultKind::Replace => {
+                ensure!(self.rotations() > 0, "`replace` needs a list of `guardians`")
+            }
             FaultKind::KillGateway | FaultKind::PauseReserve => {
                 ensure!(self.guardians == nobody(), "`{kind}` takes no `guardians`");
             }
@@ -190,6 +203,7 @@ impl FaultKind {
                 | Self::StaleDisk
                 | Self::Rot
                 | Self::Behind
+                | Self::Replace
         )
     }
 

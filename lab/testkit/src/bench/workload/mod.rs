@@ -212,7 +212,15 @@ impl Workload {
 
     /// How often the keys are rotated.
     pub(crate) fn rotations(&self) -> usize {
-        self.faults.iter().filter(|fault| fault.kind == FaultKind::RotateKeys).count()
+        self.faults.iter().map(Fault::rotations).sum()
+    }
+
+    /// How many of those rotations belong to faults that begin before the one with this number.
+    pub(crate) fn rotations_before(&self, number: usize) -> usize {
+        let all = self.faults.iter().enumerate();
+        let earlier =
+            all.filter(|(other, it)| (it.at_s, *other) < (self.faults[number].at_s, number));
+        earlier.map(|(_, it)| it.rotations()).sum()
     }
 
     /// Whether any fault needs strangers.

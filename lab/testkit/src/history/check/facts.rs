@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use harbormint_crypto::{
     bls::{Combiner, Divisor, EncodedPoint},
-    ed25519::Signature,
+    ed25519::Signed,
 };
 use harbormint_protocol::{
     Acceptance, Attestation, Attested, Certificate, Conflict, Deposit, Fact, Federation,
@@ -120,7 +120,7 @@ struct Reader<'a> {
     sample: Sample,
     now: Moment,
     /// Many answers come out of one bulletin, whose signature need be verified only once.
-    bulletins: HashMap<([u8; 32], Signature), bool>,
+    bulletins: HashMap<Signed, bool>,
     facts: Facts,
 }
 
@@ -172,9 +172,12 @@ impl Reader<'_> {
             }
             Event::FrameReceived(from, frame) => self.reply(from, &frame),
             Event::Proof(proof) => {
-                facts
-                    .convictions
-                    .extend(proof.culprit(self.federation).map(|g| (g, proof.offence())));
+                facts.convictions.extend(
+                    self.federation
+                        .under_each_roster()
+                        .find_map(|it| proof.culprit(&it))
+                        .map(|g| (g, proof.offence())),
+                );
             }
             Event::Convicted(guardian) => {
                 facts.convictions.push((guardian, "evidence from ordering"))
@@ -240,7 +243,9 @@ impl Reader<'_> {
     fn reply(&mut self, from: GuardianId, frame: &[u8]) {
         let bulletin = match decode(frame) {
             Ok(Reply::Notices(_)) => return,
-            Ok(Reply::Bulletin(bulletin)) => bulletin.open(self.federation),
+            Ok(Reply::Bulletin(bulletin)) => {
+                self.federation.under_each_roster().find_map(|it| bulletin.clone().open(&it))
+            }
             Err(_) => None,
         };
         let Some(bulletin) = bulletin else {
@@ -281,14 +286,23 @@ impl Reader<'_> {
     }
 
     fn is_signed(&mut self, attestation: &Attestation, statement: &Statement) -> bool {
-        let Some(signed) = attestation.signed(self.federation, statement) else { return false };
-        // The message covers the guardian's number, and so settles the key.
+        self.federation
+            .under_each_roster()
+            .any(|roster| self.is_signed_in(&roster, attestation, statement))
+    }
+
+    fn is_signed_in(
+        &mut self,
+        roster: &Federation,
+        attestation: &Attestation,
+        statement: &Statement,
+    ) -> bool {
+        let Some(signed) = attestation.signed(roster, statement) else { return false };
         let mut is_new = false;
-        let is_valid =
-            *self.bulletins.entry((signed.message, signed.signature)).or_insert_with(|| {
-                is_new = true;
-                signed.key.verify(&signed.message, &signed.signature)
-            });
+        let is_valid = *self.bulletins.entry(signed).or_insert_with(|| {
+            is_new = true;
+            signed.key.verify(&signed.message, &signed.signature)
+        });
         if is_valid {
             if is_new {
                 self.header(attestation.header);

@@ -1,0 +1,219 @@
+//! `harbormint setup join`: takes a guardian's seat in a running mint, and then serves in it.
+
+use std::{io::Write, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::future::join_all;
+use harbormint_client::amendments::{follow_invite, follow_mint};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_guardian::inherit;
+use harbormint_guardian_server::{
+    Config,
+    secrets::{self, Passphrase},
+};
+use harbormint_ledger::Replacement;
+use harbormint_protocol::{
+    Federation, GuardianCode, GuardianId, GuardianKeys, Invite, Petition, decode, encode,
+    limits::ROTATIONS_BYTES_MAX,
+};
+use harbormint_reserve::{HttpReserve, TipKeeper};
+use harbormint_transport::{
+    http::{proxy::Proxy, tls},
+    read_body,
+};
+use harbormint_wallet::fetch_federation;
+use reqwest::Method;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    protect,
+    roster::{self, Site},
+};
+use crate::{files, operator::PATIENCE};
+
+const POLL_GAP: Duration = Duration::from_millis(500);
+
+/// How long the helpers may take before others are asked.
+const HELP_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Keys that are drawn to find one that sorts into the seat. It takes some minutes.
+const KEY_DRAWS_MAX: u32 = 1 << 24;
+
+#[derive(Args)]
+pub struct Newcomer {
+    /// The mint's invite code.
+    #[arg(id = "mint", value_name = "INVITE")]
+    invite: Invite,
+
+    /// The name of the guardian that leaves.
+    #[arg(long, value_name = "NAME")]
+    replace: String,
+
+    /// The organization that runs this guardian.
+    #[arg(long, value_parser = roster::parse_name)]
+    name: String,
+
+    /// Where the other guardians reach it, as for `setup code`.
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: Site,
+
+    /// End once it has the seat, so that a service manager can start `harbormint guardian`.
+    #[arg(long)]
+    no_serve: bool,
+
+    #[command(flatten)]
+    guardian: Config,
+}
+
+impl Newcomer {
+    pub fn run(self) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(self.join())?;
+        if self.no_serve {
+            return Ok(());
+        }
+        match harbormint_guardian_server::serve(self.guardian)? {}
+    }
+
+    /// Each step can be repeated, so it may be cut short at any time.
+    async fn join(&self) -> Result<()> {
+        let federation = &fetch_federation(&self.invite, &Proxy::default(), PATIENCE).await?;
+        follow_invite(federation, &self.invite, PATIENCE).await;
+        let Config { keys: key_file, data, passphrase_file, .. } = &self.guardian;
+        let passphrase = passphrase_file.as_deref().map(Passphrase::read).transpose()?;
+        let save = |keys: &GuardianKeys| {
+            files::replace_secret(
+                key_file,
+                &protect(&secrets::key_file(federation, keys), passphrase.as_ref()),
+            )
+        };
+        let keys = if key_file.exists() {
+            let (of, keys) = secrets::read_keys(key_file, passphrase.as_ref())?;
+            ensure!(
+                of.id() == federation.id() && keys.shares.is_empty(),
+                "{} is a founder's key file, or another mint's",
+                key_file.display()
+            );
+            keys
+        } else {
+            let seat = roster::seat_of(federation, &self.replace)?;
+            let keys =
+                GuardianKeys { identity: draw_identity(federation, seat)?, shares: [].into() };
+            std::thread::scope(|it| it.spawn(|| make_first_folder(data, federation)).join())
+                .expect("it does not panic")?;
+            save(&keys)?;
+            keys
+        };
+        let identity = keys.identity.public();
+        if federation.listing(&identity).is_none() {
+            let code = GuardianCode {
+                identity,
+                name: self.name.clone(),
+                address: self.address.to_string(),
+            };
+            writeln!(std::io::stdout(), "{code}")?;
+            eprintln!(
+                "\nSend this code to the operators. It holds no secret. This waits until they have approved:\n  \
+                 harbormint amend propose --replace-guardian {:?} --with CODE",
+                self.replace
+            );
+        }
+        while federation.listing(&identity).is_none() {
+            sleep(POLL_GAP).await;
+            follow_mint(federation, None, PATIENCE).await;
+        }
+        save(&keys)?;
+        take_seat(federation, &keys.identity).await?;
+        eprintln!(
+            "This guardian has its seat. Back up {}. From now on `harbormint guardian` starts it.",
+            key_file.display()
+        );
+        Ok(())
+    }
+}
+
+/// Draws until a key lies well between its neighbours', which leaves room for the seat's later holders.
+fn draw_identity(federation: &Federation, seat: GuardianId) -> Result<SigningKey> {
+    let place = |key: &[u8; 32]| u128::from_be_bytes(std::array::from_fn(|at| key[at]));
+    let neighbour =
+        |seat: u8| federation.guardian(GuardianId(seat)).map(|it| place(&it.identity.0));
+    let low = seat.0.checked_sub(1).and_then(neighbour).unwrap_or(0);
+    let high = neighbour(seat.0 + 1).unwrap_or(u128::MAX);
+    let middle = low + (high - low) / 4 + 1..high - (high - low) / 4;
+    (0..KEY_DRAWS_MAX)
+        .map(|_| SigningKey::random(&mut rand::rng()))
+        .find(|key| middle.contains(&place(&key.public().0)))
+        .context("the keys of that seat's two neighbours are too alike: replace one of those first")
+}
+
+/// It starts a runtime of its own, so it needs a thread that has none.
+fn make_first_folder(data: &Path, federation: &Federation) -> Result<()> {
+    ensure!(
+        files::is_empty(data),
+        "{} is not empty: a newcomer needs a data folder of its own",
+        data.display()
+    );
+    Ok(harbormint_guardian_server::initialize(data, federation)?)
+}
+
+/// Gets the seat's shares and says that it is ready, until an amendment has seated it.
+async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
+    let (mut petition, mut ask_again_at) = (None::<Petition>, Instant::now());
+    while federation.find(&key.public()).is_none() {
+        let order = federation.amendments().pending_replacement(&key.public());
+        let order = order.context("the operators have called this replacement off. If they order it again, run this again")?;
+        let pages = call(federation, Method::GET, Vec::new()).await?;
+        let shown = Vec::from_iter(pages.iter().filter_map(|it| decode::<Replacement>(it).ok()));
+        let number = petition.as_ref().map(|it| it.number);
+        let asked = || shown.iter().filter(|it| (it.order, Some(it.number)) == (order, number));
+        // One honest ledger must have the very pieces, since the shares are kept only there.
+        let answered = asked().filter(|it| it.is_answered()).find(|it| {
+            federation.committee().includes_honest(asked().filter(|other| other == it).count())
+        });
+        let are_false = answered.is_some_and(|it| inherit(federation, it, key).is_none());
+        if let Some(answered) = answered.filter(|_| !are_false) {
+            // The mint would pause from this word until the reserve can countersign the handover.
+            if HttpReserve::new(federation, None).rows().await.is_ok_and(|it| !it.is_copy) {
+                petition = Some(Petition::sign(key, order, answered.number, None));
+            }
+        } else if Instant::now() >= ask_again_at || are_false {
+            let was_silent = |id: &GuardianId| {
+                asked().any(|it| it.helpers.contains(id))
+                    && !asked().any(|it| it.pieces.contains_key(id))
+            };
+            let leaver = federation.listing(&key.public()).map(|(seat, _)| seat);
+            let mut helpers = Vec::from_iter(federation.guardian_ids());
+            helpers.sort_by_cached_key(|id| {
+                (was_silent(id), petition.is_none() && Some(*id) == leaver, rand::random::<u32>())
+            });
+            helpers.truncate(federation.t());
+            helpers.sort_unstable();
+            let number = harbormint_wallet::now_s().max(number.map_or(0, |it| it + 1));
+            petition = Some(Petition::sign(key, order, number, Some(helpers)));
+            ask_again_at = Instant::now() + HELP_PATIENCE;
+        }
+        if let Some(petition) = &petition {
+            call(federation, Method::POST, encode(petition)).await?;
+        }
+        sleep(POLL_GAP).await;
+        follow_mint(federation, None, PATIENCE).await;
+    }
+    Ok(())
+}
+
+/// What the guardians answer at `/replacement`.
+async fn call(federation: &Federation, method: Method, body: Vec<u8>) -> Result<Vec<Vec<u8>>> {
+    let roster = federation.roster();
+    let http =
+        tls::client_for(roster.iter().map(|it| it.url.as_str())).timeout(PATIENCE).build()?;
+    let ask = async |url: &str| {
+        let call =
+            http.request(method.clone(), format!("{}/replacement", url.trim_end_matches('/')));
+        let mut response = call.body(body.clone()).send().await.ok()?.error_for_status().ok()?;
+        read_body(&mut response, ROTATIONS_BYTES_MAX).await.ok()?
+    };
+    Ok(join_all(roster.iter().map(|it| ask(&it.url))).await.into_iter().flatten().collect())
+}

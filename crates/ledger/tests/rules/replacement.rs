@@ -1,0 +1,136 @@
+//! How the ledger carries a seat's shares to its newcomer, and seats it. It reads no piece.
+
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_ledger::{Amendments, Replacement};
+use harbormint_protocol::{
+    Amendment, AmendmentStep, Ballot, Change, Endorsement, NoteFee, Petition, RotationTerms,
+    SealedShares, decode, limits::DENOMINATIONS,
+};
+
+use super::*;
+
+const SEAT: GuardianId = GuardianId(3);
+const HELPERS: [u8; 3] = [0, 1, 2];
+const TERMS: RotationTerms =
+    RotationTerms { note_fee: NoteFee(Amount(0)), notice_s: 3, overlap_s: 0 };
+
+impl Ledger {
+    fn amendments(&self) -> &Amendments {
+        self.books.amendments()
+    }
+
+    fn replacement(&self) -> &Replacement {
+        self.amendments().replacements.current.as_ref().unwrap()
+    }
+
+    fn next(&self, change: Change) -> Amendment {
+        Amendment {
+            previous: self.amendments().chain.head(DEALT.federation.id()),
+            changes: vec![change],
+        }
+    }
+
+    fn carry(&mut self, change: Change) {
+        let order = self.next(change);
+        self.vote(&HELPERS, self.amendments().chain.0.len() as u64, Some(&order));
+        self.endorse(&HELPERS, &order);
+    }
+
+    /// Returns the newcomer's key.
+    fn order_replacement(&mut self, seed: u64) -> SigningKey {
+        let (key, seating) =
+            Dealt::newcomer(&DEALT.federation, SEAT, &mut ChaCha8Rng::seed_from_u64(seed));
+        self.carry(Change::ReplaceGuardian(seating.into(), TERMS));
+        key
+    }
+
+    fn in_era(&mut self, era: u32, lane: u8, step: AmendmentStep) {
+        let entries = [(GuardianId(lane), VerifiedEntry::Amendment(step.into()))];
+        self.books.apply(&DEALT.federation, era, self.read_set(keys(&entries)), &entries).unwrap();
+    }
+
+    fn petition(&mut self, key: &SigningKey, number: u64, helpers: Option<[u8; 3]>) {
+        let helpers = helpers.map(|it| it.map(GuardianId).to_vec());
+        let petition = Petition::sign(key, self.replacement().order, number, helpers);
+        self.in_era(0, 0, AmendmentStep::Petition(petition));
+    }
+
+    fn help(&mut self, lanes: &[u8], number: u64) {
+        let piece: SealedShares = decode(&[0; 32 * DENOMINATIONS]).unwrap();
+        for &lane in lanes {
+            let pieces = Arc::new(vec![piece.clone()]);
+            self.in_era(0, lane, AmendmentStep::Pieces(self.replacement().order, number, pieces));
+        }
+    }
+
+    fn seat(&mut self, key: &SigningKey) {
+        self.petition(key, 1, Some(HELPERS));
+        self.help(&HELPERS, 1);
+        self.petition(key, 1, None);
+        self.endorse(&HELPERS, &self.carried().unwrap());
+    }
+}
+
+#[test]
+fn only_the_newcomers_word_on_the_pieces_that_are_kept_seats_it() {
+    let mut ledger = Ledger::owing(0);
+    let key = ledger.order_replacement(1);
+    ledger.petition(&key, 1, Some(HELPERS));
+    ledger.help(&[0, 1, 3], 1);
+    ledger.petition(&key, 1, None);
+    ledger.help(&[2], 1);
+    ledger.petition(&DEALT.guardians[3].identity, 1, None);
+    assert_eq!(ledger.carried(), None);
+
+    ledger.petition(&key, 2, Some([0, 1, 3]));
+    ledger.help(&[0, 1, 3], 1);
+    ledger.petition(&key, 1, None);
+    ledger.petition(&key, 2, None);
+    assert_eq!(ledger.carried(), None);
+    ledger.help(&[0, 1, 3], 2);
+    ledger.petition(&key, 2, None);
+    assert_eq!(ledger.carried().unwrap().seating().unwrap().identity, key.public());
+}
+
+#[test]
+fn a_later_order_calls_a_replacement_off_and_another_can_follow() {
+    let mut ledger = Ledger::owing(0);
+    let absent = ledger.order_replacement(1);
+    ledger.carry(Change::RotateKeys(TERMS));
+    assert_eq!(ledger.amendments().replacements.current, None);
+
+    let key = ledger.order_replacement(2);
+    ledger.petition(&absent, 1, Some(HELPERS));
+    assert!(ledger.replacement().helpers.is_empty());
+    ledger.seat(&key);
+    let Amendments { chain, rotations, .. } = ledger.amendments();
+    assert_eq!(Vec::from_iter(chain.seatings().map(|it| it.identity)), [key.public()]);
+    assert_eq!(rotations.current.as_ref().unwrap().sharing.roster, 1);
+}
+
+#[test]
+fn after_the_seating_the_leaver_neither_votes_nor_endorses() {
+    let mut ledger = Ledger::owing(0);
+    let (key, leaver, mint) =
+        (ledger.order_replacement(1), &DEALT.guardians[3].identity, DEALT.federation.id());
+    ledger.vote(&[3], u64::MAX, None);
+    ledger.seat(&key);
+
+    let next = ledger.next(Change::MoveReserve("a".parse().unwrap()));
+    let ballot = |key, seat, number| {
+        AmendmentStep::Ballot(Ballot::sign(key, mint, GuardianId(seat), number, Some(next.clone())))
+    };
+    let founder = |seat: u8| &DEALT.guardians[usize::from(seat)].identity;
+    // The rest of the era's last block counts for nothing.
+    HELPERS.into_iter().for_each(|seat| ledger.in_era(0, 0, ballot(founder(seat), seat, 9)));
+    for seat in [0, 1, 3] {
+        ledger.in_era(1, 0, ballot(founder(seat), seat, 10));
+    }
+    assert_eq!(ledger.carried(), None);
+    ledger.in_era(1, 0, ballot(&key, 3, 0));
+    assert_eq!(ledger.carried(), Some(next.clone()));
+
+    let endorsement = Endorsement::sign(leaver, mint, SEAT, next.id());
+    ledger.in_era(1, 0, AmendmentStep::Endorsement(next.id(), endorsement));
+    assert_eq!(ledger.amendments().carried.as_ref().unwrap().endorsements, []);
+}

@@ -1,0 +1,92 @@
+// A mint replaces its guardians, while wallets sleep or have requests in flight.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Code } from "../core/errors.ts";
+import { Link, verifyLink, type Amendment } from "../core/protocol/amendments.ts";
+import { decode } from "../core/protocol/borsh.ts";
+import { Answer, Request, requestId, inputsDigest } from "../core/protocol/request.ts";
+import { verifyDeposit, verifyRefusal } from "../core/protocol/statements.ts";
+import { MemoryMint } from "./memory-mint.ts";
+import { rejection, Simulation, SOUND, without } from "./simulation.ts";
+
+test("a sleeper learns of four newcomers from an answer that it cannot verify", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(500n);
+  await world.run(phone.wallet.faucet(300n));
+  for (const seat of [0, 1, 2, 3]) world.mint.replace(seat);
+  // It hears of amendments only after an answer about its deposit.
+  let hasAsked = false;
+  phone.network = async (call) => {
+    hasAsked ||= call.url.includes("attest-deposit");
+    return call.url.includes("/amendments/") && !hasAsked ? new Uint8Array() : SOUND(call);
+  };
+  assert.equal((await world.run(phone.wallet.deposit(300n))).status, "done");
+  const names = phone.wallet.mint.guardians.map(({ name }) => name);
+  assert.deepEqual(names, ["Newcomer 0", "Newcomer 1", "Newcomer 2", "Newcomer 3"]);
+  assert.equal(await phone.spendable(), 800n);
+});
+
+test("a deposit that a former roster has attested is attested anew", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(500n);
+  await world.run(phone.wallet.faucet(300n));
+  phone.network = without(/submit/);
+  const pending = await world.run(phone.wallet.deposit(300n));
+  world.mint.replace(0);
+  let rejected = 0;
+  phone.network = async (call) => {
+    const inputs = call.url.endsWith("/submit") && decode(Request, call.body as Uint8Array).inputs;
+    try {
+      if (inputs && inputs.kind === "deposit")
+        verifyDeposit(world.mint.federation, inputs.value, inputs.value.fact);
+    } catch {
+      rejected++;
+      return rejection(Code.unattestedDeposit);
+    }
+    return SOUND(call);
+  };
+  assert.equal((await world.run(phone.wallet.finish(pending))).status, "done");
+  assert.deepEqual([rejected > 0, await phone.spendable()], [true, 800n]);
+});
+
+test("a leaver signs no later amendment, and no key comes back", () => {
+  const mint = new MemoryMint();
+  const [{ federation }, founders] = [mint, mint.secrets];
+  const first = { ...federation.guardians[0]!, peerAddress: "a:1", clientAddress: "a:2" };
+  mint.replace(0);
+  const verify = (change: Amendment["changes"][0]) => {
+    const link = mint.link({ previous: federation.chain.at(-1)!.id, changes: [change] });
+    verifyLink(federation, federation.chain.length, decode(Link, link));
+  };
+  const gateway = { kind: "addGateway", value: "https://third" } as const;
+  verify(gateway);
+  const seat = (seat: number) =>
+    verify({ kind: "seatGuardian", value: { seats: [seat], newcomers: [first] } });
+  assert.throws(() => seat(0), /no seat/);
+  mint.secrets = founders;
+  assert.throws(() => verify(gateway), /forged/);
+});
+
+test("a refusal takes t signers, so a leaver and a cheat make none", async (t) => {
+  const world = new Simulation(t);
+  const [payer, payee] = [await world.member(500n), await world.member()];
+  const { token } = await world.run(payer.wallet.send(64n));
+  let sent: Request | undefined;
+  payee.network = async (call) => {
+    if (call.url.endsWith("/submit")) sent ??= decode(Request, call.body as Uint8Array);
+    return SOUND(call);
+  };
+  await world.run(payee.wallet.receive(token!));
+  const again = { ...sent!, terms: { ...sent!.terms, tag: "11".repeat(32) } };
+  const answer = decode(Answer, world.mint.answer("mint/submit", Request.write(again)));
+  assert(answer.kind === "refused");
+  const { federation } = world.mint;
+  const id = requestId(federation.id, {
+    inputsDigest: inputsDigest(again.inputs),
+    terms: again.terms,
+  });
+  verifyRefusal(federation, answer.value, id);
+  const attestations = answer.value.attestations.slice(0, federation.f + 1);
+  assert.throws(() => verifyRefusal(federation, { ...answer.value, attestations }, id), /too few/);
+});
