@@ -76,7 +76,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [review-of-the-money-fixes](review-of-the-money-fixes.md): a separate check of the fixes that followed, the probe's runs, and a request that was paid twice across the upgrade.
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
 - [a-payee-with-no-note](a-payee-with-no-note.md): why a request can take a second tag.
-- [what-a-wallet-cannot-know](what-a-wallet-cannot-know.md): why no words restore a token that was never reissued, and what it would take for a final one.
+- [what-a-wallet-cannot-know](what-a-wallet-cannot-know.md): why no words restore an open token that was never reissued.
+- [slots](slots.md): how a payee's words find a final token, and what that shows.
 - [the-shops-books](the-shops-books.md): books that go back in time, refunds with no amount, and wage files in doubt.
 - [web-wallet-crowd](web-wallet-crowd.md): many payments at once in Node.
 - [web-wallet-records](web-wallet-records.md): calls that cost the same after 100,000 operations, and the curve in WebAssembly.

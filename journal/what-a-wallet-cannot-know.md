@@ -10,9 +10,9 @@ The wallet says that no backup covers it, and reissues it unasked as soon as it 
 ## A final token
 
 We first called this a limit too. Ada locks 16 to this stall, or to another. The lock's tag, memo and outputs follow from her words, so the stall's words and the whole ledger cannot tell which.
-A separate review rejected that. The bits are the same only because our payer files nothing more, and a prototype that does has restored the token. It holds only for payers of earlier releases. So this stays a known issue, with its test in `web/test/known-bugs.test.ts`.
+A separate review rejected that. The bits are the same only because our payer files nothing more, and a prototype that does has restored the token. It holds only for payers of earlier releases. [Slots](slots.md) have since mended it for the others.
 
-We found no mend without a leak. None of these was built.
+We found no mend without a leak. None of these was built as it stands.
 
 | option | cost |
 |---|---|
@@ -20,7 +20,7 @@ We found no mend without a leak. None of these was built.
 | A page of requests, as at a shop | The page needs a pointer, and the stall is offline. One filed ahead would serve two images at once. |
 | A memo that is encrypted to the stall, as in Zcash | It leaks nothing. But the stall must try every record, and the ledger lists none. A memo's 56 bytes cannot hold a key, a salt and a root, and a request has no field for the stall's key. |
 
-Meanwhile the wallet warns, and reissues the token unasked. The payer's words bring the token back, and `recover` takes it. `limits.test.ts` asserts all three.
+Where no slot was filled the wallet warns, and reissues the token unasked. The payer's words bring the token back, and `recover` takes it. `limits.test.ts` asserts all three.
 
 ## Amounts
 

@@ -335,7 +335,7 @@ All are mended unless they say otherwise.
 - [641](bug-641-paid-for-a-rest-that-came-twice.md): a sale read "Paid" while its first part could be taken back.
 - [642](bug-642-partly-spent-token-at-a-request.md): a partly spent token was not held against its request.
 - [643](bug-643-deposit-told-to-redeem-later.md): a deposit that had to wait was told to "redeem later".
-- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words. **Partly mended.**
+- [644](bug-644-what-leaves-no-trace.md): three losses that leave no trace under the member's words.
 - [660](bug-660-closed-mint-waits-for-a-paused-guardian.md): in a closed mint, each step of `recover` waited for a paused guardian.
 - [661](bug-661-snapshots-with-memory.md): snapshots with memory open a mint that has lost secured receipts.
 - [680](bug-680-old-reserve-pays-a-lost-receipt.md): a reserve from before an accepted loss paid a receipt that was written off.

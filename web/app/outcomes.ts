@@ -189,8 +189,9 @@ function receiveStory(operation: OperationOf<"receive" | "receiveLocked">): Stor
       return {
         ...notFinal,
         explanation: "Only you can spend this. It is final once your wallet has reached the mint.",
-        warning:
-          "Your backup does not cover it until then. If you lose this device first, you will need the payer's token again.",
+        warning: operation.asked
+          ? "Your backup may not cover it until then. If you lose this device first, you may need the payer's token again."
+          : "Your backup does not cover it until then. If you lose this device first, you will need the payer's token again.",
       };
     }
     case "unknown":

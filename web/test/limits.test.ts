@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
+import { publicKey } from "../core/protocol/signing.ts";
+import { Secrets } from "../core/wallet/seed.ts";
 import { Simulation, SOUND, without } from "./simulation.ts";
 
 for (const unseen of ["a restore that files no notice", "its original's offline payment"])
@@ -32,13 +34,15 @@ test("an open token that is taken offline is called not backed up, until it is r
   assert.equal((await world.run(heir.wallet.restore())).amount, 16n);
 });
 
-test("a final token that is taken offline is called not backed up, and its payer's words bring it again", async (t) => {
+test("a final token whose payer filled no slot is called not surely backed up, and its payer's words bring it again", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(100n), await world.member()];
   const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 16n })));
   const payment = await stall.wallet.accept(token!);
   assert.equal(payment.isFinal, true);
-  assert.match(wordingOf(payment).warning!, /backup does not cover it/);
+  assert.match(wordingOf(payment).warning!, /backup may not cover it/);
+  const { payee } = payment.asked!;
+  assert(world.mint.records.delete(publicKey(Secrets.ofSlot(payee).tag(0))));
   const heir = await world.device(await stall.wallet.words());
   assert.equal((await world.run(heir.wallet.restore())).amount, 0n);
 

@@ -135,11 +135,11 @@ class Market {
       await world.run(heir.wallet.resume());
       heirs.push(heir);
     }
-    // What is locked is found by the payer's words, and spent by its payee's.
+    // A cheque that was not swept is found by the payer's words. The stall's own find what is locked to it.
     for (const { token } of (await heirs[0]!.purse()).operations)
-      for (const { wallet } of token ? heirs.slice(1) : [])
+      if (token)
         await world
-          .run(wallet.recover(token!))
+          .run(heirs[2]!.wallet.recover(token))
           .catch((error) => assert.equal(error.code, Code.lockedToOther));
     const unspent = [...mint.issued].filter(([serial]) => !mint.spent.has(serial));
     const found = await Promise.all(heirs.map((it) => it.spendable()));

@@ -90,7 +90,8 @@ test("roots, pointers, stamps and cheques are those of the shared vectors", asyn
     readFileSync("../spec/payment-vectors.json", "utf8"),
   );
   const { inputs_digest: digest, request_salt: salt, keyset, token_id: token } = vectors;
-  const nonce = secrets.paymentNonce(RequestText.parse(vectors["request_text"]!).terms);
+  const { terms } = RequestText.parse(vectors["request_text"]!);
+  const [nonce, slot] = [secrets.paymentNonce(terms), Secrets.ofSlot(payee)];
   const root = secrets.root(payee, nonce);
   const tag = publicKey(tagSecretOf(root));
   const [seed, stamp] = [lockedSeed(root, digest!, 1), secrets.stamp(tag, token!)];
@@ -120,6 +121,9 @@ test("roots, pointers, stamps and cheques are those of the shared vectors", asyn
     payee_pointer: memoOf(secrets, salt!, { salt: NO_STAMP, key: tag }),
     claim_memo: memoOf(secrets, salt!, { salt: stamp, key: tag }),
     page_tag_1: secrets.address(saltsOfPage(secrets, memoOf(secrets, salt!, page))[1]!).key,
+    slot: secrets.slot(1, 2),
+    slot_tag_1: publicKey(slot.tag(1)),
+    slot_memo: memoOf(slot, salt!, { salt: payee.salt, key: secrets.oneTimeKey(terms) }),
     marked_salt: markedSalt(payee.salt),
     restore_salt: secrets.restoreSalt(7, Uint8Array.of(1, 2)),
     root_text: RootText.format({ ...payee, root }),

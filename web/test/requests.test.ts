@@ -62,10 +62,9 @@ for (const payer of ["online", "offline"])
 test("money for a forgotten request is the payee's, from the words alone", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(1000n), await world.member()];
-  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 740n })));
+  await world.run(ada.wallet.pay(stall.wallet.request({ amount: 740n })));
   const heir = await world.device(await stall.wallet.words());
   await world.run(heir.wallet.resume());
-  await world.run(heir.wallet.recover(token!));
   assert.equal(await heir.spendable(), 740n);
 });
 

@@ -44,9 +44,17 @@ impl BaseKey {
 
     /// The one-time key. To whoever does not know `tweak`, it is a random point.
     pub fn tweaked(&self, tweak: &[u8; 32]) -> PublicKey {
-        let base = CompressedEdwardsY(self.0.0).decompress().expect("a base key is a point");
         let offset = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(*tweak));
-        PublicKey((base + offset).compress().0)
+        PublicKey((self.point() + offset).compress().0)
+    }
+
+    /// The Diffie-Hellman secret of this key and `own`. Only the owners of the two can compute it.
+    pub fn shared_with(&self, own: &SigningKey) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new((self.point() * *secret_scalar(own)).compress().0)
+    }
+
+    fn point(&self) -> EdwardsPoint {
+        CompressedEdwardsY(self.0.0).decompress().expect("a base key is a point")
     }
 }
 

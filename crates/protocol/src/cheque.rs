@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
     byte_array,
     ed25519::{PublicKey, Signature, SigningKey},
+    tweak::BaseKey,
 };
 
 use crate::{
@@ -51,6 +52,11 @@ pub struct Cheque {
 }
 
 impl Root {
+    /// What the payer's one-time key and the payee's key agree on. Either is `own`.
+    pub fn agreed(own: &SigningKey, other: &BaseKey) -> Self {
+        Self(hash("harbormint/1/payment-root", &*other.shared_with(own)).0)
+    }
+
     /// Signs for the tag of a payment in person.
     pub fn tag_key(&self) -> SigningKey {
         SigningKey::from_seed(hash("harbormint/1/payment-tag", self).0)

@@ -44,6 +44,18 @@ pub const MISSPELT_WORDS_MAX: usize = 2;
 /// Tags in a row that must have no record before a restore stops looking.
 pub const ABSENT_TAGS_MIN: u64 = 100;
 
+/// Slots in a row that must be empty before a restore stops looking.
+pub const ABSENT_SLOTS_MIN: u64 = 256;
+
+/// Slots that a payee uses past the last that was paid. It cannot tell whether that payer has filled it.
+pub const OPEN_SLOTS_MAX: u64 = 64;
+
+/// Tags that a slot has, since copies of a payee and its unpaid requests share slots.
+pub const SLOT_TAGS: u64 = 8;
+
+/// Counters for which a payee has one block of slots.
+pub const BLOCK_COUNTERS: u64 = 256;
+
 /// Series of counters. A restore asks for the first tag of each, and a device draws one of them.
 pub const SERIES_COUNT: u64 = 1024;
 

@@ -13,7 +13,7 @@ use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use crate::{limits::THREAD_KEYS_MIN, operation::Place};
+use crate::{limits::THREAD_KEYS_MIN, operation::Place, operations::slots::Slot};
 
 /// 12 English BIP39 words.
 #[derive(Clone)]
@@ -160,7 +160,28 @@ impl Keys {
 
     /// The same from what its pointer holds.
     pub(crate) fn root(&self, payee: &Payee, nonce: MemoNonce) -> Root {
-        Root(*self.derive("payment", (payee, nonce)))
+        Root::agreed(&self.one_time_key(payee, nonce), &payee.key)
+    }
+
+    /// What the lock that pays `request` says in its slot: the salt, and the key that gives the payee the root.
+    pub fn pointer_for_payee(&self, request: &PaymentRequest) -> Pointer {
+        let (payee, nonce) = (&request.terms().payee, self.pointer_for(request).nonce);
+        Pointer { key: Tag::of(&self.one_time_key(payee, nonce)), ..Pointer::to_payee(payee) }
+    }
+
+    fn one_time_key(&self, payee: &Payee, nonce: MemoNonce) -> SigningKey {
+        SigningKey::from_seed(*self.derive("payment", (payee, nonce)))
+    }
+
+    /// The slot with this index in a block.
+    pub fn slot(&self, block: u64, index: u64) -> Slot {
+        let slot = self.derive("slot", (block, index));
+        array::from_fn(|at| slot[at])
+    }
+
+    /// The secrets of whoever knows a slot: its [tags](Self::tag), and the [memos](Self::memo) under them.
+    pub fn of_slot(federation: FederationId, slot: Slot) -> Self {
+        Self { root: Zeroizing::new(blake3::derive_key("harbormint/1/slot", &slot)), federation }
     }
 
     /// Says in a memo which token these words have taken for a request's `tag`.

@@ -158,7 +158,7 @@ class Sale:
         with self.door.opened(lambda body: self.deliver(payee, body, None)):
             until("the request is paid", can_pay_no_more)
         assert len(self.finals) <= 1, "two payments were called final"
-        # The ledger does not lead a payee to a locked token. The payer's words do.
+        # The payer's words bring a cheque that was not swept, and a lock from after the restore.
         for token in payer.unclaimed("lock").values():
             self.note(payee, "recover", None, payee.run("recover", token))
         return self.redeem_all(payer), self.redeem_all(payee)

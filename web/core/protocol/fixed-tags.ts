@@ -5,7 +5,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { DELIVERED_NOTES_MAX } from "../limits.ts";
 import { bytes, bytes32, list, struct, u32, u64, where, type Hex, type Value } from "./borsh.ts";
 import { KeysetId } from "./keysets.ts";
-import { Payee } from "./locks.ts";
+import { Payee, sharedSecret } from "./locks.ts";
 import { Denomination, ShortG1 } from "./notes.ts";
 import { hash, Signature } from "./signing.ts";
 import { Memo } from "./statements.ts";
@@ -44,6 +44,11 @@ export const ChequeText = textForm("hmcheque", Cheque);
 /** The letter between them is not in a code's alphabet, so a wallet that knows no roots stops there. */
 export function withRoot(token: string, { salt, key }: Payee, root: Hex): string {
   return `${token}o${RootText.format({ salt, key, root })}`;
+}
+
+/** What the payer's one-time key and the payee's key agree on, from the secret of either. */
+export function agreedRoot(secret: Hex, key: Hex): Hex {
+  return hash("payment-root", sharedSecret(secret, key));
 }
 
 /** Of the tag under which a request is paid in person. */

@@ -51,6 +51,12 @@ export function signLocked(payeeSecret: Hex, tweak: Hex, digest: Hex): Hex {
   return bytesToHex(concatBytes(commitment, Fn.toBytes(Fn.add(r, Fn.mul(challenge, secret)))));
 }
 
+/** The Diffie-Hellman secret of an Ed25519 secret and a sound key. */
+export function sharedSecret(secret: Hex, key: Hex): Uint8Array {
+  const own = ed25519.utils.getExtendedPublicKey(hexToBytes(secret));
+  return Point.fromHex(key).multiply(own.scalar).toBytes();
+}
+
 const { Point } = ed25519;
 const { Fn } = Point;
 

@@ -4,20 +4,36 @@ import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { mnemonicToSeedSync } from "@scure/bip39";
 import { string, u32, u64, type Hex } from "../protocol/borsh.ts";
-import { markedSalt } from "../protocol/fixed-tags.ts";
+import { agreedRoot, markedSalt } from "../protocol/fixed-tags.ts";
 import { Payee } from "../protocol/locks.ts";
 import { digestOf, type Terms } from "../protocol/payments.ts";
 import { noticeIdOf } from "../protocol/request.ts";
 import { publicKey } from "../protocol/signing.ts";
 
+/** A slot is the end of a request's salt. */
+export const SLOT_DIGITS = 2 * 6;
+
 export class Secrets {
   readonly #root: Uint8Array;
 
   constructor(
-    words: string,
+    wordsOrSlot: string | Uint8Array,
     readonly federationId: Hex,
   ) {
-    this.#root = blake3(mnemonicToSeedSync(words), { context: utf8ToBytes("harbormint/1/wallet") });
+    this.#root =
+      typeof wordsOrSlot === "string"
+        ? blake3(mnemonicToSeedSync(wordsOrSlot), { context: utf8ToBytes("harbormint/1/wallet") })
+        : blake3(wordsOrSlot, { context: utf8ToBytes("harbormint/1/slot") });
+  }
+
+  /** Those of whoever knows the slot in this salt: its tags, and the pads of the memos under them. */
+  static ofSlot({ federation, salt }: Pick<Payee, "federation" | "salt">): Secrets {
+    return new Secrets(hexToBytes(salt.slice(-SLOT_DIGITS)), federation);
+  }
+
+  slot(block: number, index: number): Hex {
+    const place = [block, index].map((it) => u64.write(BigInt(it)));
+    return this.#derive("slot", ...place).slice(0, SLOT_DIGITS);
   }
 
   account(): Hex {
@@ -45,7 +61,12 @@ export class Secrets {
 
   /** Every device with these words pays a request from the same root, and so under the same tag. */
   root(payee: Payee, nonce: Hex = "00".repeat(8)): Hex {
-    return this.#derive("payment", Payee.write(payee), hexToBytes(nonce));
+    return agreedRoot(this.#oneTimeSecret(payee, nonce), payee.key);
+  }
+
+  /** Gives the request's payee the root. */
+  oneTimeKey(terms: Terms): Hex {
+    return publicKey(this.#oneTimeSecret(terms.payee, this.paymentNonce(terms)));
   }
 
   /** Of the memo that points to a request's payment. It sets apart the roots of requests with one address. */
@@ -104,6 +125,10 @@ export class Secrets {
   /** Of the payee's own notes, under the tag of a payment request. */
   claimedSeed(tag: Hex, inputsDigest: Hex, index: number): Hex {
     return this.#derive("claimed", hexToBytes(tag + inputsDigest), u32.write(index));
+  }
+
+  #oneTimeSecret(payee: Payee, nonce: Hex): Hex {
+    return this.#derive("payment", Payee.write(payee), hexToBytes(nonce));
   }
 
   #derive(purpose: string, ...parts: Uint8Array[]): Hex {

@@ -341,7 +341,7 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
                 "Accepted {}. Only you can spend it.\n\
                  Run `harbormint wallet check` when you are online. That makes it final and spendable, \
                  unless an exact copy of this wallet has taken the same token. Until then your backup \
-                 does not cover it: keep the token.",
+                 may not cover it: keep the token.",
                 operation.amount
             )
         }

@@ -85,6 +85,11 @@ impl Counters {
         series_of(counter) == series_of(self.next) && counter >= self.recorded && !is_first(counter)
     }
 
+    /// The highest in this series that is known to be in the ledger.
+    pub fn last_recorded(self) -> Option<u64> {
+        (!is_first(self.recorded)).then(|| self.recorded - 1)
+    }
+
     /// A request with this counter is in the ledger. It may be from a series that we have left.
     pub fn mark_recorded(&mut self, counter: u64) {
         if series_of(counter) == series_of(self.next) {

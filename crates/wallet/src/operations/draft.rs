@@ -11,7 +11,7 @@ use crate::{
     Destination, Error, Kind, Operation, Pointer, Wallet,
     limits::THREAD_KEYS_MIN,
     operation::{InFlight, Place},
-    operations::{counters::Counters, finish::foreign},
+    operations::{counters::Counters, finish::foreign, slots::slot_key},
     store::{Exposure, Secret},
 };
 
@@ -135,7 +135,9 @@ impl Wallet {
             witnesses.push(self.keys.claim(signed.transfer.nonce).sign(&id.0));
         }
         witnesses.extend(self.witnesses(inputs.notes(), id)?);
-        if inputs.second_tag().is_some() {
+        if let (Some(second), Kind::Lock(payee)) = (inputs.second_tag(), operation.kind) {
+            witnesses.push(slot_key(&payee, second)?.1.sign(&id.0));
+        } else if inputs.second_tag().is_some() {
             let counter = self.counter_at(operation, place)?.ok_or_else(foreign)?;
             witnesses.push(self.keys.tag(counter).sign(&id.0));
         }
@@ -156,6 +158,11 @@ impl Wallet {
     ) -> Result<Inputs, Error> {
         let mut notes = inputs.notes().to_vec();
         notes.sort_unstable_by_key(|note| note.serial);
+        if place == Place::Fixed
+            && let Some(inputs) = self.filing(operation, (&notes, salt), 0)?
+        {
+            return Ok(inputs);
+        }
         let pointer = match (operation.kind, place) {
             (Kind::Lock(payee), Place::Series(_)) => Some(Pointer::to_payee(&payee)),
             (kind, Place::Fixed) if kind.is_payment() => self.key_memo(operation)?,

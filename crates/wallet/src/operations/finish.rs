@@ -213,6 +213,7 @@ impl Wallet {
             sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
                 Outcome::Issued(issued) => self.keep(op, sent, issued),
                 Outcome::TagUsed => self.redraft(op, sent),
+                Outcome::SlotTaken => self.refile(op, sent),
                 Outcome::RequestPaid => Ok(()),
                 Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
                 Outcome::Superseded(keyset) => self.move_request(op, sent, keyset),
@@ -446,6 +447,8 @@ pub(crate) enum Outcome {
     Issued(Issued),
     /// A counter's tag is.
     TagUsed,
+    /// A lock's second tag is.
+    SlotTaken,
     /// A token's request may have been paid. The next step reads what is under its tag.
     RequestPaid,
     Closed(Conflict),
@@ -487,8 +490,13 @@ async fn outcome(
 ) -> Result<Outcome, Error> {
     let tag_used = async |spent| {
         if let Some(second) = request.inputs.second_tag() {
-            let is_used = network.find(&[second], None).await?.iter().any(Option::is_some);
-            return Ok(if is_used { Outcome::TagUsed } else { Outcome::RequestPaid });
+            if !kind.is_payment() {
+                let is_used = network.has_record(second).await?;
+                return Ok(if is_used { Outcome::TagUsed } else { Outcome::RequestPaid });
+            }
+            if let [None, Some(_)] = network.find(&[request.terms.tag, second], None).await?[..] {
+                return Ok(Outcome::SlotTaken);
+            }
         }
         let is_fixed = *place == Place::Fixed;
         if !is_fixed && !kind.is_payment() {

@@ -216,6 +216,7 @@ impl Wallet {
                 operation.number,
             )?;
         }
+        self.pass_slot(token.payee.salt)?;
         // A member may pay itself, and the money must not count twice.
         let Some(serial) = telltale(token) else { return Ok(()) };
         for mut payment in self.store.unclaimed_with(serial)? {

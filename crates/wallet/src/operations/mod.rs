@@ -35,6 +35,7 @@ pub(crate) mod resume;
 pub(crate) mod rotation;
 pub(crate) mod search;
 pub(crate) mod sent;
+pub(crate) mod slots;
 pub(crate) mod tagged;
 pub(crate) mod together;
 pub(crate) mod void_notes;

@@ -3,7 +3,7 @@
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
     Amount, Digest, LockedToken, NoticeId, PaymentEvidence, PaymentProof, PaymentRequest,
-    PaymentTerms, Salt,
+    PaymentTerms,
 };
 
 use crate::{Error, Kind, Wallet, Written, ownership::NO_NOTICE};
@@ -117,11 +117,8 @@ impl Wallet {
         deliver_to: Option<String>,
     ) -> Result<PaymentRequest, Error> {
         self.check_outlasts_fees(amount, 1)?;
-        let salt = if deliver_to.is_some() {
-            self.next_shop_salt()
-        } else {
-            Salt(self.store.host.random())
-        };
+        let salt =
+            if deliver_to.is_some() { self.next_shop_salt() } else { self.next_salt_in_person()? };
         let terms =
             PaymentTerms { payee: self.keys.payee(salt), amount, id, memo, expires, deliver_to };
         Ok(PaymentRequest::sign(terms, &self.keys.payee_key(salt))?)

@@ -179,6 +179,7 @@ impl Wallet {
         let mut found = collecting.collect_all(network, &Vec::from_iter(wanted), &unknown).await?;
         // What is still to be handed over gets the highest numbers, which a short history shows.
         found.sort_by_key(|it| matches!(it, Found::Locked(lock) if !lock.is_claimed));
+        let tokens = self.find_in_slots(network, &past).await?;
         let given_up = self.find_given_up(network, &past).await?;
 
         self.commit(operation, |operation| {
@@ -207,6 +208,7 @@ impl Wallet {
             for found in found {
                 untraced = untraced.try_add(self.add_found(operation.number, found)?)?;
             }
+            tokens.iter().try_for_each(|token| self.add_locked_notes(operation, token))?;
             given_up
                 .into_iter()
                 .try_for_each(|it| self.take_back_given_up(operation.number, it))?;

@@ -25,6 +25,7 @@ use crate::{
         finish::foreign,
         locked,
         pointers::{follow_pointers, pointers_of},
+        slots::roots_in,
     },
 };
 
@@ -36,6 +37,7 @@ impl Keys {
     ) -> Result<bool, Error> {
         let account = account_of(&self.account());
         Ok(!look_up(&network.for_questions(), self, &[], None).await?.is_empty()
+            || !roots_in(&network.for_questions(), self, 0).await?.is_empty()
             || network.balance(account).await? > Amount::ZERO
             || !network.transfers(account).await?.is_empty())
     }

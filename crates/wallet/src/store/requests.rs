@@ -6,7 +6,10 @@ use harbormint_protocol::{
 use rusqlite::Result;
 
 use super::{Store, decoded};
-use crate::{Operation, Status, operations::tagged::Claim};
+use crate::{
+    Operation, Status,
+    operations::{slots::Slots, tagged::Claim},
+};
 
 impl Store {
     pub fn add_request(&self, request: &PaymentRequest) -> Result<()> {
@@ -21,6 +24,17 @@ impl Store {
 
     pub fn forget_own_requests(&self) -> Result<()> {
         self.write("DELETE FROM own_requests", ())
+    }
+
+    pub fn slots(&self) -> Result<Option<Slots>> {
+        let parse = |row: &rusqlite::Row| {
+            Ok(Slots { block: row.get(0)?, made: row.get(1)?, paid: row.get(2)? })
+        };
+        Ok(self.read("SELECT block, made, paid FROM slots", (), parse)?.pop())
+    }
+
+    pub fn save_slots(&self, Slots { block, made, paid }: Slots) -> Result<()> {
+        self.write("REPLACE INTO slots VALUES (0, ?, ?, ?)", (block, made, paid))
     }
 
     /// Retires the salts of this device's address and requests.

@@ -123,6 +123,9 @@ CREATE TABLE own_notices (id BLOB PRIMARY KEY) STRICT;
 -- The payment requests that this device has made, and takes tokens for.
 CREATE TABLE own_requests (salt BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
 
+-- Where the device stands among the slots of its requests. It has at most one row.
+CREATE TABLE slots (id INTEGER PRIMARY KEY, block INTEGER NOT NULL, made INTEGER NOT NULL, paid INTEGER NOT NULL) STRICT;
+
 -- The request that an operation pays, or takes a token for.
 CREATE TABLE answers (
     operation INTEGER PRIMARY KEY,

@@ -4,7 +4,7 @@ use harbormint_protocol::{
     Amount, Cheque, Denomination, Digest, FederationId, KeysetId, OutputSecret, PaymentEvidence,
     PaymentProof, PaymentRequest, PaymentTerms, Salt, Tag, Token, TokenRoot,
 };
-use harbormint_wallet::{AnyToken, Pointer, Seed};
+use harbormint_wallet::{AnyToken, Keys, Pointer, Seed};
 
 use crate::{fake::World, token};
 
@@ -60,6 +60,10 @@ fn fixed_tags_and_cheques_are_those_of_the_shared_vectors() {
     is("claim_memo", &keys.memo(salt, Some(stamp)).0);
     is("payer_pointer", &keys.memo(salt, Some(Pointer::to_payee(&payee))).0);
     is("payee_pointer", &keys.memo(salt, Some(Pointer::to_tag(tag))).0);
+    let slot = Keys::of_slot(payee.federation, [4; 6]);
+    is("slot", &keys.slot(1, 2));
+    is("slot_tag_1", &Tag::of(&slot.tag(1)).0);
+    is("slot_memo", &slot.memo(salt, Some(keys.pointer_for_payee(&request))).0);
     is("marked_salt", &payee.salt.marked().0);
     is("restore_salt", &keys.restore_salt(7, [1, 2]).0);
 

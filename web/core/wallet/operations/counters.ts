@@ -64,6 +64,11 @@ export function isUnfiled({ nextCounter, filedCounter }: Counters, counter: numb
   return seriesOf(counter) === seriesOf(nextCounter) && counter > filedCounter;
 }
 
+/** The highest of this device's series that is known to be in the ledger. */
+export function lastFiled({ nextCounter, filedCounter }: Counters): number | undefined {
+  return seriesOf(filedCounter) === seriesOf(nextCounter) ? filedCounter : undefined;
+}
+
 /** A request with this counter is in the ledger. It may be from a series that we have left. */
 export function markFiled(counters: Counters, counter: number): void {
   if (seriesOf(counter) !== seriesOf(counters.nextCounter)) return;

@@ -1,7 +1,7 @@
 // Writing down an operation's next request.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import { INPUT_NOTES_MAX } from "../../limits.ts";
+import { INPUT_NOTES_MAX, SLOT_TAGS } from "../../limits.ts";
 import type { Hex } from "../../protocol/borsh.ts";
 import { worth } from "../../protocol/notes.ts";
 import { inputsDigest, notesIn, type Inputs } from "../../protocol/request.ts";
@@ -16,7 +16,7 @@ import { isAllOrNothing, isPayment, paidOut, type Operation } from "../operation
 import type { Outline, Place } from "./outputs.ts";
 import { bySoundness } from "./overdrafts.ts";
 import { outputsWithin } from "../plan/choose.ts";
-import type { Secrets } from "../seed.ts";
+import { Secrets } from "../seed.ts";
 import { begin, newSalt, type Beginning, type Held, type Purse } from "../store/purse.ts";
 
 /** With the words, this fixes every byte of a request. */
@@ -27,6 +27,8 @@ export interface Draft extends Place {
   inputs: Inputs;
   denominations: number[];
   payout: Payout | null;
+  /** Of a lock that pays a request: how many of its slot's tags have proved taken. */
+  slotTurn?: number;
 }
 
 /** Writes down a redemption, a lock or a cheque, with its first request. */
@@ -104,6 +106,18 @@ export function retagged(
   return withCounter(context, operation, draft, takeAfter(purse, draft.counter!));
 }
 
+/** The same lock under its slot's next tag, and at last under none. Its own tag stays. */
+export function refiled(context: Context, operation: Operation, draft: Draft): Draft {
+  const slotTurn = (draft.slotTurn ?? 0) + 1;
+  return { ...compose(context, operation, { ...recipeOf(operation, draft), slotTurn }), slotTurn };
+}
+
+/** Signs for the second tag of a draft that has one. */
+export function secondTagSecret(secrets: Secrets, draft: Draft): Hex {
+  const { counter, fixed, slotTurn = 0 } = draft;
+  return fixed?.lock ? Secrets.ofSlot(fixed.lock.payee).tag(slotTurn) : secrets.tag(counter!);
+}
+
 /** The same inputs, less any padding, for a payout to the member in place of new notes. */
 export function cashingOut(
   context: Context,
@@ -136,7 +150,7 @@ export function isInFlight(context: Context, operation: Operation, record: Outli
   );
 }
 
-interface Recipe extends Place, Pick<Draft, "salt" | "keyset" | "denominations"> {
+interface Recipe extends Place, Pick<Draft, "salt" | "keyset" | "denominations" | "slotTurn"> {
   source: Held[] | AttestedDeposit;
   /** The payout's amount, or 0 for none. */
   paid: bigint;
@@ -172,7 +186,7 @@ function compose(context: Context, operation: Operation, recipe: Recipe): Draft 
 }
 
 function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): Inputs {
-  const { source, salt, counter } = recipe;
+  const { source, salt, counter, slotTurn = 0 } = recipe;
   if (!Array.isArray(source)) return { kind: "deposit", value: source };
   // Any other order could show which are padding.
   const notes = source
@@ -183,6 +197,13 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
       signature,
     }))
     .sort((a, b) => (a.serial < b.serial ? -1 : 1));
+  if (operation.kind === "lock" && operation.request && recipe.fixed && slotTurn < SLOT_TAGS) {
+    const { terms } = operation.request;
+    const slot = Secrets.ofSlot(terms.payee);
+    const memo = memoOf(slot, salt, { salt: terms.payee.salt, key: secrets.oneTimeKey(terms) });
+    const tag = publicKey(slot.tag(slotTurn));
+    return { kind: "withSecondTag", value: { notes, salt, memo, tag } };
+  }
   const body = bodyOf(secrets, operation, recipe);
   const filesNotice = operation.kind === "restore" || source.some(({ isShared }) => isShared);
   if (filesNotice && !body && counter !== undefined) {

@@ -23,7 +23,8 @@ import { prepareClaim } from "./tagged.ts";
 import { meetClosedKeyset } from "./closed.ts";
 import type { Context } from "../context.ts";
 import { areScarce, isUnfiled, markFiled } from "./counters.ts";
-import { handedIn, nextDraft, nextPart, retagged, type Draft } from "./draft.ts";
+import { handedIn, nextDraft, nextPart, refiled, retagged, type Draft } from "./draft.ts";
+import { secondTagSecret } from "./draft.ts";
 import { conclude, fail, someSpent } from "./endings.ts";
 import { noticeLoss } from "../ownership/losses.ts";
 import { release } from "./offers.ts";
@@ -170,7 +171,8 @@ async function submit(context: Context, operation: Operation, draft: Draft): Pro
 
   const id = requestId(mint.id, summary);
   const claim = operation.transfer ? [{ secret: secrets.claim(operation.transfer.nonce) }] : [];
-  const second = inputs.kind === "withSecondTag" ? [{ secret: secrets.tag(draft.counter!) }] : [];
+  const second =
+    inputs.kind === "withSecondTag" ? [{ secret: secondTagSecret(secrets, draft) }] : [];
   const signers = [{ secret: tagSecretAt(secrets, draft) }, ...claim, ...notes, ...second];
   const witnesses = await inParts(crew, signers, PART_NOTES_MIN, (part) =>
     crew.run("signAll", part, id),
@@ -275,7 +277,10 @@ async function tagUsed(
   draft: Draft,
   tag: Hex,
 ): Promise<Consequence> {
-  if (draft.inputs.kind === "withSecondTag") {
+  if (draft.inputs.kind === "withSecondTag" && isPayment(operation)) {
+    const [own, slot] = await context.gateways.records([tag, draft.inputs.value.tag]);
+    if (slot && !own) return (_, it) => (it.draft = refiled(context, it, draft));
+  } else if (draft.inputs.kind === "withSecondTag") {
     const [second] = await context.gateways.records([draft.inputs.value.tag]);
     return (purse, it) => {
       if (second) meetUsedCounter(purse, it, draft.counter!);

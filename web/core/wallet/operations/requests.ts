@@ -16,6 +16,7 @@ import { checkAmount } from "./quotes.ts";
 import { beginReceiving } from "./receive.ts";
 import { Repeated } from "./repeats.ts";
 import type { Runner } from "./resume.ts";
+import { passSlot, slotsOf, takeSlot, type Slots } from "./slots.ts";
 import { openToken } from "./tokens.ts";
 
 export interface Wish {
@@ -54,6 +55,8 @@ interface Awaited {
 export class Till {
   /** The writes that began with the requests. */
   #keeping: Promise<unknown> | undefined;
+  /** A request does not wait for its write. */
+  #slots: Slots | undefined;
 
   constructor(
     private readonly context: Context,
@@ -66,8 +69,7 @@ export class Till {
     const { mint, secrets } = this.context;
     checkAmount("send", wish.amount, mint);
     const fields = checked(wish);
-    const sale = wish.restOf ? saleIn(wish.restOf.payee.salt) : "";
-    const salt = fields.deliverTo ? markedSalt(newSalt()) : sale + newSalt().slice(sale.length);
+    const salt = fields.deliverTo ? markedSalt(newSalt()) : this.#saltInPerson(wish);
     const terms = { payee: secrets.address(salt), ...fields };
     const request = RequestText.format(signRequest(terms, secrets.payee(salt)));
     if (terms.deliverTo) return request;
@@ -78,6 +80,7 @@ export class Till {
     const keeping = this.runner.update((purse) => {
       // Another tab may have noticed a restore since the last read.
       awaited.overtaken = purse.notices.timesOvertaken;
+      purse.slots = slotsOf(purse, this.#slots);
       keepRequest(purse, { request, terms, timeMs: Date.now(), owner: ownerOf(purse) });
       purse.requests = [...(purse.requests ?? []), salt].slice(-LISTED_REQUESTS_MAX);
     });
@@ -107,7 +110,10 @@ export class Till {
       const isFinal = !!opened.salt && isAwaited && isNew;
       const isExpected = (isAwaited || kept?.owner === ownerOf(purse)) && isNew;
       const incoming = { ...opened, asked, shown, isFinal, isExpected };
-      return beginReceiving(purse, incoming, this.context.mint);
+      const receiving = beginReceiving(purse, incoming, this.context.mint);
+      if (opened.salt)
+        purse.slots = passSlot(this.context.secrets, slotsOf(purse, this.#slots), opened.salt);
+      return receiving;
     };
     await this.#keeping;
     const operation = await this.runner.update(take).catch(async (error: unknown) => {
@@ -140,6 +146,14 @@ export class Till {
     await this.runner.update(
       (it) => (it.requests = it.requests?.filter((other) => other !== salt)),
     );
+  }
+
+  /** Its random part sets apart the requests of copies. */
+  #saltInPerson({ restOf }: Wish): Hex {
+    this.#slots = slotsOf(this.lastRead(), this.#slots);
+    const sale = restOf ? saleIn(restOf.payee.salt) : "";
+    const slot = takeSlot(this.context.secrets, this.#slots);
+    return sale + newSalt().slice(sale.length + slot.length) + slot;
   }
 
   /** One that has been paid makes way first. It waits only for a second payer. */

@@ -21,6 +21,7 @@ import { admit, at, begin, newSalt, writeOff, type Purse } from "../store/purse.
 import { feeToReissue } from "./quotes.ts";
 import { collectAll, findPointed, findRecords, memosOf, recordsOutside } from "./search.ts";
 import type { Filed, Found } from "./search.ts";
+import { findInSlots, rootsIn } from "./slots.ts";
 import type { Consequence } from "./finish.ts";
 import { handOver } from "./tokens.ts";
 import { forgetLostSpends } from "./void-notes.ts";
@@ -67,6 +68,7 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
   const payees = [...new Map(named.map((payee) => [payee.salt + payee.key, payee])).values()];
   const wanted = filed.filter(({ serials, fixed }) => fixed?.lock || serials.some(isMissing));
   const found = await collectAll(context, wanted, memos, [undefined, ...payees], isMissing);
+  const inSlots = await findInSlots(context, filed);
   const takeBackGivenUp = await findGivenUp(context, filed);
 
   return (purse, restore) => {
@@ -84,10 +86,8 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
     restore.known = (restore.known ?? 0n) - worth(gone);
     restore.notes = without(restore.notes, gone);
     takeBackGivenUp(purse, restore);
-    const fresh = admit(
-      purse,
-      news.flatMap((it) => (it.kind === "own" ? it.notes : [])),
-    );
+    const own = news.flatMap((it) => (it.kind === "own" ? it.notes : []));
+    const fresh = admit(purse, [...own, ...inSlots]);
     const all = bySerial([...restore.notes, ...fresh]);
     restore.amount = worth(all);
     const untraced = news.filter(({ kind }) => kind === "untraced");
@@ -213,6 +213,7 @@ export async function hasPast(context: Context): Promise<boolean> {
   const standing = [publicKey(context.secrets.account())];
   return (
     (await findRecords(context, [], 0n)).length > 0 ||
+    (await rootsIn(context, 0)).length > 0 ||
     (await context.reserve.balances(standing))[0]! > 0n ||
     (await context.reserve.transfersFrom(standing)).length > 0
   );

@@ -13,6 +13,7 @@ import type { Overdrafts } from "../operations/overdrafts.ts";
 import type { Ownership } from "../ownership/state.ts";
 import { markSeen, nextNumber, Past, unseen } from "./past.ts";
 import { worthOfPile, type Pile } from "./pile.ts";
+import type { Slots } from "../operations/slots.ts";
 
 export interface Purse extends Counters {
   /** Random, to tell it from any that later takes its place, even with the same words. */
@@ -39,6 +40,7 @@ export interface Purse extends Counters {
   salt: Hex;
   /** The salts of the latest requests that it has made to be paid in person. Oldest first. */
   requests?: Hex[];
+  slots?: Slots;
   /** The member's payout accounts, each with the inputs digest that gives its key. */
   accounts: { account: Hex; inputsDigest: Hex }[];
   notices: Notices;
