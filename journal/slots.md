@@ -37,6 +37,12 @@ It is not free of leaks. We put the money first.
 
 A payee at the gateway also gets the root from a lock that is not yet ordered. It can then take the payment tag first, as with an open token's root. That costs the payer nothing but the fee for its change, and its wallet calls the request paid.
 
+## What it turned up
+
+A restore's new reads changed the days that `web/test/market.test.ts` draws, and one paid a request twice. No slot had a part in it.
+A copy of the payer had spent one note of an open token. The payee then reissued the rest like any token, left the request's tag free, and the payer's other device locked the whole price.
+The rest now takes the tag in both wallets, and the payee asks for what is missing with a new request.
+
 ## What stays
 
 Open tokens, locks to a standing address, and payers of `1de76c81` fill no slot. A bystander can fill all eight tags first, for eight requests of its own, and gains nothing by it.

@@ -382,3 +382,18 @@ test("nor has one that turns the payee's claim into a payout to itself", async (
   const { status, problem } = await world.run(stall.wallet.receive(token!));
   assert.deepEqual([status, problem?.code], ["failed", 201]);
 });
+
+test("what is left of a partly spent token keeps its payer from paying the request again", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(3n), await world.member()];
+  const [image, rich] = [await world.copyOf(ada), await world.member(100n)];
+  const request = stall.wallet.request({ amount: 3n });
+  ada.network = image.network = without(/./);
+  const { token } = await world.run(ada.wallet.pay(request));
+  await world.run(rich.wallet.receive((await world.run(image.wallet.send(1n))).token!));
+  image.network = SOUND;
+  const payment = await world.run(stall.wallet.receive(token!));
+  assert(payment.lost > 0n && payment.lost < 3n);
+  await world.run(image.wallet.receive((await world.run(rich.wallet.send(50n))).token!));
+  await assert.rejects(world.run(image.wallet.pay(request)), { code: 731 });
+});

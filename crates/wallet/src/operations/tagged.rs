@@ -79,7 +79,8 @@ impl Wallet {
     ) -> Result<(), Error> {
         let (number, tag) = (operation.number, claim.tag());
         let notes = self.store.notes_of(number, State::Received)?;
-        if !operation.receipts.is_empty() || operation.lost > Amount::ZERO {
+        // What is left of a partly spent token still takes the tag, or the request could be paid once more.
+        if !operation.receipts.is_empty() || notes.is_empty() {
             return Ok(self.store.remove_claim(number)?);
         }
         let (tags, serials) = ([tag], Vec::from_iter(notes.iter().map(|note| note.serial)));
@@ -143,7 +144,7 @@ impl Wallet {
             let is_asked_here = self.request_of(number)?.is_some();
             match lock {
                 Some(lock) if is_asked_here && !self.has_had(&lock.plain_notes())? => {
-                    (op.kind, op.amount) = (Kind::Accept, lock.amount()?);
+                    (op.kind, op.amount, op.lost) = (Kind::Accept, lock.amount()?, Amount::ZERO);
                     self.add_locked_notes(op, &lock)
                 }
                 _ => {

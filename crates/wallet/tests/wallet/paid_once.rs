@@ -418,3 +418,18 @@ async fn a_request_that_is_paid_offline_before_and_after_a_restore_costs_once() 
     heir.prove(&world, 92).await;
     bob.prove(&world, 8).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_is_left_of_a_partly_spent_token_keeps_its_payer_from_paying_again() {
+    let world = World::new(1);
+    let (network, mut payer) = (world.honest(), Member::funded(&world, 100).await);
+    let (mut image, mut stall) = (payer.copy(), Member::new(&world));
+    let request = stall.request(Order { amount: Amount(3), ..Order::default() }).unwrap();
+    let _ = payer.pay_by_token(&request, &Proxy::default()).unwrap();
+    let whole = payer.token(payer.last_number().unwrap()).unwrap();
+    let part = Token { notes: whole.notes[..1].to_vec(), root: None, ..whole.clone() };
+    Member::new(&world).receive(&network, &part).await.unwrap();
+    assert_eq!(stall.receive(&network, &whole).await.unwrap_err().code(), 201);
+    assert!(stall.holds().spendable > Amount::ZERO);
+    assert_eq!(pay(&world, &mut image, &request).await, Some(731));
+}

@@ -43,10 +43,9 @@ export async function prepareClaim(context: Context, operation: Operation): Prom
   const record = found ?? (await recordAfter(context, tag, spent));
   if (record) return meetRecord(context, operation, record);
   return (purse, it) => {
-    if (spent.size > 0) {
-      delete it.claim;
-      someSpent(context, spent)(purse, it);
-    } else it.draft = nextDraft(context, purse, it);
+    // What is left of the token still takes the tag, or the request could be paid in full once more.
+    if (spent.size > 0) someSpent(context, spent)(purse, it);
+    else it.draft = nextDraft(context, purse, it);
   };
 }
 
@@ -70,13 +69,13 @@ async function meetRecord(
     if (admit(purse, locked).length < locked.length) return leaveToken(purse, it);
     const { amount, fee } = quoteToken({ notes: locked, salt: lock!.payee.salt }, purse, mint);
     const feeQuoted = fee < it.feeQuoted! ? fee : it.feeQuoted;
-    Object.assign(it, { kind: "receiveLocked", notes: locked, amount, feeQuoted });
+    Object.assign(it, { kind: "receiveLocked", notes: locked, amount, lost: 0n, feeQuoted });
     delete it.claim;
   };
 }
 
 const takenByCopy: Consequence = (_, operation) => {
-  operation.lost = worth(operation.notes.splice(0));
+  operation.lost += worth(operation.notes.splice(0));
   const message =
     "This payment has arrived on another device with your 12 words, or on a copy of this one. Do not ask to be paid again.";
   moveTo(operation, { status: "unknown", problem: { code: Code.spent, message } });
