@@ -43,6 +43,8 @@ A restore's new reads changed the days that `web/test/market.test.ts` draws, and
 A copy of the payer had spent one note of an open token. The payee then reissued the rest like any token, left the request's tag free, and the payer's other device locked the whole price.
 The rest now takes the tag in both wallets, and the payee asks for what is missing with a new request.
 
+A token that a restore had found was at first "no new payment", even if its payer had yet to show it. It now gets error 718 as before, and `recover` succeeds. A wallet that was moved still takes its requests' tokens, so its restore leaves those.
+
 ## What stays
 
 Open tokens, locks to a standing address, and payers of `1de76c81` fill no slot. A bystander can fill all eight tags first, for eight requests of its own, and gains nothing by it.

@@ -93,7 +93,7 @@ describe("at a mint with a fee", () => {
     for (const price of ["740", "30"]) tokens.set(price, await ada.pay(await closed.ask(price)));
     const stall = await newPhone();
     await stall.restore(await closed.words());
-    await stall.holds("0");
+    await stall.holds("770");
     await stall.go("Receive");
     for (const [price, token] of tokens) {
       await stall.take(token);

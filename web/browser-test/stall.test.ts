@@ -98,7 +98,7 @@ describe("a stall", () => {
     const token = await ada.pay(await closed.ask("740"));
     const stall = await newPhone();
     await stall.restore(await closed.words());
-    await stall.holds("0");
+    await stall.holds("740");
     await stall.go("Receive");
     await stall.take(token);
     assert.doesNotMatch(await stall.outcome(), /no new payment/);

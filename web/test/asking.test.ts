@@ -134,7 +134,7 @@ test("a wallet that knows of a restore elsewhere waits only for its later reques
   const [before, tab] = [await paid(), await stall.newTab()];
   const heir = await world.device(await stall.wallet.words());
   await world.run(heir.wallet.resume());
-  assert.equal(await heir.spendable(), 60n);
+  await world.run(heir.wallet.recover(before));
   await world.run(tab.checkOvertaken());
   const after = await paid();
   await assert.rejects(stall.wallet.accept(before), { code: 718 });
@@ -150,7 +150,7 @@ test("so does one that holds nothing, on whichever page the notice is, and each 
       world.mint.notices.push({ id: newSalt(), mac: newSalt().slice(16) });
     const heir = await world.device(await stall.wallet.words());
     await world.run(heir.wallet.resume());
-    await assert.rejects(world.run(heir.wallet.recover(token!)), { code: 715 });
+    await world.run(heir.wallet.recover(token!));
     await world.run(stall.wallet.checkOvertaken());
     await assert.rejects(stall.wallet.accept(token!), { code: 718 });
   }

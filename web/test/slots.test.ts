@@ -25,7 +25,8 @@ test("the words restore a final payment that was never reissued, and its token i
   const token = await sell(world, stall, ada);
   const heir = await restored(world, stall);
   assert.equal(await heir.spendable(), 16n);
-  await assert.rejects(world.run(heir.wallet.recover(token)), { code: 715 });
+  await assert.rejects(heir.wallet.accept(token), { code: 718 });
+  assert.equal((await world.run(heir.wallet.recover(token))).status, "done");
   assert.equal(await heir.spendable(), 16n);
 });
 

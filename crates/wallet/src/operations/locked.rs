@@ -146,6 +146,9 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
+        if let Some(restore) = self.restore_that_found(token)? {
+            return Ok(self.carry(network, restore).await);
+        }
         network.learn_keysets(&token.plain_notes()).await;
         let written = self.take_locked(token, Kind::Receive, None)?;
         Ok(self.run(network, written).await)
@@ -190,6 +193,9 @@ impl Wallet {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
         let fee = self.quote_receive(&AnyToken::Locked(token.clone()))?;
+        if self.restore_that_found(token)?.is_some() {
+            return Err(Error::OtherAddress);
+        }
         // By serial alone: signatures have other forms, and tokens can be regrouped.
         if self.has_had(&token.plain_notes())? {
             return Err(Error::SeenBefore);

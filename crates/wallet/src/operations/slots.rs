@@ -114,6 +114,22 @@ impl Wallet {
         self.draft_exactly(lock, sent.place, inputs.ok_or_else(foreign)?, wanted)
     }
 
+    /// The restore that has found all of `token` in a slot.
+    pub(crate) fn restore_that_found(
+        &self,
+        token: &LockedToken,
+    ) -> Result<Option<Operation>, Error> {
+        let mut found = None;
+        for note in token.plain_notes() {
+            found =
+                self.store.holder(note.serial)?.filter(|op| matches!(op.kind, Kind::Restore(_)));
+            if found.is_none() {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
     /// The unspent tokens in the slots of block 0 and of the blocks of `past`, which this wallet has not had.
     pub(crate) async fn find_in_slots(
         &self,
@@ -136,6 +152,8 @@ impl Wallet {
             let largest = root.locked(&payee, digest, record.keyset, notes).pop();
             if let Some(serial) = largest.map(|it| it.serial())
                 && !self.store.is_known(serial)?
+                // This device still takes that token as a payment, which its payer may have yet to show.
+                && !self.store.is_retired_salt(payee.salt)?
             {
                 locks.push((serial, Past::payment(payee, tag, record), payee, root));
             }

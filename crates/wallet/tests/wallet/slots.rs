@@ -54,7 +54,8 @@ async fn a_full_slot_stops_no_payment_and_the_token_brings_what_the_words_do_not
     }
     let mut heir = restored(&world, stall.seed(), None).await;
     assert_eq!(heir.holds(), spendable(16 * SLOT_TAGS));
-    assert_eq!(heir.recover(&world.honest(), &tokens[0]).await.unwrap_err().code(), 715);
+    assert_eq!(heir.accept(&world.honest(), &tokens[0]).await.unwrap_err().code(), 718);
+    heir.recover(&world.honest(), &tokens[0]).await.unwrap();
     heir.recover(&world.honest(), tokens.last().unwrap()).await.unwrap();
     assert_eq!(heir.holds(), spendable(16 * SLOT_TAGS + 16));
 }

@@ -22,7 +22,8 @@ export interface Incoming extends Opened, Pick<OperationOf<"receive">, "asked" |
 export function beginReceiving(purse: Purse, token: Incoming, mint: Federation): Operation {
   const { notes, salt, requestTag, asked, shown, isFinal, isExpected } = token;
   refuseRepeat(purse, notes);
-  if (salt && !isFinal && !isExpected && salt !== purse.salt) {
+  const isOurs = isFinal || isExpected || salt === purse.salt;
+  if (salt && (!isOurs || isRestored(purse, notes))) {
     const message =
       "This token is for another address of your 12 words, or for a request from before a restore. Another device may have taken it, so it must be recovered.";
     throw new Problem(Code.lockedToEarlierAddress, message);
@@ -57,7 +58,7 @@ export function endReturned(purse: Purse, receiving: Operation): void {
 /** Throws what receiving or recovering the token would, for all that the purse knows of its notes. */
 export function refuseKnown(purse: Purse, notes: Held[], mint: Federation): void {
   refuseRepeat(purse, notes);
-  if (!ownPayment(purse, notes)) refuseUnlessNew(purse, notes, mint);
+  if (!ownPayment(purse, notes) && !isRestored(purse, notes)) refuseUnlessNew(purse, notes, mint);
 }
 
 export function beginRecovering(
@@ -66,10 +67,19 @@ export function beginRecovering(
   mint: Federation,
 ): Operation {
   refuseRepeat(purse, notes);
-  admitToken(purse, notes, mint);
   const asked = salt === undefined ? undefined : keptRequests(purse, [salt])[0]?.terms;
-  const fields = { ...reissuing(purse, { notes }, mint), lockedTo: salt, ...(asked && { asked }) };
-  return begin(purse, { kind: "restore", ...fields });
+  const subject = { kind: "restore", lockedTo: salt, ...(asked && { asked }) } as const;
+  if (isRestored(purse, notes)) {
+    const [amount, id] = [worth(notes), tokenId(notes)];
+    return begin(purse, { ...subject, status: "done", amount, known: amount, tokenId: id });
+  }
+  admitToken(purse, notes, mint);
+  return begin(purse, { ...subject, ...reissuing(purse, { notes }, mint) });
+}
+
+/** Whether a restore has found this token in a slot. To recover it then only files it as received. */
+function isRestored(purse: Purse, notes: Held[]): boolean {
+  return unseen(purse, [tokenId(notes)]).size === 0;
 }
 
 export function canTakeBack(operation: Operation): boolean {

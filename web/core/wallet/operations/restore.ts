@@ -3,6 +3,7 @@
 import type { Transfer } from "../../net/reserve.ts";
 import type { Hex } from "../../protocol/borsh.ts";
 import { worth } from "../../protocol/notes.ts";
+import { tokenId } from "../../protocol/payments.ts";
 import { inputsDigest } from "../../protocol/request.ts";
 import { publicKey } from "../../protocol/signing.ts";
 import { accountsOf, rememberAccount } from "./accounts.ts";
@@ -87,7 +88,8 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
     restore.notes = without(restore.notes, gone);
     takeBackGivenUp(purse, restore);
     const own = news.flatMap((it) => (it.kind === "own" ? it.notes : []));
-    const fresh = admit(purse, [...own, ...inSlots]);
+    const locks = inSlots.filter((notes) => admit(purse, notes).length > 0);
+    const fresh = [...admit(purse, own), ...locks.flat()];
     const all = bySerial([...restore.notes, ...fresh]);
     restore.amount = worth(all);
     const untraced = news.filter(({ kind }) => kind === "untraced");
@@ -101,6 +103,10 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
     } else makeOffer(purse, restore, fresh, search);
     // An offer takes nothing from the other device, which may go on paying.
     if (restore.status !== "offered") {
+      markSeen(
+        purse,
+        locks.map((notes) => tokenId(notes)),
+      );
       delete purse.isUpgraded;
       delete purse.mayLackLocks;
     }

@@ -53,8 +53,8 @@ export function passSlot(secrets: Secrets, slots: Slots, salt: Hex): Slots {
   return slots;
 }
 
-/** The notes of the unclaimed locks in the slots of block 0, and of the blocks of these records. */
-export async function findInSlots(context: Context, filed: Recorded[]): Promise<Held[]> {
+/** The notes of each unclaimed lock in the slots of block 0, and of the blocks of these records. */
+export async function findInSlots(context: Context, filed: Recorded[]): Promise<Held[][]> {
   const { secrets, gateways } = context;
   const blocks = new Set([0, ...filed.map(({ counter }) => blockOf(counter))]);
   const locks = await atOnce(COLLECTIONS_AT_ONCE_MAX, [...blocks], (it) => rootsIn(context, it));
@@ -70,7 +70,7 @@ export async function findInSlots(context: Context, filed: Recorded[]): Promise<
     const found = records[i] && (await lockUnder(context, lock, tags[i]!, records[i]));
     return spendable(secrets, lock.payee, found?.notes ?? []);
   });
-  return notes.flat();
+  return notes.filter((it) => it.length > 0);
 }
 
 /** What the memos in a block's slots lead to. Any payer can have made one up. */
