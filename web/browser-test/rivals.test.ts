@@ -90,10 +90,11 @@ describe("at a mint with a fee", () => {
   test("the question about recovering one token goes when another is entered", async () => {
     const [ada, closed] = await Promise.all([member("5000"), member()]);
     const tokens = new Map<string, string>();
-    for (const price of ["740", "30"]) tokens.set(price, await ada.pay(await closed.ask(price)));
     const stall = await newPhone();
     await stall.restore(await closed.words());
-    await stall.holds("770");
+    await stall.holds("0");
+    // A restore would have found tokens from before it.
+    for (const price of ["740", "30"]) tokens.set(price, await ada.pay(await closed.ask(price)));
     await stall.go("Receive");
     for (const [price, token] of tokens) {
       await stall.take(token);
