@@ -248,8 +248,7 @@ async fn no_moment_of_a_payment_strands_money() {
             };
             let mut total = 0;
             for member in [ada, stall] {
-                let found = restored(&world, member.seed(), None).await.holds();
-                total += found.spendable.0 + found.unclaimed.0;
+                total += restored(&world, member.seed(), None).await.holds().spendable.0;
             }
             assert_eq!(total, 20 + stalls_own, "{is_offline} {stalls_own} at {moment}");
             if !died {
