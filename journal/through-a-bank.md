@@ -20,7 +20,7 @@ Money entered only by `reserve credit`, one process for each entry, and a redemp
 
 ## Numbers
 
-`crates/bank/examples/statement.rs` writes the file. 100,000 entries (42 MB) for 20 members, with four guardians, in a debug build on 32 cores at a load of 330: 117 s, and 11 s for the same file again. The command took 84 MB and 1.1 s of CPU, and the reserve 82 MB. So the time is the reserve's, over 100 calls that each wait for a pin.
+`crates/bank/examples/statement.rs` writes the file. 100,000 entries (42 MB) for 20 members, with four guardians, in a release build on 32 idle cores: 11.3, 9.4 and 9.9 s, with 73 MB for the command and as much for the reserve. In a debug build at a load of 330: 117 s, and 11 s for the same file again. The command took 84 MB and 1.1 s of CPU, and the reserve 82 MB. So the time is the reserve's, over 100 calls that each wait for a pin.
 
 An exported file is valid by the published schema of pain.001.001.09. That was checked once, with lxml, and no test repeats it.
 
