@@ -1,6 +1,6 @@
 # What a wallet cannot know
 
-A bug becomes a [limit of the design](../README.md#limits-of-the-design) only if two histories leave the same bits, so that no program can tell them apart. [A review](review-of-paying-once.md#what-cannot-be-done) has the earlier cases and their tests.
+A bug becomes a [limit of the design](../docs/known-issues.md#limits-of-the-design) only if two histories leave the same bits, so that no program can tell them apart. [A review](review-of-paying-once.md#what-cannot-be-done) has the earlier cases and their tests.
 
 ## An open token
 
