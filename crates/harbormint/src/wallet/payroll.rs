@@ -103,8 +103,12 @@ impl Visit<'_> {
 
     pub async fn pay_many(&mut self, payroll: &Payroll) -> Result<Report, Error> {
         let (name, file) = (payroll.name()?, payroll.read(&self.wallet)?);
-        wages::keys::recall(&self.wallet, &self.network, name, &file).await?;
+        let recalled = wages::keys::recall(&self.wallet, &self.network, name, &file).await;
         let file = payroll.with_keys(&self.wallet, file)?;
+        if recalled.is_err() && !payroll.dry_run {
+            return Ok(self.standing(&file, recalled));
+        }
+        recalled?;
         let payments: Vec<_> = file.payments().map(|(_, payment)| payment.clone()).collect();
         let Quote { count, total, fees } = self.wallet.quote_many(&payments)?;
         let left = self.wallet.balance()?.spendable.try_sub(total)?.try_sub(fees)?;

@@ -82,6 +82,23 @@ fn a_payroll_that_is_killed_and_edited_pays_each_row_once_and_the_history_adds_u
 }
 
 #[test]
+fn a_payroll_that_has_begun_says_so_while_the_mint_is_silent() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut local, office, bob) = euros(folder.path());
+    let (payee, file) =
+        (bob.succeeds("address")["address"].take(), folder.path().join("wages.csv"));
+    let command = format!("pay-many {} --key may", file.display());
+    fs::write(&file, format!("payee,amount\n{payee},3\n")).unwrap();
+    let token = office.succeeds(&command)["payments"][0]["token"].take();
+
+    local.guardians().for_each(|node| local.kill(node).unwrap());
+    fs::write(&file, format!("payee,amount\n{payee},3\n{payee},4\n")).unwrap();
+    let rows = office.exits(3, &format!("{command} --timeout 1"))["payments"].take();
+    assert_eq!((&rows[0]["token"], &rows[1]["status"]), (&token, &json!("unpaid")));
+    office.exits(1, &format!("pay-many {} --key june --timeout 1", file.display()));
+}
+
+#[test]
 fn of_two_devices_that_race_for_a_key_one_says_that_it_has_paid() {
     let folder = tempfile::tempdir().unwrap();
     let (local, office, _) = euros(folder.path());
