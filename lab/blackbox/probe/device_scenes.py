@@ -60,13 +60,17 @@ async def restore_notices(s: Stage) -> None:
     s.ok(73, "it looks up no tag but its next one", is_unused, len(tags))
 
     twin = copy(s, old, "copy")
-    await old("send", 100, "--key", "rent")
+    rent = await old("send", 100, "--key", "rent")
     for options in (["--offline"], [], ["--key", "rent"]):
         sent = await twin("send", 100, *options)
         s.ok(74, "a copy pays nobody", (sent["exit"], sent["code"]) == (1, 727), options, sent)
     shown = [(await it("balance"))["balance"]["spendable"] for it in (twin, old)]
     s.ok(74, "a copy counts nothing as spendable, and takes nothing", shown == [0, 4900], shown)
     await twin("restore")
+    # A restore leaves a token with a key valid.
+    again = await twin("send", 100, "--key", "rent")
+    s.ok(75, "a restored copy repeats a key's token", again.get("token") == rent["token"], again)
+    await twin("take-back", again["operation"]["number"])
     shown = [await it.spendable() for it in (twin, old)]
     s.ok(74, "a restore moves all the money to the copy", shown == [5000, 0], shown)
 
