@@ -62,6 +62,71 @@ fn listed(list: &str, words: &str) -> String {
     line.unwrap_or_else(|| panic!("{words}: {list}")).split(' ').next().unwrap().into()
 }
 
+/// The keeper's shell, and a member who is enrolled.
+struct Office {
+    shell: Shell,
+    options: String,
+    address: String,
+    reference: String,
+    cash_out: String,
+}
+
+impl Office {
+    fn line(&self, rest: &str) -> String {
+        format!("reserve {rest} {}", self.options)
+    }
+
+    fn keeper(&self, rest: &str) -> String {
+        self.shell.succeed(&self.line(rest))
+    }
+
+    fn statement(&self, entries: &str) -> String {
+        write_statement(&self.shell, "0.00", entries);
+        self.keeper("import 053.xml")
+    }
+
+    fn notification(&self, entries: &str) -> String {
+        write_notification(&self.shell, entries);
+        self.keeper("import 054.xml")
+    }
+
+    fn balance(&self) -> u64 {
+        self.shell.wallet("ada", "account").unwrap()["amount"].as_u64().unwrap()
+    }
+}
+
+fn with_office(test: fn(&Office)) {
+    with_charter(4, euros, async |local, _| {
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let (shell, options) = (Shell::new(), format!("--url {url} --data {}", data.display()));
+        shell.wallet("ada", &format!("join {}", invite(local))).unwrap();
+        let account = shell.wallet("ada", "account").unwrap();
+        let address = account["address"].as_str().unwrap().to_owned();
+        shell.succeed(&format!("reserve bank {OURS} --name Mint {options}"));
+        let enrol = format!("reserve enrol {address} --iban {THEIRS} --name Ada {options}");
+        let enrolled = shell.succeed(&enrol);
+        let [reference, cash_out] = [0, 1].map(|it| values(&enrolled)[it].to_owned());
+        test(&Office { shell, options, address, reference, cash_out });
+    });
+}
+
+#[test]
+fn a_payout_that_comes_back_before_its_debit_is_seen_is_refunded_once() {
+    with_office(|office| {
+        office.statement(&credit("50.00", "A", &office.reference));
+        office.shell.wallet("ada", "deposit 30.00").unwrap();
+        office.shell.wallet("ada", &format!("redeem 30.00 --to {}", office.cash_out)).unwrap();
+        office.keeper("export monday");
+        let id = listed(&office.keeper("unmatched"), "not booked yet");
+        let payout = transfer("30.00", &id, "");
+        office.notification(&entry("CRDT", "30.00", "C", &payout));
+        assert!(office.shell.fail(&office.line(&format!("cancel {id}"))).contains("come back"));
+        let said = office.statement(&entry("DBIT", "30.00", "B", &payout));
+        assert!(said.contains("Payouts booked: 1. Unmatched: 0."), "{said}");
+        assert_eq!(office.balance(), 5000);
+    });
+}
+
 #[test]
 fn each_credit_and_payout_happens_once_and_the_books_agree_with_the_bank() {
     with_charter(4, euros, async |local, _| {

@@ -93,6 +93,7 @@ impl Book {
         transfer: &Transfer,
         doubt: Option<&'static str>,
     ) -> Result<Option<&'static str>> {
+        self.note_returned(transfer)?;
         let member = match (doubt, self.owner(transfer)?) {
             (Some(reason), _) | (_, Err(reason)) => return Ok(Some(reason)),
             (None, Ok(member)) => member,

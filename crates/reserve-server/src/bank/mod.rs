@@ -64,7 +64,7 @@ pub(crate) const SCHEMA: &str = "
         batch TEXT NOT NULL,
         amount INTEGER NOT NULL,
         payout TEXT NOT NULL,
-        state TEXT NOT NULL CHECK (state IN ('exported', 'booked', 'cancelled'))
+        state TEXT NOT NULL CHECK (state IN ('exported', 'returned', 'booked', 'cancelled'))
     ) STRICT;
 ";
 
@@ -126,7 +126,8 @@ impl Book {
             rows?.map(|it| it.map(i128::from)).sum()
         };
         let count = |sum: i128| u64::try_from(sum).unwrap_or(u64::MAX);
-        let under_way = sum("SELECT amount FROM bank_payouts WHERE state = 'exported'", &[])?;
+        let under_way =
+            sum("SELECT amount FROM bank_payouts WHERE state IN ('exported', 'returned')", &[])?;
         let unmatched =
             "SELECT item FROM bank_unmatched WHERE decision IS NULL ORDER BY rowid LIMIT 1000";
         let payouts =

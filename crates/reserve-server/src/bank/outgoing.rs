@@ -81,7 +81,7 @@ impl Book {
     pub(super) fn note_booked(&self, transfer: &Transfer) -> Result<Option<&'static str>> {
         Ok(match self.payout_named_in(transfer)? {
             None => Some("it is no payout that the reserve knows"),
-            Some((_, state)) if state != "exported" => {
+            Some((_, state)) if state == "booked" || state == "cancelled" => {
                 Some("its payout was booked or cancelled before, so it may have been paid twice")
             }
             Some((payout, _)) => {
@@ -91,11 +91,22 @@ impl Book {
         })
     }
 
+    /// Notes a payout that `transfer` brings back before its debit was seen. To cancel it would refund it twice.
+    pub(super) fn note_returned(&self, transfer: &Transfer) -> Result<()> {
+        match self.payout_named_in(transfer)? {
+            Some((payout, state)) if state == "exported" => self.set_state(&payout.id, "returned"),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn cancel(&mut self, id: &str) -> Result<Outcome> {
         Ok(match self.payout(id)? {
             None => refused("the reserve has exported no payout with that id"),
             Some((_, state)) if state == "cancelled" => Outcome::Done,
             Some((_, state)) if state == "booked" => refused("the bank has made that payout"),
+            Some((_, state)) if state == "returned" => {
+                refused("that payout has come back, and `import` has entered it")
+            }
             Some((payout, _)) if !self.has_room_for(payout.amount.0.into())? => {
                 refused("the reserve cannot hold that much")
             }
