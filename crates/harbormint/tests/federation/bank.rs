@@ -226,3 +226,15 @@ fn an_import_that_is_killed_with_the_reserve_credits_each_entry_once() {
         assert_eq!(member.balance(account).await, 4000);
     });
 }
+
+#[test]
+fn a_transfer_that_was_assigned_is_not_credited_again_once_the_bank_names_it() {
+    with_office(|office| {
+        office.notification(&credit("11.00", "", &office.reference));
+        let id = listed(&office.keeper("unmatched"), "no reference of its own");
+        office.keeper(&format!("assign {id} {}", office.address));
+        let said = office.statement(&credit("11.00", "A", &office.reference));
+        assert!(said.contains("Unmatched: 1."), "{said}");
+        assert_eq!(office.balance(), 1100);
+    });
+}

@@ -94,20 +94,34 @@ impl Book {
         doubt: Option<&'static str>,
     ) -> Result<Option<&'static str>> {
         self.note_returned(transfer)?;
-        let member = match (doubt, self.owner(transfer)?) {
-            (Some(reason), _) | (_, Err(reason)) => return Ok(Some(reason)),
-            (None, Ok(member)) => member,
+        let member = match self.owner(transfer)? {
+            Ok(member) => member,
+            Err(reason) => return Ok(doubt.or(Some(reason))),
         };
         // Some banks name a transfer differently in their statements and in their notifications.
-        let row = |is_notification| (member.0, &entry.date, transfer.amount.0, is_notification);
+        // One that is listed gets its row too, since the keeper may assign it.
+        let insert = "INSERT OR IGNORE INTO bank_credits VALUES (?, ?, ?, ?)";
+        let row = (member.0, &entry.date, transfer.amount.0, entry.is_notification);
+        self.tables.write(insert, row)?;
+        let is_look_alike = self.has_seen(member, entry, transfer, !entry.is_notification)?;
+        if let Some(reason) = doubt.or(is_look_alike.then_some(LOOK_ALIKE)) {
+            return Ok(Some(reason));
+        }
+        self.post(Credit, member, transfer.amount, ("entry", item)).map(|()| None)
+    }
+
+    /// Whether that kind of file has had a transfer for `member` with the same day and amount.
+    fn has_seen(
+        &self,
+        member: Account,
+        entry: &Entry,
+        transfer: &Transfer,
+        is_notification: bool,
+    ) -> Result<bool> {
         let query = "SELECT 1 FROM bank_credits
                      WHERE member = ? AND date = ? AND amount = ? AND is_notification = ?";
-        if self.tables.0.prepare_cached(query)?.exists(row(!entry.is_notification))? {
-            return Ok(Some(LOOK_ALIKE));
-        }
-        let insert = "INSERT OR IGNORE INTO bank_credits VALUES (?, ?, ?, ?)";
-        self.tables.write(insert, row(entry.is_notification))?;
-        self.post(Credit, member, transfer.amount, ("entry", item)).map(|()| None)
+        let row = (member.0, &entry.date, transfer.amount.0, is_notification);
+        self.tables.0.prepare_cached(query)?.exists(row)
     }
 
     fn owner(&self, transfer: &Transfer) -> Result<Result<Account, &'static str>> {
