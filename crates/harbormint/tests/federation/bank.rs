@@ -238,3 +238,16 @@ fn a_transfer_that_was_assigned_is_not_credited_again_once_the_bank_names_it() {
         assert_eq!(office.balance(), 1100);
     });
 }
+
+#[test]
+fn a_known_bank_reference_hides_no_transfer_of_a_member() {
+    with_office(|office| {
+        office.statement(&(credit("12.00", "A", "a stranger") + &credit("13.00", "B", "2 items")));
+        let parts = transfer("6.50", "", &office.reference).repeat(2);
+        let later = credit("12.00", "A", &office.reference) + &entry("CRDT", "13.00", "B", &parts);
+        assert!(office.notification(&later).contains("Unmatched: 3."));
+        assert!(office.notification(&later).contains("Unmatched: 0. Imported before: 3."));
+        assert_eq!(office.keeper("unmatched").matches("did not show").count(), 3);
+        assert_eq!(office.balance(), 0);
+    });
+}

@@ -14,6 +14,7 @@ use crate::book::Book;
 
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
+const HIDDEN: &str = "an entry with the same bank reference did not show this member's transfer";
 const LOOK_ALIKE: &str = "the other kind of file had the same member, day and amount";
 
 impl Book {
@@ -57,8 +58,15 @@ impl Book {
                 _ => false,
             };
             if !is_replaced {
-                tally.known += entry.transfers.len() as u64;
-                return Ok(());
+                let transfers = self.unseen(entry)?;
+                tally.known += (entry.transfers.len() - transfers.len()) as u64;
+                if transfers.is_empty() {
+                    return Ok(());
+                }
+                let id = self.secret_hash("hidden", &(id, &transfers));
+                let amount = Amount(transfers.iter().map(|it| it.amount.0).sum());
+                let rest = Entry { amount, transfers, ..entry.clone() };
+                return self.enter(id, &rest, Some(HIDDEN), tally);
             }
         }
         let mut lump_sum = None;
@@ -83,6 +91,20 @@ impl Book {
         }
         let insert = "REPLACE INTO bank_entries VALUES (?, ?, ?, ?)";
         self.tables.write(insert, (id, &entry.date, amount, lump_sum))
+    }
+
+    /// The members' transfers in `entry` that no file has had yet.
+    fn unseen(&self, entry: &Entry) -> Result<Vec<Transfer>> {
+        let mut unseen = Vec::new();
+        for transfer in entry.transfers.iter().filter(|_| entry.is_credit) {
+            if let Ok(member) = self.owner(transfer)?
+                && !self.has_seen(member, entry, transfer, false)?
+                && !self.has_seen(member, entry, transfer, true)?
+            {
+                unseen.push(transfer.clone());
+            }
+        }
+        Ok(unseen)
     }
 
     /// Credits the member whom `transfer` is for, or returns why not.
