@@ -179,7 +179,8 @@ impl State {
         let sum: u128 = entry.transfers.iter().map(|it| u128::from(it.amount.0)).sum();
         let has_gap = entry.transfers.iter().any(|it| it.amount == Amount::ZERO);
         match &mut entry.transfers[..] {
-            [only] => only.amount = amount,
+            // A credit that is more than its one transfer has others, which the file leaves out.
+            [only] if !is_credit || has_gap || only.amount >= amount => only.amount = amount,
             _ if sum == u128::from(amount.0) && !has_gap => {}
             _ => entry.transfers = vec![Transfer { amount, ..Transfer::default() }],
         }

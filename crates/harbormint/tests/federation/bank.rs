@@ -251,3 +251,12 @@ fn a_known_bank_reference_hides_no_transfer_of_a_member() {
         assert_eq!(office.balance(), 0);
     });
 }
+
+#[test]
+fn a_sum_is_not_credited_to_the_only_transfer_that_it_shows() {
+    with_office(|office| {
+        let sum = entry("CRDT", "300.00", "A", &transfer("1.00", "", &office.reference));
+        assert!(office.statement(&sum).contains("Unmatched: 1."));
+        assert_eq!(office.balance(), 0);
+    });
+}
