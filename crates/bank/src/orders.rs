@@ -72,6 +72,8 @@ pub enum Outcome {
     },
     Imported(Tally),
     Exported(Option<Batch>),
+    /// The name had this batch already.
+    ExportedBefore(Batch),
     Books(Books),
 }
 

@@ -262,8 +262,11 @@ impl Session<'_> {
         let finer = self.unit.decimals.saturating_sub(self.currency_decimals);
         let order =
             Order::Export { name: name.into(), created, step: Amount(10u64.pow(finer.into())) };
-        let Outcome::Exported(batch) = self.send(order).await? else { bail!(OTHER_ANSWER) };
-        let batch = batch.context("nothing waits to be paid out")?;
+        let (batch, is_repeat) = match self.send(order).await? {
+            Outcome::Exported(batch) => (batch.context("nothing waits to be paid out")?, false),
+            Outcome::ExportedBefore(batch) => (batch, true),
+            _ => bail!(OTHER_ANSWER),
+        };
         let (file, mut output) =
             (pain::write(&batch, &self.unit, self.currency_decimals), io::stdout());
         let written = output.write_all(file.as_bytes()).and_then(|()| output.flush());
@@ -276,7 +279,13 @@ impl Session<'_> {
                 payout.id
             );
         }
-        eprintln!("Upload the file once, and keep these lines as your record.");
+        match is_repeat {
+            true => eprintln!(
+                "This is the file of {} again: do not upload it if the bank has it. Later payouts need a new name.",
+                batch.created
+            ),
+            false => eprintln!("Upload the file once, and keep these lines as your record."),
+        }
         Ok(())
     }
 

@@ -176,6 +176,8 @@ fn each_credit_and_payout_happens_once_and_the_books_agree_with_the_bank() {
         local.kill(Node::Reserve).unwrap();
         local.start_all().unwrap();
         assert_eq!(keeper("export monday"), file);
+        let again = shell.command(&line("export monday")).output().unwrap().stderr;
+        assert!(String::from_utf8(again).unwrap().contains("do not upload it"));
         assert!(refused("export tuesday").contains("nothing waits"));
         assert!(keeper("reconcile 053.xml").contains("with 0.00 EUR to spare"));
 

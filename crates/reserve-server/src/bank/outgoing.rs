@@ -27,7 +27,7 @@ impl Book {
             let query = "SELECT 1 FROM bank_payouts WHERE batch = ? AND state != 'exported'";
             return Ok(match self.tables.0.prepare_cached(query)?.exists([name])? {
                 true => refused("the bank has had the file of that name already: give a new name"),
-                false => Outcome::Exported(Some(batch)),
+                false => Outcome::ExportedBefore(batch),
             });
         }
         // Such a debit may be a payout that this folder has lost, and would make again.
