@@ -27,6 +27,7 @@ use harbormint_guardian::{
     limits::{FOLLOW_INTERVAL, SAMPLE_INTERVAL},
 };
 use harbormint_protocol::{Federation, Line, limits::PROGRAM_VERSION_BYTES_MAX};
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::{sync::oneshot, time::sleep};
@@ -223,8 +224,10 @@ async fn would_make_quorum((federation, me): (&Federation, PublicKey), version: 
 
 /// Has the file read this guardian's options and keys. Returns its version.
 fn check(path: &Path) -> io::Result<Line> {
-    if fs::metadata(path)?.mode() & 0o022 != 0 {
-        return Err(io::Error::other("others than its owner may change it: chmod 755 it"));
+    let file = fs::metadata(path)?;
+    if !is_operators(file.uid(), file.mode(), geteuid().as_raw()) {
+        let why = "another user may have written it: it must belong to root or to this guardian's user, with mode 755";
+        return Err(io::Error::other(why));
     }
     let mut command = command(path);
     // Its input stays open, as ours may have to.
@@ -249,8 +252,25 @@ fn check(path: &Path) -> io::Result<Line> {
         .ok_or_else(|| io::Error::other("with `--check`, it printed no version"))
 }
 
+/// The program will hold the keys, and in a folder such as `/tmp` anybody can make a file of that name.
+fn is_operators(owner: u32, mode: u32, user: u32) -> bool {
+    [0, user].contains(&owner) && mode & 0o022 == 0
+}
+
 fn command(path: &Path) -> Command {
     let mut command = Command::new(path);
     command.args(env::args_os().skip(1));
     command
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_another_user_could_write_is_not_run() {
+        let files = [(0, 0o755), (7, 0o700), (8, 0o755), (0, 0o775), (7, 0o757)];
+        let are_run = files.map(|(owner, mode)| is_operators(owner, mode, 7));
+        assert_eq!(are_run, [true, true, false, false, false]);
+    }
 }
