@@ -5,7 +5,12 @@ use std::{fs, process::Stdio};
 use harbormint_protocol::{Account, Address, Charter, Unit};
 use harbormint_testkit::local::Node;
 
-use crate::{audit::invite, harness::with_charter, shell::Shell};
+use crate::{
+    audit::invite,
+    harness::with_charter,
+    pin::{adopt, back_up, restore, until_adopted, until_all},
+    shell::Shell,
+};
 
 const OURS: &str = "DE02120300000000202051";
 const THEIRS: &str = "DE89370400440532013000";
@@ -260,5 +265,29 @@ fn a_sum_is_not_credited_to_the_only_transfer_that_it_shows() {
         let sum = entry("CRDT", "300.00", "A", &transfer("1.00", "", &office.reference));
         assert!(office.statement(&sum).contains("Unmatched: 1."));
         assert_eq!(office.balance(), 0);
+    });
+}
+
+#[test]
+fn a_restored_reserve_exports_no_payout_again() {
+    with_charter(4, euros, async |local, member| {
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        let (shell, ada) = (Shell::new(), Address(Account([7; 32])));
+        let line = |rest: &str| format!("reserve {rest} --url {url} --data {}", data.display());
+        shell.succeed(&line(&format!("bank {OURS} --name Mint")));
+        let enrolled = shell.succeed(&line(&format!("enrol {ada} --iban {THEIRS} --name Ada")));
+        shell.succeed(&line(&format!("credit {} 30.00", values(&enrolled)[1])));
+        back_up(local, "old");
+        shell.succeed(&line("export monday"));
+        until_all(local, |it| it.pin.head.length == 2);
+
+        restore(local, "old");
+        until_all(local, |it| it.pause.is_some());
+        (0..3).for_each(|operator| drop(shell.succeed(&adopt(local, operator))));
+        until_adopted(local, &member).await;
+        let again = shell.command(&line("export tuesday")).output().unwrap();
+        harbormint_known_bug::fails(900, "exported again", || {
+            assert!(!again.status.success(), "the payout is exported again");
+        });
     });
 }

@@ -283,7 +283,7 @@ pub fn back_up(local: &mut Local, name: &str) {
 }
 
 /// The keeper confirms it, so only the pin can tell that it is old, as with the image of a disk.
-fn restore(local: &mut Local, name: &str) {
+pub fn restore(local: &mut Local, name: &str) {
     local.kill(Node::Reserve).unwrap();
     fs::remove_dir_all(local.layout().data(Node::Reserve)).unwrap();
     copy_folder(&local.layout().root().join(name), &local.layout().data(Node::Reserve));
