@@ -405,9 +405,12 @@ impl Member {
         loop {
             match call().await {
                 Ok(answer) => return answer,
-                // Guardians that are behind may not know the keyset yet, and the roster may have changed.
-                Err(Error::Rejected(Rejection::UnknownKeyset | Rejection::UnattestedDeposit))
+                // Guardians that are behind may not know the keyset yet.
+                Err(Error::Rejected(Rejection::UnknownKeyset))
                     if !self.members.federation.amendments().0.is_empty() => {}
+                // The roster may have changed.
+                Err(Error::Rejected(Rejection::UnattestedDeposit))
+                    if self.members.federation.roster_number() > 0 => {}
                 Err(Error::Rejected(rejection)) => panic!("a sound call was rejected: {rejection}"),
                 Err(error) => debug!(%error, "a member tries again"),
             }
