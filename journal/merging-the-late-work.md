@@ -78,7 +78,7 @@ These are of `803a9dce`, which also has the new recovery rules, on the same kind
 | pages read for a request | 0.186, 0.190, 0.183 | 0.182, 0.182, 0.188 |
 | time that the machine waited for its host, s | 35, 10, 36 | 83, 32, 44 |
 
-Every request was served, and no answer was wrong. The host was noisier in the later code's runs, so the size of the loss is uncertain. We have not found the cause. It reads no more pages. The suspects are:
+Every request was served, and no answer was wrong. The host was noisier in the later code's runs, so the size of the loss is uncertain. It reads no more pages. We had three suspects, and [the runs below](#small-jobs-on-a-full-machine) point to a fourth:
 
 - look-ups that run ahead in parallel (try `STRETCHES_AHEAD_MAX = 1`);
 - `allow_huge_pages`, which turns huge pages off below 8 GB;
@@ -86,3 +86,51 @@ Every request was served, and no answer was wrong. The host was noisier in the l
 
 `thin_links` ran once on each, and failed on both. `1de76c81` answered the burst in 4,981 ms, refused in 1,835 and served 21.5%. `803a9dce` answered in 2,753 ms, refused in 9 and served 29.9%.
 On that commit `slow_refill` passed with seed 680921, and `lost_history` broke no promise.
+
+### Small jobs on a full machine
+
+`1de76c81` and `67548e6e` ran in turn on 32 EPYC cores without IFMA, with the AVX2 back end. The later code also ran with each of three switches, from [this patch](patches/merging-the-late-work-switches.patch) to it:
+
+- **full jobs** (`X_JOBS`): `job_notes` is always 2,048, as in `1de76c81`, where it would go down to 640;
+- **huge pages** (`X_HUGE`): every server has them;
+- **no look-ahead** (`X_AHEAD`): `STRETCHES_AHEAD_MAX` is 1, no look-up begins before its block's turn, and a gateway has at most four network threads.
+
+The workload was `long_history.toml` with `evict.py` and seed 68, **cut from 60 measured seconds to 35**. All runs shared one preloaded ledger, by hard links. So a pass here is no pass of the whole workload.
+Each cell has the three rounds. A round began with `1de76c81`. The first and third went on from left to right, and the second from right to left.
+
+| | `1de76c81` | `67548e6e` | huge pages | full jobs | no look-ahead |
+|---|---|---|---|---|---|
+| time stolen by the host, % | 6, 4, 1 | 7, 0, 1 | 5, 1, 1 | 2, 0, 1 | 1, 0, 0 |
+| passed | no, no, no | no, no, no | no, no, no | no, yes, yes | no, no, yes |
+| p50, ms | 2,111; 1,274; 656 | 1,784; 557; 777 | 1,388; 525; 709 | 897; 511; 529 | 879; 675; 447 |
+| p99, ms | unserved; 1,975; 1,279 | 19,431; 1,248; 1,364 | 2,367; 1,294; 1,176 | 1,650; 701; 802 | 1,341; 1,380; 590 |
+| rejoin, s | 15.8, 8.9, 7.9 | 14.0, 6.4, 7.7 | 11.5, 8.8, 7.2 | 7.0, 5.4, 5.3 | 7.7, 7.4, 6.6 |
+| a guardian's CPU for a request, µs | 820, 784, 724 | 778, 740, 757 | 783, 743, 743 | 730, 648, 664 | 763, 751, 717 |
+| of that, validating | 153, 151, 127 | 163, 161, 154 | 166, 161, 152 | 135, 113, 116 | 158, 152, 157 |
+| and signing | 483, 415, 333 | 398, 322, 332 | 393, 324, 322 | 344, 272, 283 | 350, 326, 289 |
+| the gateways' CPU for a request, µs | 556, 531, 542 | 516, 500, 506 | 491, 497, 497 | 535, 529, 537 | 498, 496, 486 |
+| idle cores, % | 9, 13, 19 | 11, 19, 16 | 12, 17, 17 | 17, 26, 23 | 16, 17, 20 |
+| one read of the disk, ms | 0.6, 0.4, 0.3 | 0.6, 0.2, 0.2 | 0.5, 0.3, 0.3 | 0.3, 0.2, 0.2 | 0.3, 0.3, 0.2 |
+| pages read for a request | 0.180, 0.199, 0.202 | 0.186, 0.207, 0.202 | 0.197, 0.200, 0.208 | 0.208, 0.210, 0.212 | 0.203, 0.207, 0.209 |
+| largest guardian, MB | 1,667; 1,588; 1,603 | 1,638; 1,535; 1,559 | 1,833; 1,912; 1,693 | 1,582; 1,518; 1,533 | 1,579; 1,511; 1,495 |
+| step "fsync, reserve, apply", mean ms | | 46, 11, 17 | 33, 13, 14 | 17, 7, 8 | 18, 14, 8 |
+| step "author's job and batch" | | 256, 95, 116 | 212, 95, 104 | 160, 87, 93 | 139, 105, 51 |
+| step "last verifier's job" | | 319, 110, 142 | 240, 115, 127 | 177, 96, 100 | 161, 128, 59 |
+| step "proposal and two votes" | | 460, 200, 255 | 384, 210, 223 | 286, 154, 160 | 271, 227, 147 |
+
+No answer was wrong. The first three runs served 98.88%, 99.49% and 99.97%, and their generator was late. All others served every request.
+
+**The machine is short of cores, and the disk hardly matters.** The step that holds the ledger's look-ups takes 7 to 46 ms. The wait grows in the jobs and the votes, and with the time that the host steals.
+A few percent stolen change more than any switch, so these runs neither repeat nor refute the loss against `1de76c81`, which had the noisier host this time. At 1% stolen, it gave 656 and 1,279 ms, and the later code 777 and 1,364.
+
+**Small jobs are the one cost that showed in every round.** Full jobs saved 6%, 12% and 12% of a guardian's CPU, and the last two match the 12% that the merge had added. Their worst run's validating was cheaper than the best run's with small jobs.
+They also beat `1de76c81` in each round's p50, p99 and rejoin, although twice with a quieter host.
+We think that `job_notes` misjudges a shared machine. Each of the seven guardians is given nine of the 32 cores, so it sees idle ones and spends them on small jobs. Jobs that wait for a core also seem slow, which makes the next ones smaller. We did not record the jobs' sizes.
+
+Our three suspects:
+
+- Huge pages gained nothing that we can tell from noise, and cost 130 to 380 MB. `1de76c81` had none either in these runs, so they cannot have been the loss.
+- The look-ahead and the gateways' threads were switched together. That gave the best single run and two failures, on the quietest host, and the step of the look-ups did not clearly change. It is not ruled out.
+- The gateways take less CPU than those of `1de76c81`. Their larger burst was not tried.
+
+**Nothing is changed yet.** Small jobs [shorten the wait where cores are idle](curve-work.md), and we have not measured full jobs there with this code. A rule that keeps both would make jobs full when their threads wait for a core.
