@@ -13,6 +13,19 @@ Money entered only by `reserve credit`, one process for each entry, and a redemp
 - **An entry's identity** is the account, the direction and `AcctSvcrRef`. With the date in it, a 053 and a 054 that differ in date would credit twice. So another date or amount under a known reference is listed, and so is a transfer whose member, day and amount the other kind of file has credited.
 - **Each payout is a `PmtInf` of its own,** since a bank that books a batch as one sum repeats only that id. Some banks may charge more for that.
 
+## One transfer or two
+
+The first rule knew a transfer only by its member, day and amount, and only across the two kinds of file. So a second reference was credited again in a file of the same kind or under another day, and a known reference hid a stranger's transfer. Now each credit leaves a row with what the file told of it, and whatever is not clearly the same or clearly another is listed.
+
+| option | why not |
+|---|---|
+| List every equal amount of a member | A standing order would be listed each month, and a keeper who assigns by habit checks nothing. Five days span Easter, and stay under a week |
+| Tell transfers apart by their text or the payer's name | Banks add to both, and differently in a 053 and a 054. A difference there only ever lists a transfer, and never credits one |
+| Name a report by its `Id` | Nothing stops a bank from repeating it. A hash of the entries is the same only for the same report |
+| Ignore what the keeper has dismissed | A sum may be dismissed because it was credited by hand |
+
+The price: a member who pays the same amount within five days, with no end-to-end id, is listed if the two come in separate files. A bank that changes both the reference and, by more than five days, the booking day cannot be told from a member who pays twice.
+
 ## Wrong guesses
 
 - That banks always write `AcctSvcrRef`. Of 21 public samples with entries (genkgo/camt and OCA/bank-statement-import, read and not copied), 12 have none on their entries. Those are listed and not credited, which is safe, but is work for the keeper.

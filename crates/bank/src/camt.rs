@@ -59,6 +59,8 @@ struct State {
     is_ours: bool,
     /// The bank's name for the current report.
     report: String,
+    /// How many entries the earlier reports had.
+    earlier_entries: usize,
     /// How often the current report has used each reference.
     uses: BTreeMap<String, u32>,
     transfers: usize,
@@ -86,10 +88,7 @@ impl Parser<'_> {
         let (state, text) = (&mut self.state, element.text);
         let booking = &mut state.booking;
         match path {
-            "" => {
-                (state.has_report, state.is_ours) = (true, false);
-                state.uses.clear();
-            }
+            "" => state.end_report(),
             "/Id" => state.report = cut(text, 70),
             "/Acct/Id/IBAN" => {
                 state.is_ours = letters_and_digits(text) == self.iban;
@@ -137,6 +136,9 @@ impl Booking {
             ("/Refs/AcctSvcrRef", _) => self.transfer_reference = cut(text, 70),
             ("/Refs/EndToEndId" | "/Refs/PmtInfId", _) if transfer.ids.len() < 2 => {
                 transfer.ids.push(cut(text, 35));
+                if path == "/Refs/EndToEndId" && !is_missing(text) {
+                    transfer.end_to_end_id = cut(text, 35);
+                }
             }
             ("/RmtInf/Ustrd" | "/RmtInf/Strd/CdtrRefInf/Ref" | "/RmtInf/Strd/AddtlRmtInf", _) => {
                 transfer.text = cut(&format!("{} {text}", transfer.text), TEXT_CHARACTERS_MAX);
@@ -155,6 +157,18 @@ impl Booking {
 }
 
 impl State {
+    fn end_report(&mut self) {
+        (self.has_report, self.is_ours) = (true, false);
+        self.uses.clear();
+        let entries = &mut self.history.entries[self.earlier_entries..];
+        let chain = |before: [u8; 32], entry: &Entry| {
+            harbormint_protocol::hash("harbormint/1/bank/report", &(before, entry)).0
+        };
+        let report = entries.iter().fold([0; 32], chain);
+        entries.iter_mut().for_each(|it| it.report = report);
+        self.earlier_entries = self.history.entries.len();
+    }
+
     fn end_balance(&mut self) -> Result<(), String> {
         let booking = take(&mut self.booking);
         let (is_credit, amount) = booking.signed_amount()?;
@@ -204,8 +218,9 @@ impl State {
     fn name(&mut self, entry: &mut Entry) {
         let mut count =
             |name: String| *self.uses.entry(name).and_modify(|it| *it += 1).or_insert(1);
-        let is_missing = ["", "NONREF", "NOTPROVIDED"].contains(&entry.reference.as_str());
-        if is_missing || count(format!("{} {}", entry.is_credit, entry.reference)) > 1 {
+        if is_missing(&entry.reference)
+            || count(format!("{} {}", entry.is_credit, entry.reference)) > 1
+        {
             let Entry { reference, date, is_credit, amount, transfers, .. } = &entry;
             let Transfer { iban, text, .. } = &transfers[0];
             let content = (&self.report, reference, date, is_credit, amount, iban, text);
@@ -214,6 +229,10 @@ impl State {
             entry.is_unnamed = true;
         }
     }
+}
+
+fn is_missing(id: &str) -> bool {
+    ["", "NONREF", "NOTPROVIDED"].contains(&letters_and_digits(id).as_str())
 }
 
 fn cut(text: &str, characters: usize) -> String {

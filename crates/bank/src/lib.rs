@@ -8,6 +8,7 @@ pub mod camt;
 pub mod orders;
 pub mod pain;
 pub mod reference;
+pub mod sighting;
 mod xml;
 
 use borsh::BorshSerialize;
@@ -26,8 +27,10 @@ pub struct Party {
 /// One booking on the reserve's bank account.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 pub struct Entry {
-    /// The bank's name for it, which is the same in each file that shows it.
+    /// The bank's name for it. Most banks keep it in every file, and give it to no other entry.
     pub reference: String,
+    /// A hash of the entries of the statement or notification that shows it.
+    pub report: [u8; 32],
     /// Whether the bank gave it no name of its own, so that `reference` is made from its content.
     pub is_unnamed: bool,
     /// Whether it comes from a notification (camt.054), and not a statement (camt.053).
@@ -55,6 +58,8 @@ pub struct Transfer {
     pub text: String,
     /// The ids that the payer's software gave it. For a [`Payout`], one of them is its id.
     pub ids: Vec<String>,
+    /// The one of `ids` that every bank on the way must pass on unchanged.
+    pub end_to_end_id: String,
 }
 
 /// Transfers for the bank to make.

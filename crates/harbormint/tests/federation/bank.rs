@@ -165,7 +165,7 @@ fn each_credit_and_payout_happens_once_and_the_books_agree_with_the_bank() {
         let list = keeper("unmatched");
         assert!(list.starts_with("Unmatched: 3."), "{list}");
         for _ in 0..2 {
-            keeper(&format!("dismiss {}", listed(&list, "other kind of file")));
+            keeper(&format!("dismiss {}", listed(&list, "a transfer like it")));
             keeper(&format!("assign {} {ada}", listed(&list, "for Ada")));
             keeper(&format!("send-back {}", listed(&list, "a stranger")));
         }
@@ -256,6 +256,71 @@ fn a_known_bank_reference_hides_no_transfer_of_a_member() {
         assert!(office.notification(&later).contains("Unmatched: 0. Imported before: 3."));
         assert_eq!(office.keeper("unmatched").matches("did not show").count(), 3);
         assert_eq!(office.balance(), 0);
+    });
+}
+
+#[test]
+fn a_transfer_with_two_bank_references_is_credited_once() {
+    with_office(|office| {
+        let paid = |amount, reference| credit(amount, reference, &office.reference);
+        let on = |day, entry: String| entry.replace("2027-01-08", day);
+        office.notification(&(paid("1.00", "A") + &paid("2.00", "B") + &paid("4.00", "C")));
+        assert!(office.notification(&paid("1.00", "A2")).contains("Unmatched: 1."));
+        let later = on("2027-01-11", paid("2.00", "B2")) + &on("2027-01-07", paid("4.00", "C2"));
+        assert!(office.statement(&later).contains("Unmatched: 2."));
+        assert!(office.statement(&later).contains("Unmatched: 0. Imported before: 2."));
+        assert_eq!(office.keeper("unmatched").matches("a transfer like it").count(), 3);
+        assert_eq!(office.balance(), 700);
+
+        // The keeper has assigned a stranger's transfer and a sum, which then come under other names.
+        office.statement(&(credit("8.00", "D", "for Ada") + &entry("CRDT", "16.00", "E", "")));
+        let list = office.keeper("unmatched");
+        for amount in [" 8.00 ", " 16.00 "] {
+            office.keeper(&format!("assign {} {}", listed(&list, amount), office.address));
+        }
+        let parts = ["6.00", "10.00"].map(|it| transfer(it, "", &office.reference)).concat();
+        let renamed = paid("8.00", "D2") + &entry("CRDT", "16.00", "E2", &parts);
+        office.notification(&(renamed + &credit("8.00", "D3", "for Ada")));
+        assert_eq!(office.keeper("unmatched").matches("a transfer like it").count(), 7);
+        assert_eq!(office.balance(), 3100);
+    });
+}
+
+#[test]
+fn equal_transfers_that_the_files_tell_apart_are_each_credited() {
+    with_office(|office| {
+        let paid = |reference| credit("1.00", reference, &office.reference);
+        office.statement(&paid("A"));
+        office.statement(&(paid("B") + &paid("A")));
+        office.statement(&paid("C").replace("2027-01-08", "2027-01-15"));
+        office.statement(&paid("D").replace(THEIRS, "DE75512108001245126199"));
+        for id in ["first", "second"] {
+            office.notification(&entry(
+                "CRDT",
+                "10.00",
+                id,
+                &transfer("10.00", id, &office.reference),
+            ));
+        }
+        assert_eq!(office.balance(), 2400);
+    });
+}
+
+#[test]
+fn a_known_bank_reference_hides_no_transfer_of_a_stranger() {
+    with_office(|office| {
+        let first = credit("12.00", "A", "invoice 1");
+        office.statement(&(first.clone() + &credit("13.00", "B", &office.reference)));
+        let other_payer = first.replace(THEIRS, "DE75512108001245126199");
+        for other in [credit("12.00", "A", "invoice 12"), other_payer, credit("13.00", "B", "gift")]
+        {
+            assert!(office.statement(&other).contains("Unmatched: 1."), "{other}");
+            assert!(office.statement(&other).contains("Unmatched: 0. Imported before: 1."));
+        }
+        let again = credit("12.00", "A", "SEPA INVOICE 1") + &entry("CRDT", "13.00", "B", "");
+        assert!(office.notification(&again).contains("Unmatched: 0. Imported before: 2."));
+        assert_eq!(office.keeper("unmatched").matches("did not show").count(), 3);
+        assert_eq!(office.balance(), 1300);
     });
 }
 

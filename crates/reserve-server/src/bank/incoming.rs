@@ -4,6 +4,7 @@ use harbormint_bank::{
     Entry, Party, Transfer,
     orders::{Decision, Item, Outcome, Tally},
     reference,
+    sighting::Sighting,
 };
 use harbormint_protocol::{Account, Amount};
 use harbormint_reserve::Direction::{Credit, Debit};
@@ -14,8 +15,8 @@ use crate::book::Book;
 
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
-const HIDDEN: &str = "an entry with the same bank reference did not show this member's transfer";
-const LOOK_ALIKE: &str = "the other kind of file had the same member, day and amount";
+const HIDDEN: &str = "an entry with the same bank reference did not show this transfer";
+const LOOK_ALIKE: &str = "another file had a transfer like it, under another bank reference";
 
 impl Book {
     pub(super) fn import(&mut self, account: &Party, entries: Vec<Entry>) -> Result<Outcome> {
@@ -26,9 +27,16 @@ impl Book {
         if !self.has_room_for(entries.iter().map(sum).sum())? {
             return Ok(refused("the reserve cannot hold that much"));
         }
-        let mut tally = Tally::default();
+        // A known transfer that this report shows too is not what a new one repeats. So those go first.
+        let (mut known, mut new) = (Vec::new(), Vec::new());
         for entry in &entries {
             let id = self.secret_hash("entry", &(&account.iban, entry.is_credit, &entry.reference));
+            let query = "SELECT 1 FROM bank_entries WHERE id = ?";
+            let is_known = self.tables.0.prepare_cached(query)?.exists([id])?;
+            if is_known { &mut known } else { &mut new }.push((id, entry));
+        }
+        let mut tally = Tally::default();
+        for (id, entry) in known.into_iter().chain(new) {
             self.enter(id, entry, entry.is_unnamed.then_some(UNNAMED), &mut tally)?;
         }
         Ok(Outcome::Imported(tally))
@@ -53,12 +61,13 @@ impl Book {
             // Its transfers take the place of a lump sum, unless the keeper has decided about that.
             let is_replaced = match lump_sum.filter(|_| !entry.is_lump_sum()) {
                 Some(item) if self.decision(&item)? == Some(None) => {
+                    self.forget_sighting(&item)?;
                     matches!(self.settle(&item, Decision::Dismiss)?, Outcome::Done)
                 }
                 _ => false,
             };
             if !is_replaced {
-                let transfers = self.unseen(entry)?;
+                let transfers = self.unseen(id, entry)?;
                 tally.known += (entry.transfers.len() - transfers.len()) as u64;
                 if transfers.is_empty() {
                     return Ok(());
@@ -74,7 +83,7 @@ impl Book {
             let digest = self.secret_hash("item", &(id, entry.is_lump_sum(), index));
             let item = long_code(digest);
             let reason = match entry.is_credit {
-                true => self.credit(&item, entry, transfer, doubt)?,
+                true => self.credit(id, &item, entry, transfer, doubt)?,
                 false => self.note_booked(transfer)?,
             };
             match reason {
@@ -93,57 +102,39 @@ impl Book {
         self.tables.write(insert, (id, &entry.date, amount, lump_sum))
     }
 
-    /// The members' transfers in `entry` that no file has had yet.
-    fn unseen(&self, entry: &Entry) -> Result<Vec<Transfer>> {
-        let mut unseen = Vec::new();
-        for transfer in entry.transfers.iter().filter(|_| entry.is_credit) {
-            if let Ok(member) = self.owner(transfer)?
-                && !self.has_seen(member, entry, transfer, false)?
-                && !self.has_seen(member, entry, transfer, true)?
-            {
-                unseen.push(transfer.clone());
-            }
+    /// The credits in `entry` that its bank reference, whose hash is `id`, has not stood for yet.
+    fn unseen(&self, id: [u8; 32], entry: &Entry) -> Result<Vec<Transfer>> {
+        if !entry.is_credit {
+            return Ok(Vec::new());
         }
-        Ok(unseen)
+        let sight = |it| Ok(Sighting::new(entry, it, self.owner(it)?.ok()));
+        let sightings = entry.transfers.iter().map(sight).collect::<Result<Vec<_>>>()?;
+        let are_known = self.recognize(id, entry, &sightings)?;
+        let transfers = entry.transfers.iter().zip(are_known);
+        Ok(transfers.filter(|(_, is_known)| !is_known).map(|(it, _)| it.clone()).collect())
     }
 
     /// Credits the member whom `transfer` is for, or returns why not.
     fn credit(
         &mut self,
+        id: [u8; 32],
         item: &str,
         entry: &Entry,
         transfer: &Transfer,
         doubt: Option<&'static str>,
     ) -> Result<Option<&'static str>> {
         self.note_returned(transfer)?;
-        let member = match self.owner(transfer)? {
-            Ok(member) => member,
-            Err(reason) => return Ok(doubt.or(Some(reason))),
-        };
-        // Some banks name a transfer differently in their statements and in their notifications.
-        // One that is listed gets its row too, since the keeper may assign it.
-        let insert = "INSERT OR IGNORE INTO bank_credits VALUES (?, ?, ?, ?)";
-        let row = (member.0, &entry.date, transfer.amount.0, entry.is_notification);
-        self.tables.write(insert, row)?;
-        let is_look_alike = self.has_seen(member, entry, transfer, !entry.is_notification)?;
-        if let Some(reason) = doubt.or(is_look_alike.then_some(LOOK_ALIKE)) {
-            return Ok(Some(reason));
+        let owner = self.owner(transfer)?;
+        // One that is listed is recorded too, since the keeper may assign it.
+        let sighting = Sighting::new(entry, transfer, owner.ok());
+        let is_look_alike = self.has_look_alike(entry, &sighting)?;
+        self.record_sighting(id, item, entry, &sighting)?;
+        match doubt.or(is_look_alike.then_some(LOOK_ALIKE)).map_or(owner, Err) {
+            Ok(member) => {
+                self.post(Credit, member, transfer.amount, ("entry", item)).map(|()| None)
+            }
+            Err(reason) => Ok(Some(reason)),
         }
-        self.post(Credit, member, transfer.amount, ("entry", item)).map(|()| None)
-    }
-
-    /// Whether that kind of file has had a transfer for `member` with the same day and amount.
-    fn has_seen(
-        &self,
-        member: Account,
-        entry: &Entry,
-        transfer: &Transfer,
-        is_notification: bool,
-    ) -> Result<bool> {
-        let query = "SELECT 1 FROM bank_credits
-                     WHERE member = ? AND date = ? AND amount = ? AND is_notification = ?";
-        let row = (member.0, &entry.date, transfer.amount.0, is_notification);
-        self.tables.0.prepare_cached(query)?.exists(row)
     }
 
     fn owner(&self, transfer: &Transfer) -> Result<Result<Account, &'static str>> {

@@ -7,6 +7,7 @@
 mod incoming;
 mod outgoing;
 mod server;
+mod sightings;
 
 use borsh::BorshSerialize;
 use harbormint_bank::{
@@ -42,13 +43,19 @@ pub(crate) const SCHEMA: &str = "
         amount INTEGER NOT NULL,
         lump_sum TEXT
     ) STRICT, WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS bank_credits (
+    CREATE TABLE IF NOT EXISTS bank_sightings (
+        item TEXT NOT NULL UNIQUE,
+        entry BLOB NOT NULL,
+        report BLOB NOT NULL,
+        date TEXT NOT NULL,
+        amount INTEGER NOT NULL,
         member BLOB,
-        date TEXT,
-        amount INTEGER,
-        is_notification INTEGER,
-        PRIMARY KEY (member, date, amount, is_notification)
-    ) STRICT, WITHOUT ROWID;
+        sighting TEXT NOT NULL
+    ) STRICT;
+    CREATE INDEX IF NOT EXISTS bank_sightings_by_entry ON bank_sightings (entry);
+    CREATE INDEX IF NOT EXISTS bank_sightings_by_member ON bank_sightings (amount, member, report);
+    CREATE INDEX IF NOT EXISTS bank_sightings_by_payer
+        ON bank_sightings (amount, sighting ->> 'iban', report);
     CREATE TABLE IF NOT EXISTS bank_unmatched (
         id TEXT NOT NULL UNIQUE,
         is_credit INTEGER NOT NULL,
