@@ -79,6 +79,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
 - [a-payee-with-no-note](a-payee-with-no-note.md): why a request can take a second tag.
 - [what-a-wallet-cannot-know](what-a-wallet-cannot-know.md): why no words restore an open token that was never reissued.
+- [return-tags](return-tags.md): how every device learns that a token with a key was taken back.
 - [slots](slots.md): how a payee's words find a final token, and what that shows.
 - [the-shops-books](the-shops-books.md): books that go back in time, refunds with no amount, and wage files in doubt.
 - [web-wallet-crowd](web-wallet-crowd.md): many payments at once in Node.

@@ -102,15 +102,41 @@ describe("both wallets", { concurrency: true }, () => {
     await cli("deposit", "1000");
     const may = await cli("lock", "100", "--to", address, "--key", "may");
     const june = await cli("lock", "100", "--to", address, "--key", "june");
-    await cli("send", "50", "--key", "tip");
+    const tip = await cli("send", "50", "--key", "tip");
     await cli("redeem", "30", "--key", "friday");
 
     const heir = await join((await cli("words")).words);
     await heir.resume();
-    assert.equal((await heir.overview()).balance.spendable, 1000n - 200n - 30n);
+    assert.equal((await heir.overview()).balance.spendable, 1000n - 200n - 50n - 30n);
     assert.equal(await heir.reserveBalance(), 30n);
     const locks = (await heir.history()).filter(({ kind }) => kind === "lock");
     assert.deepEqual(new Set(locks.map(({ token }) => token)), new Set([may.token, june.token]));
+    await payee.receive(tip.token);
+    assert.equal((await payee.overview()).balance.spendable, 50n);
+  });
+
+  test("the command line pays a key again whose token the browser has taken back", async () => {
+    const [cli, payee] = [commandLine("tipper"), await join()];
+    await cli("join", mint.invite);
+    await cli("faucet", "1000");
+    await cli("deposit", "1000");
+    await cli("send", "50", "--key", "taken back");
+    const { token } = await cli("send", "20", "--key", "received");
+
+    const heir = await join((await cli("words")).words);
+    await heir.resume();
+    await heir.takeBack((await heir.history()).find(({ amount }) => amount === 50n)!);
+    await heir.receive(token);
+    await cli("receive", (await heir.send(1000n)).token!);
+    for (const [amount, key] of [
+      ["50", "taken back"],
+      ["20", "received"],
+    ] as const) {
+      const again = await cli("send", amount, "--key", key);
+      assert.equal(again.repeated, false);
+      await payee.receive(again.token);
+    }
+    assert.equal((await payee.overview()).balance.spendable, 70n);
   });
 
   test("each pays the other's request, and believes its proof", async () => {

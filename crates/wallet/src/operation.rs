@@ -136,6 +136,8 @@ pub enum Status {
     /// the files may have finished this very operation, or the payer may have paid with it before.
     /// Of a redemption with a key: another device has paid a part, and may yet pay the rest.
     Unknown,
+    /// The token had a key, and another device with these words has taken back what was left of it.
+    ReturnedElsewhere,
 }
 
 /// Who refused an operation, and why.

@@ -55,7 +55,8 @@ impl Pointer {
         Self { salt: Salt([0; 16]), key, nonce: [0; 8] }
     }
 
-    /// What a token for the bearer, or a redemption, says under the `tag` of its key.
+    /// What a token for the bearer, or a redemption, says under the `tag` of its key, and a
+    /// take-back under its token's return tag.
     pub(crate) fn of_payment(amount: Amount, key: Tag) -> Self {
         Self { salt: Salt(u128::from(amount.0).to_le_bytes()), ..Self::to_tag(key) }
     }
@@ -63,16 +64,6 @@ impl Pointer {
     /// The amount of that payment, if this is such a memo. A stamp is far larger than any.
     pub(crate) fn payment_amount(self) -> Option<Amount> {
         u64::try_from(u128::from_le_bytes(self.salt.0)).ok().map(Amount)
-    }
-
-    /// What a request says that takes back all of the token that the request with this id has made.
-    pub(crate) const fn taking_back(RequestId(id): RequestId) -> Self {
-        Self { salt: Salt([0xff; 16]), ..Self::to_tag(Tag(id)) }
-    }
-
-    /// That id, if this is such a memo.
-    pub(crate) fn taken_back(self) -> Option<RequestId> {
-        Some(RequestId(self.key.0)).filter(|id| Self::taking_back(*id).salt == self.salt)
     }
 
     /// The address, if it could be one.
@@ -220,6 +211,11 @@ impl Keys {
     /// Signs for the tag with this index, of those that a payment's `key` fixes.
     pub fn key_tag(&self, key: &str, index: u32) -> SigningKey {
         SigningKey::from_seed(*self.derive("key-tag", (key, index)))
+    }
+
+    /// Signs for the tag that is taken when the token which the request with this id has made is taken back.
+    pub fn return_tag(&self, id: RequestId) -> SigningKey {
+        SigningKey::from_seed(*self.derive("return-tag", id))
     }
 
     /// The secrets of a request's outputs. Its record in the ledger holds the last two arguments.

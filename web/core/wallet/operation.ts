@@ -50,6 +50,8 @@ interface Kinds {
       receivedIn?: number;
       /** Its token is a cheque, whose notes are worth the amount and this fee. */
       cheque?: { inputsDigest: Hex; fee: bigint };
+      /** The id of the request that made its token, if the Rust wallet has paid that with a key. */
+      keyedToken?: Hex;
     };
     /**
      * It is `done` once its token is spent, by the payee or by anyone else, and `overtaken` if a restore
@@ -153,6 +155,8 @@ interface Receiving {
     tokenId?: Hex;
     /** The wallet's own payment whose token it is. */
     returns?: number;
+    /** As that payment has it. */
+    keyedToken?: Hex;
     /** The request that it was made for. A token that names none counts for the one that was shown. */
     asked?: Terms;
     /** The request that was shown, if the token was made for another. */

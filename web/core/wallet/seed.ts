@@ -103,6 +103,11 @@ export class Secrets {
     return this.#derive("claim", hexToBytes(nonce));
   }
 
+  /** Of the tag that is taken when the token which the request with this id has made is taken back. */
+  returnTag(id: Hex): Hex {
+    return this.#derive("return-tag", hexToBytes(id));
+  }
+
   tag(counter: number): Hex {
     return this.#derive("tag", u64.write(BigInt(counter)));
   }

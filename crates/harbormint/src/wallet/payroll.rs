@@ -77,12 +77,15 @@ impl Visit<'_> {
     ) -> Result<Report, Error> {
         let (wallet, label) = (&self.wallet, Label { key: key.trim().into(), memo: String::new() });
         let payment = Payment { label, to, amount: self.amount };
-        wallet.recall_payments(&self.network, &[&payment.label]).await?;
+        let unconfirmed = wallet.recall_payment(&self.network, &payment).await?;
         let is_repeat = wallet.paid_before(&payment)?.is_some();
         if !is_repeat {
             self.audience.agree(proposal?).await?;
         }
-        let progress = wallet.pay_once(&self.network, &payment).await?;
+        let progress = match unconfirmed {
+            Some(progress) => progress,
+            None => wallet.pay_once(&self.network, &payment).await?,
+        };
         // Another device may have been quicker. The money has gone either way, so nothing here may fail.
         let paid = wallet.paid_before(&payment).ok().flatten();
         let is_repeat =
@@ -211,7 +214,9 @@ fn status(operation: Option<&Operation>) -> &'static str {
     match operation.map(|it| it.status) {
         None => "unpaid",
         Some(Status::Pending) => "pending",
-        Some(Status::Failed(_) | Status::Unknown) => "partly paid",
+        Some(
+            Status::Failed(_) | Status::Unknown | Status::Returned(_) | Status::ReturnedElsewhere,
+        ) => "partly paid",
         Some(_) => "paid",
     }
 }

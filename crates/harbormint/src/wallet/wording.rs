@@ -82,6 +82,10 @@ pub fn standing(op: &Operation) -> String {
             format!("{} spent, the rest returned: see {number}", op.lost)
         }
         (None, Status::Returned(number)) => format!("returned: see {number}"),
+        (None, Status::ReturnedElsewhere) if is_partly_spent(op) => {
+            format!("{} spent, the rest returned to another device of yours", op.lost)
+        }
+        (None, Status::ReturnedElsewhere) => "returned to another device of yours".into(),
         (None, _) if is_partly_spent(op) => format!("{} of it spent", op.lost),
         (None, _) if op.kind == Kind::Void => "notes whose keys the mint has lost".into(),
         (None, _) if op.kind == Kind::Gone => "a token's notes, spent elsewhere".into(),
@@ -125,7 +129,11 @@ pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
             "The token for {amount} is gone. Either its payee claimed it in time, or the restore on \
              your other device took it back."
         ),
-        _ if matches!(operation.status, Status::Returning(_) | Status::Returned(_)) => {
+        _ if matches!(
+            operation.status,
+            Status::Returning(_) | Status::Returned(_) | Status::ReturnedElsewhere
+        ) =>
+        {
             format!("The token for {amount} is {}.", standing(operation))
         }
         _ if cashed_out > Amount::ZERO => format!(
@@ -221,7 +229,7 @@ pub fn status(operation: &Operation) -> &'static str {
         Status::Overtaken => "overtaken",
         Status::Done => "done",
         Status::Returning(_) => "returning",
-        Status::Returned(_) => "returned",
+        Status::Returned(_) | Status::ReturnedElsewhere => "returned",
         Status::Unknown => "unknown",
         Status::Elsewhere => "elsewhere",
         Status::Failed(_) => "failed",

@@ -31,6 +31,7 @@ impl Wallet {
         };
         let mut notes = token.plain_notes();
         let spent = network.for_questions().spent_of(notes.iter().map(|it| it.serial)).await?;
+        self.recall_returns_of(&network.for_questions(), &spent).await?;
         self.store.transact(|| self.update_payments(&spent, Status::Spent))?;
         notes.retain(|note| spent.contains(&note.serial));
         Ok(worth(&notes)?)
@@ -54,6 +55,7 @@ impl Wallet {
                 }
             };
             let spent = network.for_questions().spent_of(serials).await?;
+            self.recall_returns_of(&network.for_questions(), &spent).await?;
             self.store.transact(|| self.update_payments(&spent, Status::Spent))?;
         }
         self.prove_cheque(network, number).await?;
@@ -71,7 +73,8 @@ impl Wallet {
         let mut serials = self.notes_at_risk()?;
         serials.extend(self.store.unclaimed_telltales()?);
         let spent = network.for_questions().spent_of(serials).await?;
-        self.store.transact(|| self.drop_all(&spent, Status::Spent))
+        let returned = self.recall_returns_of(&network.for_questions(), &spent).await?;
+        Ok([returned, self.store.transact(|| self.drop_all(&spent, Status::Spent))?].concat())
     }
 
     /// Takes `spent` notes out of the balance and of unclaimed payments. All of the balance was asked about.

@@ -137,6 +137,8 @@ impl Wallet {
         witnesses.extend(self.witnesses(inputs.notes(), id)?);
         if let (Some(second), Kind::Lock(payee)) = (inputs.second_tag(), operation.kind) {
             witnesses.push(slot_key(&payee, second)?.1.sign(&id.0));
+        } else if inputs.second_tag().is_some() && place != Place::Fixed {
+            witnesses.push(self.return_key_for(inputs.notes())?.ok_or_else(foreign)?.sign(&id.0));
         } else if inputs.second_tag().is_some() {
             let counter = self.counter_at(operation, place)?.ok_or_else(foreign)?;
             witnesses.push(self.keys.tag(counter).sign(&id.0));
@@ -163,10 +165,14 @@ impl Wallet {
         {
             return Ok(inputs);
         }
+        if operation.kind == Kind::Receive
+            && let Some(inputs) = self.returning(&notes, salt)?
+        {
+            return Ok(inputs);
+        }
         let pointer = match (operation.kind, place) {
             (Kind::Lock(payee), Place::Series(_)) => Some(Pointer::to_payee(&payee)),
             (kind, Place::Fixed) if kind.is_payment() => self.key_memo(operation)?,
-            (Kind::Receive, _) if let Some(memo) = self.take_back_memo(&notes)? => Some(memo),
             _ => inputs.memo().and_then(|memo| self.keys.read_memo(memo)),
         };
         let mut is_restoring = matches!(operation.kind, Kind::Restore(_));

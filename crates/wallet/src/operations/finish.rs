@@ -489,7 +489,8 @@ async fn outcome(
     InFlight { place, request }: &InFlight,
 ) -> Result<Outcome, Error> {
     let tag_used = async |spent| {
-        if let Some(second) = request.inputs.second_tag() {
+        let is_fixed = *place == Place::Fixed;
+        if is_fixed && let Some(second) = request.inputs.second_tag() {
             if !kind.is_payment() {
                 let is_used = network.has_record(second).await?;
                 return Ok(if is_used { Outcome::TagUsed } else { Outcome::RequestPaid });
@@ -498,7 +499,6 @@ async fn outcome(
                 return Ok(Outcome::SlotTaken);
             }
         }
-        let is_fixed = *place == Place::Fixed;
         if !is_fixed && !kind.is_payment() {
             return Ok(Outcome::TagUsed);
         }

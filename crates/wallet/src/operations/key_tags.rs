@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_client::Mint;
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Amount, Note, Payout, Record, Tag};
+use harbormint_protocol::{Amount, Payout, Record, Tag};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -41,7 +41,7 @@ struct Filed {
 }
 
 impl Wallet {
-    /// Adds to the history what other devices on these words have paid under the keys of `labels`.
+    /// Adds to the history what other devices on these words have paid or taken back under the keys of `labels`.
     ///
     /// [`Self::pay_once`] and [`Self::pay_many`] do this themselves. Call it to have
     /// [`Self::paid_before`] or a quote count those payments.
@@ -50,6 +50,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         labels: &[&Label],
     ) -> Result<(), Error> {
+        self.recall_returns(network, self.all_standing(labels)?, &[]).await?;
         let mut free = Vec::new();
         for &label in labels {
             if self.standing(label)?.is_none() {
@@ -76,7 +77,8 @@ impl Wallet {
         let unlisted = filed.iter().map(|(_, it)| it).filter(|it| number_of(it).is_none());
         let unlisted = Vec::from_iter(unlisted.flat_map(|it| &it.requests));
         let serials = BTreeSet::from_iter(unlisted.iter().flat_map(|it| &it.serials).copied());
-        let unspent = &serials - &network.spent_of(serials.clone()).await?;
+        let spent = network.spent_of(serials.clone()).await?;
+        let unspent = &serials - &spent;
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid: &[] };
         let found = collecting.collect_all(network, &unlisted, &unspent).await?;
         if found.len() != unlisted.len() {
@@ -92,7 +94,13 @@ impl Wallet {
                 self.store.add_label(number, label, filed.index, true)?;
             }
             Ok(())
-        })
+        })?;
+        let recalled = self.all_standing(&Vec::from_iter(filed.iter().map(|(label, _)| *label)))?;
+        self.recall_returns(network, recalled, &Vec::from_iter(spent)).await.map(drop)
+    }
+
+    fn all_standing(&self, labels: &[&Label]) -> Result<Vec<Operation>, Error> {
+        labels.iter().filter_map(|label| self.standing(label).transpose()).collect()
     }
 
     /// Whether another device has made the payment with this number, at a time that the ledger does not tell.
@@ -122,20 +130,6 @@ impl Wallet {
             Kind::Lock(payee) => Pointer::to_payee(&payee),
             _ => Pointer::of_payment(payment.amount, Tag::of(&key)),
         }))
-    }
-
-    /// The memo for a request that hands in `notes`, if they are a whole token with a key.
-    ///
-    /// The mint does not say who has spent a note, so only this tells a restore that the key may pay again.
-    pub(crate) fn take_back_memo(&self, notes: &[Note]) -> Result<Option<Pointer>, Error> {
-        let first =
-            notes.first().map(|note| self.store.payment(note.serial)).transpose()?.flatten();
-        let Some(Operation { number, amount, receipts, .. }) = first else { return Ok(None) };
-        let mut is_whole = worth(notes)? == amount;
-        for note in notes {
-            is_whole &= self.store.payment(note.serial)?.is_some_and(|it| it.number == number);
-        }
-        Ok(receipts.first().filter(|_| is_whole).map(|it| Pointer::taking_back(it.fact.id)))
     }
 
     /// The last payment under a key's tags. `record` is what a read has found under its `free` one.
@@ -206,7 +200,6 @@ impl Wallet {
     /// Lists a token for the bearer, and returns its number.
     pub(crate) fn add_keyed_token(&self, found: FoundKeyed) -> Result<u64, Error> {
         let FoundKeyed { amount, fee, notes, receipt } = found;
-        let returned = self.store.returned_token(receipt.fact.id)?;
         let payment = self.add(Kind::Send, amount, |payment| {
             for owned in &notes {
                 self.store.add_note(owned, State::Sent, payment.number)?;
@@ -216,9 +209,6 @@ impl Wallet {
             payment.lost = amount.try_sub(worth(&notes)?)?;
             if worth(&notes)? == Amount::ZERO {
                 payment.status = Status::Spent;
-            }
-            if let Some(restore) = returned {
-                (payment.status, payment.lost) = (Status::Returned(restore), Amount::ZERO);
             }
             self.hand_out(payment.number, &notes)
         });

@@ -72,7 +72,9 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         let _turn = self.spending.lock().await;
         loop {
-            self.recall_payments(network, &[&payment.label]).await?;
+            if let Some(unconfirmed) = self.recall_payment(network, payment).await? {
+                return Ok(unconfirmed);
+            }
             let progress = match self.paid_before(payment)? {
                 Some(first) => self.carry(network, first).await,
                 None => self.pay_anew(network, payment).await?,
@@ -81,6 +83,22 @@ impl Wallet {
             if !matches!(&progress, Progress::Failed(it, Failure::PaidBefore) if !it.stands()) {
                 return Ok(progress);
             }
+        }
+    }
+
+    /// [`Self::recall_payments`] for one. If that fails although the payment has been made, the wallet
+    /// cannot tell whether it still stands, and this returns it as pending.
+    pub async fn recall_payment(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        payment: &Payment,
+    ) -> Result<Option<Progress>, Error> {
+        let Err(why) = self.recall_payments(network, &[&payment.label]).await else {
+            return Ok(None);
+        };
+        match self.paid_before(payment)? {
+            Some(Operation { number, .. }) => Ok(Some(Progress::Pending { number, why })),
+            None => Err(why),
         }
     }
 
@@ -297,7 +315,7 @@ impl Operation {
         match self.status {
             _ if self.recipient().is_none() => false,
             Status::Failed(_) => self.paid_out() > Amount::ZERO,
-            Status::Returned(_) => self.lost > Amount::ZERO,
+            Status::Returned(_) | Status::ReturnedElsewhere => self.lost > Amount::ZERO,
             _ => true,
         }
     }

@@ -32,6 +32,7 @@ pub(crate) mod redeem;
 pub(crate) mod requests;
 pub(crate) mod restore;
 pub(crate) mod resume;
+pub(crate) mod returns;
 pub(crate) mod rotation;
 pub(crate) mod search;
 pub(crate) mod sent;

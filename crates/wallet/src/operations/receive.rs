@@ -112,6 +112,8 @@ impl Wallet {
         let back = self.receive(network, &token).await?;
         // The payment stays undelivered, so its next delivery asks again.
         let _ = self.prove_cheque(network, number).await;
+        // Another device may have been quicker. If the mint is silent now, a repeat of the key asks again.
+        let _ = self.recall_returns(network, Vec::from_iter(self.operation(number)?), &[]).await;
         Ok(back)
     }
 

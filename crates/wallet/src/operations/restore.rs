@@ -201,9 +201,6 @@ impl Wallet {
                 None => _ = self.store.add_operation(Kind::FindDeposits, Amount::ZERO)?,
             }
             self.note_payouts(&past)?;
-            for id in past.iter().filter_map(|it| it.pointer?.taken_back()) {
-                self.store.add_returned_token(id, operation.number)?;
-            }
             let mut untraced = Amount::ZERO;
             for found in found {
                 untraced = untraced.try_add(self.add_found(operation.number, found)?)?;
@@ -319,7 +316,7 @@ impl Wallet {
                 }
             }
             Found::Locked(lock) => _ = self.add_lock(lock)?,
-            // To take it back would leave a repeat of its key unable to tell whether it was claimed.
+            // Its payee may have been given it, and a repeat of its key must still find it good.
             Found::Keyed(token) => _ = self.add_keyed_token(token)?,
             Found::Untraced(amount) => return Ok(amount),
         }

@@ -72,9 +72,10 @@ impl Wallet {
             OwnershipState::Unverified(_) | OwnershipState::Overtaken => true,
             _ => false,
         };
-        let (mut spent, mut claimed) = (BTreeSet::new(), BTreeSet::new());
+        let (mut spent, mut claimed, mut changed) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         if is_overtaken {
             spent = network.spent_after_notices(&self.notes_at_risk()?, end).await?;
+            changed = self.recall_returns_of(network, &spent).await?;
             claimed = self.claimed_by_payees(network, &others, &spent).await?;
         }
         // A late answer may bring notes that the restore has taken, so the notice is then read again.
@@ -84,7 +85,7 @@ impl Wallet {
             return Ok(Vec::new());
         }
         self.store.transact(|| {
-            let mut changed = self.update_payments(&claimed, Status::Spent)?;
+            changed.extend(self.update_payments(&claimed, Status::Spent)?);
             if is_overtaken || is_unverified {
                 changed.splice(..0, self.drop_all(&(&spent - &claimed), Status::Overtaken)?);
             }

@@ -1,6 +1,6 @@
 //! The tables of what callers know by keys of their own: payments, and tokens that are taken whole.
 
-use harbormint_protocol::{Digest, RequestId, Serial, encode};
+use harbormint_protocol::{Digest, Serial, encode};
 use rusqlite::Result;
 
 use super::{Store, decoded};
@@ -27,16 +27,6 @@ impl Store {
     pub fn is_recalled(&self, operation: u64) -> Result<bool> {
         let query = "SELECT is_recalled FROM labels WHERE operation = ?";
         Ok(self.read(query, [operation.cast_signed()], |row| row.get(0))?.contains(&true))
-    }
-
-    pub fn add_returned_token(&self, id: RequestId, restore: u64) -> Result<()> {
-        self.write("INSERT OR IGNORE INTO returned_tokens VALUES (?, ?)", (id.0, restore))
-    }
-
-    /// The restore which has found that the token of the request with this id was taken back.
-    pub fn returned_token(&self, id: RequestId) -> Result<Option<u64>> {
-        let query = "SELECT restore FROM returned_tokens WHERE id = ?";
-        Ok(self.read(query, [id.0], |row| row.get(0))?.pop())
     }
 
     pub fn label(&self, operation: u64) -> Result<Option<Label>> {

@@ -100,9 +100,6 @@ CREATE TABLE labels (
 ) STRICT;
 CREATE INDEX labels_by_key ON labels (key);
 
--- The requests whose tokens had a key, and which a restore has found taken back.
-CREATE TABLE returned_tokens (id BLOB PRIMARY KEY, restore INTEGER NOT NULL) STRICT;
-
 -- The tokens that an operation takes whole or not at all, less those that it has refused.
 CREATE TABLE whole_tokens (
     key BLOB PRIMARY KEY,

@@ -8,7 +8,7 @@ use harbormint_wallet::{AnyToken, Destination, Operation, Payment, Progress, Rec
 
 use crate::{
     Member,
-    fake::World,
+    fake::{Conduct, World},
     fees::holding,
     many::{payment, survives},
     restores::restored,
@@ -168,9 +168,68 @@ async fn an_heir_pays_a_key_again_only_if_all_of_its_token_was_taken_back() {
         let status = pays(&world, &heir, &refund).await.status;
         assert_eq!(
             (status, heir.holds().unclaimed.0),
-            [(Status::Unclaimed, 30), (Status::Spent, 0)][claimed]
+            [(Status::Unclaimed, 30), (Status::ReturnedElsewhere, 0)][claimed]
         );
     }
+}
+
+/// Gives `other` money of its own, since the device that it came from has spent the notes that both had.
+async fn refill(world: &Arc<World>, other: &mut Member) {
+    other.check_all(&world.honest()).await.unwrap();
+    other.receive(&world.honest(), &crate::token(world, &[6])).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn whichever_device_takes_a_token_back_the_other_pays_its_key_again() {
+    for (is_image_older, does_image_take, is_checked) in
+        [(true, false, false), (false, false, false), (false, true, false), (false, false, true)]
+    {
+        let world = World::with_fee(1, 1);
+        let (shop, refund) = (Member::funded(&world, 100).await, payment(0, Recipient::Bearer, 30));
+        let older = shop.copy();
+        let first = pays(&world, &shop, &refund).await;
+        let image = if is_image_older { older } else { shop.copy() };
+        let (mut taker, mut other) = if does_image_take { (image, shop) } else { (shop, image) };
+        taker.take_back(&world.honest(), first.number).await.unwrap();
+        if is_checked {
+            let seen = other.check_payment(&world.honest(), first.number).await.unwrap();
+            assert_eq!((seen.status, seen.lost), (Status::ReturnedElsewhere, Amount(0)));
+        }
+        if is_checked || is_image_older {
+            refill(&world, &mut other).await;
+        }
+
+        let second = pays(&world, &other, &refund).await;
+        assert_eq!((second.status, other.holds().unclaimed), (Status::Unclaimed, Amount(30)));
+        let token = other.token(second.number).unwrap();
+        let taken = Member::new(&world).receive(&world.honest(), &token).await.unwrap();
+        assert_eq!(taken.failure(), None);
+        assert_eq!(pays(&world, &taker, &refund).await.status, Status::Spent);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_learns_that_its_heir_has_taken_a_token_back() {
+    let world = World::new(1);
+    let (shop, refund) = (Member::funded(&world, 100).await, payment(0, Recipient::Bearer, 30));
+    let first = pays(&world, &shop, &refund).await;
+    let mut heir = restored(&world, shop.seed(), None).await;
+    let listed = pays(&world, &heir, &refund).await;
+    heir.take_back(&world.honest(), listed.number).await.unwrap();
+
+    shop.read_notices(&world.honest()).await.unwrap();
+    assert_eq!(shop.operation(first.number).unwrap().unwrap().status, Status::ReturnedElsewhere);
+    assert!(shop.paid_before(&refund).unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_mint_leaves_a_repeat_unfinished() {
+    let world = World::new(1);
+    let (shop, refund) = (Member::funded(&world, 100).await, payment(0, Recipient::Bearer, 30));
+    let first = pays(&world, &shop, &refund).await;
+    let repeat =
+        shop.pay_once(&world.network(&[Conduct::Stalls], Conduct::Honest), &refund).await.unwrap();
+    assert!(matches!(repeat, Progress::Pending { number, .. } if number == first.number));
 }
 
 /// The fee leaves nothing for a pointer, and the notes take two requests.

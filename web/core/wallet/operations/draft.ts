@@ -11,7 +11,7 @@ import { fewest, including } from "../plan/change.ts";
 import type { Context } from "../context.ts";
 import { takeAfter, takeContested, takeOwn } from "./counters.ts";
 import { placeOfPayment } from "./fixed-records.ts";
-import { memoOf, type Body } from "./pointers.ts";
+import { bodyOfPayment, memoOf, type Body } from "./pointers.ts";
 import { isAllOrNothing, isPayment, paidOut, type Operation } from "../operation.ts";
 import type { Outline, Place } from "./outputs.ts";
 import { bySoundness } from "./overdrafts.ts";
@@ -113,7 +113,8 @@ export function refiled(context: Context, operation: Operation, draft: Draft): D
 }
 
 /** Signs for the second tag of a draft that has one. */
-export function secondTagSecret(secrets: Secrets, draft: Draft): Hex {
+export function secondTagSecret(secrets: Secrets, { keyedToken }: Operation, draft: Draft): Hex {
+  if (keyedToken) return secrets.returnTag(keyedToken);
   const { counter, fixed, slotTurn = 0 } = draft;
   return fixed?.lock ? Secrets.ofSlot(fixed.lock.payee).tag(slotTurn) : secrets.tag(counter!);
 }
@@ -202,6 +203,12 @@ function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): I
     const slot = Secrets.ofSlot(terms.payee);
     const memo = memoOf(slot, salt, { salt: terms.payee.salt, key: secrets.oneTimeKey(terms) });
     const tag = publicKey(slot.tag(slotTurn));
+    return { kind: "withSecondTag", value: { notes, salt, memo, tag } };
+  }
+  if (operation.keyedToken) {
+    // The mint does not say who has spent a note, so only this tells other devices that the key may pay again.
+    const tag = publicKey(secrets.returnTag(operation.keyedToken));
+    const memo = memoOf(secrets, salt, bodyOfPayment(worth(source), tag));
     return { kind: "withSecondTag", value: { notes, salt, memo, tag } };
   }
   const body = bodyOf(secrets, operation, recipe);

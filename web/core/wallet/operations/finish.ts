@@ -172,7 +172,7 @@ async function submit(context: Context, operation: Operation, draft: Draft): Pro
   const id = requestId(mint.id, summary);
   const claim = operation.transfer ? [{ secret: secrets.claim(operation.transfer.nonce) }] : [];
   const second =
-    inputs.kind === "withSecondTag" ? [{ secret: secondTagSecret(secrets, draft) }] : [];
+    inputs.kind === "withSecondTag" ? [{ secret: secondTagSecret(secrets, operation, draft) }] : [];
   const signers = [{ secret: tagSecretAt(secrets, draft) }, ...claim, ...notes, ...second];
   const witnesses = await inParts(crew, signers, PART_NOTES_MIN, (part) =>
     crew.run("signAll", part, id),
@@ -280,7 +280,7 @@ async function tagUsed(
   if (draft.inputs.kind === "withSecondTag" && isPayment(operation)) {
     const [own, slot] = await context.gateways.records([tag, draft.inputs.value.tag]);
     if (slot && !own) return (_, it) => (it.draft = refiled(context, it, draft));
-  } else if (draft.inputs.kind === "withSecondTag") {
+  } else if (draft.inputs.kind === "withSecondTag" && draft.fixed) {
     const [second] = await context.gateways.records([draft.inputs.value.tag]);
     return (purse, it) => {
       if (second) meetUsedCounter(purse, it, draft.counter!);

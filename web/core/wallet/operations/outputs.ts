@@ -20,7 +20,7 @@ export interface Fixed {
   secret?: Hex;
   /** What the outputs follow from if they are locked. Otherwise they are the payee's own notes. */
   lock?: { payee: Payee; root: Hex };
-  /** A key has fixed it, so other locks may have the same address and amount. */
+  /** A key has fixed it, so other locks may have the same address and amount, and other notes are a token. */
   isKeyed?: boolean;
 }
 

@@ -1,5 +1,6 @@
 // What a request leaves in the ledger for a restore. See "Pointers" in `docs/payments.md`.
 
+import { numberToBytesLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Hex } from "../../protocol/borsh.ts";
 import { isSoundKey, type Payee } from "../../protocol/locks.ts";
@@ -18,6 +19,14 @@ export function memoOf(secrets: Secrets, requestSalt: Hex, body: Body | undefine
   const nonce = requestSalt.slice(0, NONCE_DIGITS);
   return nonce + padded(secrets, nonce, body ? body.salt + body.key : NO_STAMP + NO_KEY);
 }
+
+/** What a payment says under the tag of its key, and a take-back under its token's return tag. */
+export function bodyOfPayment(amount: bigint, tag: Hex): Body {
+  return { salt: bytesToHex(numberToBytesLE(amount, NO_STAMP.length / 2)), key: tag };
+}
+
+/** A stamp is far larger than any amount. */
+export const isOfPayment = ({ salt }: Body): boolean => salt.endsWith("00".repeat(8));
 
 /** Somebody else's memo gives none, or one that means nothing. */
 export function bodyIn(secrets: Secrets, memo: Hex | null | undefined): Payee | undefined {

@@ -39,6 +39,7 @@ export function beginReceiving(purse: Purse, token: Incoming, mint: Federation):
   if (own) {
     Object.assign(beginReturning(purse, own, mint), { notes: [], receivedIn: receiving.number });
     Object.assign(receiving, { returns: own.number });
+    if (own.keyedToken) receiving.keyedToken = own.keyedToken;
   }
   return receiving;
 }

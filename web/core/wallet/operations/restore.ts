@@ -87,7 +87,9 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
     restore.known = (restore.known ?? 0n) - worth(gone);
     restore.notes = without(restore.notes, gone);
     takeBackGivenUp(purse, restore);
-    const own = news.flatMap((it) => (it.kind === "own" ? it.notes : []));
+    const own = news.flatMap((it) =>
+      it.kind === "own" && !it.record.fixed?.isKeyed ? it.notes : [],
+    );
     const locks = inSlots.filter((notes) => admit(purse, notes).length > 0);
     const fresh = [...admit(purse, own), ...locks.flat()];
     const all = bySerial([...restore.notes, ...fresh]);
@@ -112,6 +114,7 @@ export async function findNotes(context: Context, search: Search): Promise<Conse
     }
 
     listLocks(context, purse, found);
+    listKeyedTokens(context, purse, found);
     delete purse.mustListLocks;
     const claimed = filed.map((record) => record.inputsDigest);
     begin(purse, { kind: "findDeposits", ...at("searching"), amount: 0n, claimed });
@@ -127,6 +130,25 @@ export function rememberSales({ secrets }: Context, purse: Purse, memos: Map<Hex
 function unawaited(context: Context, purse: Purse, found: Found[]): Found[] {
   const drafted = purse.operations.filter(({ draft }) => draft);
   return found.filter(({ record }) => !drafted.some((it) => isInFlight(context, it, record)));
+}
+
+/** Their payees may have been given them, and a repeat of a key must still find its token good. */
+function listKeyedTokens({ mint }: Context, purse: Purse, found: Found[]): void {
+  for (const it of found) {
+    if (it.kind !== "own" || !it.record.fixed?.isKeyed) continue;
+    // In the order of the first device's token, so that this one knows that as its own.
+    const notes = bySerial(admit(purse, it.notes));
+    if (notes.length === 0) continue;
+    const [amount, keyedToken] = [worth(notes), it.record.id];
+    begin(purse, {
+      kind: "send",
+      amount,
+      known: amount,
+      notes,
+      keyedToken,
+      ...handOver(mint, notes),
+    });
+  }
 }
 
 /** Adds the locks that the history lacks. One that is claimed may have paid a request, so it is listed too. */

@@ -16,7 +16,7 @@ import type { Record } from "../../protocol/statements.ts";
 import type { Context } from "../context.ts";
 import { seriesOf } from "./counters.ts";
 import { followUntil } from "./amendments.ts";
-import { bodyIn, NO_STAMP, nonceIn } from "./pointers.ts";
+import { bodyIn, isOfPayment, NO_STAMP, nonceIn } from "./pointers.ts";
 import { Outputs, seedsOf, type Fixed, type Outline } from "./outputs.ts";
 import { saltsOfPage } from "./pages.ts";
 import type { Held } from "../store/purse.ts";
@@ -142,7 +142,10 @@ export async function findPointed(
   );
   const own = await memosOf(context, records);
   const isClaim = ({ tag }: Recorded) => bodyIn(secrets, own.get(tag))?.key === tag;
-  const claims = records.filter(isClaim).map((it) => ({ ...it, fixed: { tag: it.tag } }));
+  const claims = records.filter(isClaim).map((it) => {
+    const isKeyed = isOfPayment(bodyIn(secrets, own.get(it.tag))!);
+    return { ...it, fixed: { tag: it.tag, ...(isKeyed && { isKeyed }) } };
+  });
   const others = records.filter((it) => !isClaim(it) && places.has(it.tag));
   const placeOf = ({ tag }: Recorded): Fixed | undefined => {
     const [place, payee] = [places.get(tag), bodyIn(secrets, own.get(tag))];
