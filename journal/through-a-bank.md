@@ -41,7 +41,6 @@ An exported file is valid by the published schema of pain.001.001.09. That was c
 
 1. `wallet cash-out --to IBAN`, and both wallets showing the reference and a payment QR code. It takes a call in which a member enrols with a signature by their account. To bound the table, take it only from an account that has had money, or charge the transfer fee. The wallet checks the signed answer, and redeems to the address in it.
 2. `reserve debit` still takes a member's money unasked. It should need the member's signature, except `--from-records`.
-3. A restored reserve relies on its keeper to repeat later exports as debits. `export --from-records FILE` could read them from the pain.001 files. Restoring with the bank's tables has no automatic test.
-4. The bank's tables have no checksums. A member or payee is checked against its hash when it is used, and a credit against the journal. A stored batch, a decision and the member of a returned payout are not.
-5. Crediting by itself where a bank gives no references, text that is only in `AddtlNtryInf`, accounts without an IBAN, ZIP files, pain.002, pain.001.001.03, addresses of payees, and names in the SEPA character set. No real bank has been given a file.
-6. The teller's page, and `demo` with a bank.
+3. The bank's tables have no checksums. A member or payee is checked against its hash when it is used, and a credit against the journal. A stored batch, a decision and the member of a returned payout are not.
+4. Crediting by itself where a bank gives no references, text that is only in `AddtlNtryInf`, accounts without an IBAN, ZIP files, pain.002, pain.001.001.03, addresses of payees, and names in the SEPA character set. No real bank has been given a file.
+5. The teller's page, and `demo` with a bank.

@@ -403,4 +403,4 @@ All are mended unless they say otherwise.
 - [892](bug-892-restore-forgets-keys.md): a restored wallet paid a key again. A key now fixes a tag.
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
-- [900](bug-900-restored-reserve-exports-again.md): a restored reserve exports a payout again. Open.
+- [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.

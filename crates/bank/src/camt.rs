@@ -28,7 +28,7 @@ pub struct History {
 /// Why nothing of a file can be used.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct BadFile(String);
+pub struct BadFile(pub(crate) String);
 
 /// Reads what `input` says about the account `iban`, whose currency must be `unit`.
 pub fn read(input: impl BufRead, iban: &str, unit: &Unit) -> Result<History, BadFile> {
@@ -235,12 +235,12 @@ fn is_missing(id: &str) -> bool {
     ["", "NONREF", "NOTPROVIDED"].contains(&letters_and_digits(id).as_str())
 }
 
-fn cut(text: &str, characters: usize) -> String {
+pub(crate) fn cut(text: &str, characters: usize) -> String {
     one_line(text).chars().take(characters).collect()
 }
 
 /// Reads a decimal of XML Schema, such as `12.5`, `.50` or `12.50000`.
-fn amount(element: &Element, unit: &Unit) -> Result<Amount, String> {
+pub(crate) fn amount(element: &Element, unit: &Unit) -> Result<Amount, String> {
     let Element { text, currency, .. } = *element;
     if !currency.eq_ignore_ascii_case(&unit.code) {
         return Err(format!("it has an amount in {currency:?}, and the mint counts {}", unit.code));

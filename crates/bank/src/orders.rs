@@ -41,6 +41,10 @@ pub enum Order {
         created: String,
         step: Amount,
     },
+    /// Enters the payouts of an exported file that the folder lacks.
+    Recall(Vec<Transfer>),
+    /// The keeper's word that a folder which may have gone back has been shown every later export.
+    ResumeExports,
     /// Undoes a payout that the bank will never make.
     Cancel {
         id: String,
@@ -124,6 +128,13 @@ impl Statement for Call {
 
 impl Statement for Answer {
     const DOMAIN: &str = "harbormint/1/reserve/bank-answer";
+}
+
+impl Order {
+    /// Whether it lets money leave, so that no copy and no outdated folder may take it.
+    pub fn decides_exports(&self) -> bool {
+        matches!(self, Self::Export { .. } | Self::ResumeExports)
+    }
 }
 
 impl Call {

@@ -1,9 +1,18 @@
-//! Writes credit transfers as pain.001.001.09 of ISO 20022.
+//! Writes credit transfers as pain.001.001.09 of ISO 20022, and reads such a file back.
+
+use std::{io::BufRead, mem::take};
 
 use harbormint_protocol::Unit;
 use quick_xml::escape::escape;
 
-use crate::{Batch, Party, Payout};
+use crate::{
+    Batch, Party, Payout, Transfer,
+    camt::{BadFile, amount, cut},
+    xml,
+};
+
+/// Transfers in one file.
+pub const PAYOUTS_MAX: usize = 999;
 
 /// The file for `batch`. The same batch gives the same bytes, so a bank can tell a second upload.
 ///
@@ -48,13 +57,37 @@ pub fn write(batch: &Batch, unit: &Unit, currency_decimals: u8) -> String {
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09">
  <CstmrCdtTrfInitn>
   <GrpHdr>
-   <MsgId>{id}-{count}</MsgId><CreDtTm>{created}</CreDtTm><NbOfTxs>{count}</NbOfTxs><CtrlSum>{sum}</CtrlSum>
+   <MsgId>{id}</MsgId><CreDtTm>{created}</CreDtTm><NbOfTxs>{count}</NbOfTxs><CtrlSum>{sum}</CtrlSum>
    <InitgPty><Nm>{debtor}</Nm></InitgPty>
   </GrpHdr>
 {payments} </CstmrCdtTrfInitn>
 </Document>
 "#
     )
+}
+
+/// The transfers in a file that [`write()`] has made.
+pub fn read(input: impl BufRead, unit: &Unit) -> Result<Vec<Transfer>, BadFile> {
+    let (mut all, mut transfer) = (Vec::new(), Transfer::default());
+    xml::walk(input, |element| {
+        match element.path.strip_prefix("/Document/CstmrCdtTrfInitn/PmtInf/CdtTrfTxInf") {
+            Some("") if all.len() == PAYOUTS_MAX => {
+                return Err("it has more transfers than any export".into());
+            }
+            Some("") => all.push(take(&mut transfer)),
+            Some("/PmtId/EndToEndId") => transfer.ids = vec![cut(element.text, 35)],
+            Some("/Amt/InstdAmt") => transfer.amount = amount(&element, unit)?,
+            Some("/Cdtr/Nm") => transfer.name = cut(element.text, 70),
+            Some("/CdtrAcct/Id/IBAN") => transfer.iban = cut(element.text, 34),
+            _ => {}
+        }
+        Ok(())
+    })
+    .map_err(|why| BadFile(cut(&why, 420)))?;
+    if all.is_empty() {
+        return Err(BadFile("it is no pain.001 file with a transfer".into()));
+    }
+    Ok(all)
 }
 
 const SEPA: &str = "<PmtTpInf><SvcLvl><Cd>SEPA</Cd></SvcLvl></PmtTpInf>";

@@ -165,6 +165,7 @@ impl Book {
     /// Stops relying on what the original may have changed since.
     pub fn become_copy(&self) -> Result<()> {
         self.tables.set_copy(true)?;
+        self.suspend_exports()?;
         self.tables.write("DELETE FROM restarted_here", ())
     }
 

@@ -14,7 +14,7 @@ use axum::{
     },
     routing::{get, post},
 };
-use harbormint_protocol::{Account, Federation, FederationId, GuardianId, Nonce};
+use harbormint_protocol::{Account, Digest, Federation, FederationId, GuardianId, Nonce, encode};
 use harbormint_recovery::reserve_cursor::{self, Comparison, EraOrder, ReserveCursor};
 use harbormint_reserve::{
     Awaited, Cursor, CursorReport, KeepersWord, Rejection, Standing, Status,
@@ -57,6 +57,27 @@ struct Reports {
     quorum: usize,
     /// When each guardian last showed that the reserve has all its amendments.
     has_links_at: BTreeMap<GuardianId, Instant>,
+    /// The generation of each guardian's last pin that the journal extends.
+    generations: BTreeMap<GuardianId, Option<Digest>>,
+}
+
+/// Whose word the journal stands on. While this stays the same, it has lost nothing that guardians had pinned.
+///
+/// The image of an older disk is no copy, and can learn only from this that it has been adopted.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub(crate) enum Lineage {
+    /// The generation of the witness's pin, which each adoption changes.
+    Pinned(Option<Digest>),
+    /// The keeper's word, in this run.
+    Alone(Nonce),
+}
+
+impl Lineage {
+    pub const FIRST: Self = Self::Pinned(None);
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        encode(&self)
+    }
 }
 
 /// One call's waits, which share a deadline. The call is then rejected, and its caller asks again.
@@ -70,7 +91,8 @@ impl FreshnessSources {
     pub fn new(mints: &[Federation], named: Option<FederationId>) -> io::Result<Self> {
         let reports = |mint: &Federation| {
             let (cursor, quorum) = (ReserveCursor::new(mint.n(), mint.t()), mint.t());
-            (mint.id(), Reports { cursor, quorum, has_links_at: BTreeMap::new() })
+            let (has_links_at, generations) = Default::default();
+            (mint.id(), Reports { cursor, quorum, has_links_at, generations })
         };
         let witness = named.or(mints.first().map(Federation::id));
         let mints = BTreeMap::from_iter(
@@ -126,6 +148,14 @@ impl FreshnessSources {
 }
 
 impl Reports {
+    /// Any t guardians include an honest one that has either pinned a lost movement, or seen the adoption.
+    fn lineage(&self, run: Nonce) -> Option<Lineage> {
+        let all = || self.generations.values();
+        let agreed = all().find(|one| all().filter(|it| it == one).count() >= self.quorum);
+        let is_alone = self.cursor.standing() == reserve_cursor::Standing::Alone;
+        agreed.copied().map(Lineage::Pinned).or(is_alone.then_some(Lineage::Alone(run)))
+    }
+
     /// `amend` waits as long as the lease, if it cannot tell the reserve of a wind-down.
     fn has_links(&self) -> bool {
         self.has_links_at.values().filter(|it| it.elapsed() < DEPOSIT_LEASE).count() >= self.quorum
@@ -148,6 +178,13 @@ impl Hold<'_> {
     /// Returns once the reserve would know of a wind-down of `mint`.
     pub async fn until_has_links(&self, mint: FederationId) -> Result<(), Rejection> {
         self.until(mint, Reports::has_links, Rejection::MintUnheard).await
+    }
+
+    /// Returns the lineage in this `run`, once that is known.
+    pub async fn lineage(&self, run: Nonce) -> Result<Lineage, Rejection> {
+        let Some(witness) = self.witnesses.witness else { return Ok(Lineage::FIRST) };
+        self.until(witness, |it| it.lineage(run).is_some(), Rejection::MintUnheard).await?;
+        self.witnesses.mints[&witness].borrow().lineage(run).ok_or(Rejection::MintUnheard)
     }
 
     /// Returns once it may tell a verdict that rests on the first `length` movements.
@@ -198,6 +235,9 @@ impl Desk {
             let Ok((comparison, has_links)) = compared else { return };
             desk.witnesses.change(mint, |reports| {
                 reports.cursor.hear(guardian.index(), comparison);
+                if comparison.era == EraOrder::Same && comparison.pinned.is_some() {
+                    reports.generations.insert(guardian, cursor.pin.generation);
+                }
                 if is_own && has_links && comparison.era == EraOrder::Same {
                     let latest = reports.has_links_at.entry(guardian).or_insert(made);
                     *latest = made.max(*latest);

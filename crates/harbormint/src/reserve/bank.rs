@@ -72,6 +72,17 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// Let a reserve export again after a restore, by showing it the files that it has exported since its backup.
+    ResumeExports {
+        /// Every pain.001 file that may be later than the backup. Earlier ones do no harm.
+        #[arg(required_unless_present = "none")]
+        files: Vec<PathBuf>,
+        /// The bank has been given no such file, or statements that you have imported show all their debits.
+        #[arg(long, conflicts_with = "files")]
+        none: bool,
+        #[command(flatten)]
+        options: Options,
+    },
     /// Undo an exported payout that the bank has rejected, and will never make.
     Cancel(Listed),
     /// Import a camt.053 file, and hold its closing balance against all accounts.
@@ -135,6 +146,10 @@ impl Command {
             Self::Import(it) => return session.import(&it.file).await.map(drop),
             Self::Unmatched(_) => return session.list().await,
             Self::Export { name, .. } => return session.export(name).await,
+            Self::ResumeExports { files, .. } => {
+                session.recall(files).await?;
+                (Order::ResumeExports, "The reserve knows its exports, and can export again.")
+            }
             Self::Reconcile(it) => return session.reconcile(&it.file).await,
             Self::Bank { iban, name, .. } => {
                 (Order::Connect(Party::new(iban, name)?), "The reserve has its bank account.")
@@ -160,6 +175,7 @@ impl Command {
             | Self::Enrol { options, .. }
             | Self::Assign { options, .. }
             | Self::Export { options, .. }
+            | Self::ResumeExports { options, .. }
             | Self::Unmatched(options) => options,
             Self::Import(it) | Self::Reconcile(it) => &it.options,
             Self::SendBack(it) | Self::Dismiss(it) | Self::Cancel(it) => &it.options,
@@ -272,19 +288,27 @@ impl Session<'_> {
         let written = output.write_all(file.as_bytes()).and_then(|()| output.flush());
         written.context("the file is not whole: repeat the command with the same name")?;
         for payout in &batch.payouts {
-            eprintln!(
-                "{} is debited by {} for {}.",
-                Address(payout.source),
-                payout.amount,
-                payout.id
-            );
+            eprintln!("{} pays {} to {:?}.", payout.id, payout.amount, payout.payee.name);
         }
         match is_repeat {
             true => eprintln!(
                 "This is the file of {} again: do not upload it if the bank has it. Later payouts need a new name.",
                 batch.created
             ),
-            false => eprintln!("Upload the file once, and keep these lines as your record."),
+            false => {
+                eprintln!("Upload the file once, and keep it: a restored reserve asks for it.")
+            }
+        }
+        Ok(())
+    }
+
+    async fn recall(&self, files: &[PathBuf]) -> Result<()> {
+        for file in files {
+            let recall = async {
+                let transfers = pain::read(BufReader::new(File::open(file)?), &self.unit)?;
+                self.send(Order::Recall(transfers)).await
+            };
+            recall.await.with_context(|| format!("{} was not entered", file.display()))?;
         }
         Ok(())
     }

@@ -3,13 +3,14 @@
 use std::{fs, process::Stdio};
 
 use harbormint_protocol::{Account, Address, Charter, Unit};
-use harbormint_testkit::local::Node;
+use harbormint_testkit::local::{Local, Node};
 
 use crate::{
     audit::invite,
-    harness::with_charter,
+    backups::image,
+    harness::{Member, with_charter},
     pin::{adopt, back_up, restore, until_adopted, until_all},
-    shell::Shell,
+    shell::{Shell, wait_until},
 };
 
 const OURS: &str = "DE02120300000000202051";
@@ -100,8 +101,8 @@ impl Office {
     }
 }
 
-fn with_office(test: fn(&Office)) {
-    with_charter(4, euros, async |local, _| {
+impl Office {
+    fn open(local: &Local) -> Self {
         let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
         let (shell, options) = (Shell::new(), format!("--url {url} --data {}", data.display()));
         shell.wallet("ada", &format!("join {}", invite(local))).unwrap();
@@ -111,8 +112,29 @@ fn with_office(test: fn(&Office)) {
         let enrol = format!("reserve enrol {address} --iban {THEIRS} --name Ada {options}");
         let enrolled = shell.succeed(&enrol);
         let [reference, cash_out] = [0, 1].map(|it| values(&enrolled)[it].to_owned());
-        test(&Office { shell, options, address, reference, cash_out });
-    });
+        Self { shell, options, address, reference, cash_out }
+    }
+
+    fn refused(&self, rest: &str) -> String {
+        self.shell.fail(&self.line(rest))
+    }
+
+    /// Exports to `NAME.xml`, and returns the id of the first payout.
+    fn export(&self, name: &str) -> String {
+        let file = self.keeper(&format!("export {name}"));
+        fs::write(self.shell.path(format!("{name}.xml")), &file).unwrap();
+        file.split("<EndToEndId>").nth(1).unwrap().split('<').next().unwrap().into()
+    }
+}
+
+fn with_office(test: fn(&Office)) {
+    with_charter(4, euros, async |local, _| test(&Office::open(local)));
+}
+
+async fn adopt_the_journal(local: &Local, member: &Member) {
+    until_all(local, |it| it.pause.is_some());
+    (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
+    until_adopted(local, member).await;
 }
 
 #[test]
@@ -336,23 +358,79 @@ fn a_sum_is_not_credited_to_the_only_transfer_that_it_shows() {
 #[test]
 fn a_restored_reserve_exports_no_payout_again() {
     with_charter(4, euros, async |local, member| {
-        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
-        let (shell, ada) = (Shell::new(), Address(Account([7; 32])));
-        let line = |rest: &str| format!("reserve {rest} --url {url} --data {}", data.display());
-        shell.succeed(&line(&format!("bank {OURS} --name Mint")));
-        let enrolled = shell.succeed(&line(&format!("enrol {ada} --iban {THEIRS} --name Ada")));
-        shell.succeed(&line(&format!("credit {} 30.00", values(&enrolled)[1])));
+        let office = Office::open(local);
+        office.keeper(&format!("credit {} 30.00", office.cash_out));
         back_up(local, "old");
-        shell.succeed(&line("export monday"));
+        office.export("monday");
         until_all(local, |it| it.pin.head.length == 2);
 
         restore(local, "old");
+        adopt_the_journal(local, &member).await;
+        assert!(office.refused("export tuesday").contains("resume-exports"));
+        let file = fs::read_to_string(office.shell.path("monday.xml")).unwrap();
+        fs::write(office.shell.path("edited.xml"), file.replace("30.00", "20.00")).unwrap();
+        assert!(office.refused("resume-exports edited.xml").contains("edited"));
+        assert!(office.refused("export tuesday").contains("resume-exports"));
+        (0..2).for_each(|_| _ = office.keeper("resume-exports monday.xml"));
+        assert!(office.refused("export tuesday").contains("nothing waits"));
+        office.keeper(&format!("credit {} 5.00", office.cash_out));
+        assert!(office.keeper("export tuesday").contains("<CtrlSum>5.00<"));
+    });
+}
+
+/// An image is no copy, and this one is started again after the adoption, so no run sees that it is outdated.
+#[test]
+fn an_image_exports_nothing_again_and_takes_a_lost_payout_from_the_statement() {
+    with_charter(4, euros, async |local, member| {
+        let (office, data) = (Office::open(local), local.layout().data(Node::Reserve));
+        let load_image = |local: &mut Local| {
+            local.kill(Node::Reserve).unwrap();
+            fs::remove_dir_all(&data).unwrap();
+            image(data.with_extension("old"), data.clone());
+            local.start_all().unwrap();
+        };
+        office.keeper(&format!("credit {} 30.00", office.cash_out));
+        local.kill(Node::Reserve).unwrap();
+        image(data.clone(), data.with_extension("old"));
+        local.start_all().unwrap();
+        let id = office.export("monday");
+
+        load_image(local);
+        adopt_the_journal(local, &member).await;
+        load_image(local);
+        assert!(office.refused("export tuesday").contains("resume-exports"));
+        let said = office.statement(&entry("DBIT", "30.00", "A", &transfer("30.00", &id, "")));
+        assert!(said.contains("Payouts booked: 1. Unmatched: 0."), "{said}");
+        office.keeper("resume-exports --none");
+        assert!(office.refused("export tuesday").contains("nothing waits"));
+    });
+}
+
+#[test]
+fn a_lost_payout_is_debited_when_its_lost_redemption_is_paid_again() {
+    with_charter(4, euros, async |local, member| {
+        let office = Office::open(local);
+        office.statement(&credit("50.00", "A", &office.reference));
+        office.shell.wallet("ada", "deposit 50.00").unwrap();
+        back_up(local, "old");
+        let enrol = format!("enrol {} --iban {THEIRS} --name Lovelace", office.address);
+        let cash_out = values(&office.keeper(&enrol))[1].to_owned();
+        office.shell.wallet("ada", &format!("redeem 30.00 --to {cash_out}")).unwrap();
+        let id = office.export("monday");
+
+        // The folder lacks the enrolment too.
+        restore(local, "old");
         until_all(local, |it| it.pause.is_some());
-        (0..3).for_each(|operator| drop(shell.succeed(&adopt(local, operator))));
-        until_adopted(local, &member).await;
-        let again = shell.command(&line("export tuesday")).output().unwrap();
-        harbormint_known_bug::fails(900, "exported again", || {
-            assert!(!again.status.success(), "the payout is exported again");
-        });
+        write_statement(
+            &office.shell,
+            "20.00",
+            &entry("DBIT", "30.00", "B", &transfer("30.00", &id, "")),
+        );
+        office.keeper("import 053.xml --from-records");
+        adopt_the_journal(local, &member).await;
+        office.keeper(&enrol);
+        office.keeper("resume-exports monday.xml");
+        wait_until(|| office.refused("export tuesday").contains("nothing waits"));
+        assert!(office.keeper("reconcile 053.xml").contains("with 0.00 EUR to spare"));
     });
 }

@@ -5,6 +5,7 @@
 //! debited here, and guardians pin every step as they do any other movement.
 
 mod incoming;
+mod lost_exports;
 mod outgoing;
 mod server;
 mod sightings;
@@ -21,7 +22,10 @@ use rusqlite::{Params, Result, Row, types::FromSqlError};
 use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use server::routes;
 
-use crate::book::{Answer, Book};
+use crate::{
+    book::{Answer, Book},
+    freshness::Lineage,
+};
 
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS bank_account (
@@ -66,6 +70,10 @@ pub(crate) const SCHEMA: &str = "
         name TEXT PRIMARY KEY,
         batch TEXT NOT NULL
     ) STRICT;
+    CREATE TABLE IF NOT EXISTS bank_exports_known (
+        one INTEGER PRIMARY KEY CHECK (one = 1),
+        lineage BLOB NOT NULL
+    ) STRICT;
     CREATE TABLE IF NOT EXISTS bank_payouts (
         id TEXT NOT NULL UNIQUE,
         batch TEXT NOT NULL,
@@ -76,19 +84,19 @@ pub(crate) const SCHEMA: &str = "
 ";
 
 impl Book {
-    /// Carries out a call that the keeper has signed.
-    fn bank(&mut self, call: Call) -> Answer<Outcome> {
+    /// Carries out a call that the keeper has signed. One [about exports](Order::decides_exports) needs a `lineage`.
+    fn bank(&mut self, call: Call, lineage: Option<Lineage>) -> Answer<Outcome> {
         if !self.bank_calls.insert(call.nonce.0) {
             return Ok(Err(Rejection::BadSignature));
         }
         // The original of a copy may have paid the same money out.
-        let is_export = matches!(call.order, Order::Export { .. });
-        if (is_export || !call.is_replay) && self.tables.is_copy()? {
+        if (call.order.decides_exports() || !call.is_replay) && self.tables.is_copy()? {
             return Ok(Err(Rejection::Copy));
         }
-        if is_export && self.is_in_arrears()? {
+        if matches!(call.order, Order::Export { .. }) && self.is_in_arrears()? {
             return Ok(Err(Rejection::Arrears));
         }
+        let lineage = || lineage.expect("the caller has waited for it");
         let account = self.json_rows("SELECT party FROM bank_account", ())?.pop();
         Ok(Ok(match (call.order, account) {
             (Order::Review { date }, account) => Outcome::Books(self.books(account, &date)?),
@@ -101,8 +109,13 @@ impl Book {
             (Order::Import(entries), Some(account)) => self.import(&account, entries)?,
             (Order::Settle { id, decision }, _) => self.settle(&id, decision)?,
             (Order::Export { name, created, step }, Some(payer)) => {
-                self.export(&name, created, step, payer)?
+                match self.doubt_about_exports(&lineage())? {
+                    Some(refusal) => refusal,
+                    None => self.export(&name, created, step, payer)?,
+                }
             }
+            (Order::Recall(transfers), _) => self.recall_file(&transfers)?,
+            (Order::ResumeExports, _) => self.resume_exports(&lineage())?,
             (Order::Cancel { id }, _) => self.cancel(&id)?,
         }))
     }
@@ -170,13 +183,22 @@ impl Book {
         Ok(member.filter(|it| self.reference_of(*it) == reference))
     }
 
+    fn cash_out_name(&self, member: Account, payee: &Party) -> String {
+        incoming::long_code(self.secret_hash("cash-out", &(member, payee)))
+    }
+
     fn cash_out_account(&self, member: Account, payee: &Party) -> Account {
-        Account(self.secret_hash("cash-out", &(member, payee)))
+        self.holding_account(&self.cash_out_name(member, payee))
     }
 
     /// Where the money of an item that matched nobody is kept.
     fn suspense_account(&self, item: &str) -> Account {
-        Account(self.secret_hash("suspense", &item))
+        self.holding_account(item)
+    }
+
+    /// An account that no key owns. Its name is short enough to be part of a payout's id.
+    fn holding_account(&self, name: &str) -> Account {
+        Account(self.secret_hash("holding", &name))
     }
 
     fn has_room_for(&self, amount: u128) -> Result<bool> {
@@ -191,11 +213,22 @@ impl Book {
         amount: Amount,
         cause: (&str, &str),
     ) -> Result<()> {
-        let reference = Nonce(self.secret_hash("adjustment", &(direction, cause)));
-        if !self.tables.adjustments_with(reference)?.is_empty() {
+        let adjustment = self.adjustment(direction, account, amount, cause);
+        if !self.tables.adjustments_with(adjustment.reference)?.is_empty() {
             return Ok(());
         }
-        self.make(&Movement::Adjustment(Adjustment { account, direction, amount, reference }))
+        self.make(&Movement::Adjustment(adjustment))
+    }
+
+    fn adjustment(
+        &self,
+        direction: Direction,
+        account: Account,
+        amount: Amount,
+        cause: (&str, &str),
+    ) -> Adjustment {
+        let reference = Nonce(self.secret_hash("adjustment", &(direction, cause)));
+        Adjustment { account, direction, amount, reference }
     }
 
     fn json_rows<T: DeserializeOwned>(&self, query: &str, values: impl Params) -> Result<Vec<T>> {

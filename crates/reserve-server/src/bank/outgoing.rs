@@ -3,16 +3,14 @@
 use harbormint_bank::{
     Batch, Party, Payout, Transfer,
     orders::{Decision, Item, Outcome},
+    pain,
 };
 use harbormint_protocol::{Account, Amount};
 use harbormint_reserve::Direction::{Credit, Debit};
 use rusqlite::Result;
 
-use super::{from_json, incoming::long_code, json, refused};
+use super::{from_json, json, refused};
 use crate::{book::Book, fingerprints::rot};
-
-/// Payouts in one file. The rest wait for the next.
-const BATCH_PAYOUTS_MAX: usize = 999;
 
 impl Book {
     pub(super) fn export(
@@ -38,16 +36,15 @@ impl Book {
             ));
         }
         let mut payouts = Vec::new();
-        for (source, payee) in self.payees()? {
+        for (source_name, payee) in self.payees()? {
+            let source = self.holding_account(&source_name);
             let balance = self.tables.balance(source)?.0;
             let amount = Amount(balance - balance % step.0.max(1));
-            if amount > Amount::ZERO && payouts.len() < BATCH_PAYOUTS_MAX {
-                let digest = self.secret_hash("payout", &(self.tables.head()?, source, amount));
-                let id = format!("HM{}", long_code(digest));
+            if amount > Amount::ZERO && payouts.len() < pain::PAYOUTS_MAX {
+                let id = self.new_payout_id(&source_name, amount)?;
                 self.post(Debit, source, amount, ("payout", &id))?;
                 let payout = Payout { id, batch: name.into(), source, payee, amount };
-                let insert = "INSERT INTO bank_payouts VALUES (?, ?, ?, ?, 'exported')";
-                self.tables.write(insert, (&payout.id, name, amount.0, json(&payout)))?;
+                self.add_payout(&payout)?;
                 payouts.push(payout);
             }
         }
@@ -59,26 +56,32 @@ impl Book {
         Ok(Outcome::Exported(Some(batch)))
     }
 
-    /// The accounts whose money is to be paid out, and to whom.
-    fn payees(&self) -> Result<Vec<(Account, Party)>> {
+    pub(super) fn add_payout(&self, payout: &Payout) -> Result<()> {
+        let insert = "INSERT INTO bank_payouts VALUES (?, ?, ?, ?, 'exported')";
+        self.tables.write(insert, (&payout.id, &payout.batch, payout.amount.0, json(payout)))
+    }
+
+    /// The names of the holding accounts whose money is to be paid out, and to whom.
+    fn payees(&self) -> Result<Vec<(String, Party)>> {
         let query = "SELECT party, account, member FROM bank_payees JOIN balances USING (account)";
         let mut query = self.tables.0.prepare_cached(query)?;
         let rows = query.query_map((), |row| {
             let (payee, account) = (from_json(row)?, Account(row.get(1)?));
-            let is_sound = self.cash_out_account(Account(row.get(2)?), &payee) == account;
-            is_sound.then_some((account, payee)).ok_or_else(rot)
+            let name = self.cash_out_name(Account(row.get(2)?), &payee);
+            (self.holding_account(&name) == account).then_some((name, payee)).ok_or_else(rot)
         });
         let mut payees = rows?.collect::<Result<Vec<_>>>()?;
         let query = "SELECT item FROM bank_unmatched WHERE decision = ?";
         for Item { id, transfer, .. } in self.json_rows(query, [json(&Decision::SendBack)])? {
             let payer = Party::new(&transfer.iban, &transfer.name).map_err(|_| rot())?;
-            payees.push((self.suspense_account(&id), payer));
+            payees.push((id, payer));
         }
         Ok(payees)
     }
 
     /// Notes that the bank has made a payout, or returns why `transfer` is none.
-    pub(super) fn note_booked(&self, transfer: &Transfer) -> Result<Option<&'static str>> {
+    pub(super) fn note_booked(&mut self, transfer: &Transfer) -> Result<Option<&'static str>> {
+        self.recall(transfer)?;
         Ok(match self.payout_named_in(transfer)? {
             None => Some("it is no payout that the reserve knows"),
             Some((_, state)) if state == "booked" || state == "cancelled" => {
@@ -92,7 +95,8 @@ impl Book {
     }
 
     /// Notes a payout that `transfer` brings back before its debit was seen. To cancel it would refund it twice.
-    pub(super) fn note_returned(&self, transfer: &Transfer) -> Result<()> {
+    pub(super) fn note_returned(&mut self, transfer: &Transfer) -> Result<()> {
+        self.recall(transfer)?;
         match self.payout_named_in(transfer)? {
             Some((payout, state)) if state == "exported" => self.set_state(&payout.id, "returned"),
             _ => Ok(()),
@@ -140,7 +144,7 @@ impl Book {
         self.tables.read(query, [account.0], |row| row.get(0).map(Account))
     }
 
-    fn payout(&self, id: &str) -> Result<Option<(Payout, String)>> {
+    pub(super) fn payout(&self, id: &str) -> Result<Option<(Payout, String)>> {
         let query = "SELECT payout, state FROM bank_payouts WHERE id = ?";
         self.tables.read(query, [id], |row| Ok((from_json(row)?, row.get(1)?)))
     }

@@ -7,7 +7,7 @@ use axum::{
     extract::{State, rejection::JsonRejection},
     routing::post,
 };
-use harbormint_bank::orders::{Answer, Call, Order};
+use harbormint_bank::orders::{Answer, Call};
 use harbormint_reserve::{Rejection, wire::Signed};
 
 use crate::{
@@ -31,10 +31,14 @@ async fn bank(
     if call.run != desk.run {
         return Err(Rejection::OtherRun.into());
     }
-    let may_repair = call.is_replay && !matches!(call.order, Order::Export { .. });
+    let may_repair = call.is_replay && !call.order.decides_exports();
     let hold = desk.hold_unless_repairing(payment, move |_| may_repair).await?;
+    let lineage = match hold.as_ref().filter(|_| call.order.decides_exports()) {
+        Some(hold) => Some(hold.lineage(desk.run).await?),
+        None => None,
+    };
     let nonce = call.nonce;
-    let work = |book: &mut Book| Ok((book.bank(call)?, book.tables.length()));
+    let work = move |book: &mut Book| Ok((book.bank(call, lineage)?, book.tables.length()));
     let (outcome, length) = desk.work(work, ()).await?;
     let outcome = outcome?;
     if let Some(hold) = hold {
