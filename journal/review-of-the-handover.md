@@ -1,6 +1,6 @@
 # A review of replacing a guardian
 
-This is a separate review of [the replacement](replacing-a-guardian.md) as of `2914cd16`, by reading and on real processes. Nothing was compiled for it, so only the documents are mended.
+This is a separate review of [the replacement](replacing-a-guardian.md) as of `2914cd16`, by reading and on real processes. Nothing was compiled for it, so it mended only the documents. Finds 3 and 4 have since been fixed as they suggest, and find 1 by [pledges](pledges.md).
 
 ## Finds
 

@@ -53,7 +53,7 @@ use crate::{
     payouts::{self, Payer},
     readiness::{self, Observer},
     recovery_io::{
-        era::{gossip::Gossip, handover::EraFile},
+        era::{gossip::Gossip, handover::EraFile, pledge::Pledge},
         folder,
         freshness::{
             check::{FreshnessCheck, FreshnessSources},
@@ -435,7 +435,9 @@ pub async fn run_on<E: Runtime>(
         metrics
     }));
     let catch_up = CatchUp { applier, desk, checkpoints, fetcher: fetcher.clone() };
+    let (pledge, keep_pledge) = Pledge::new(context.child("pledge"), eras.current(), reserve.clone());
     let stages = stage!(Stages {
+        pledge: pledge,
         catch_up: catch_up,
         freshness: freshness,
         history,
@@ -506,6 +508,7 @@ pub async fn run_on<E: Runtime>(
         spawn(&context, "rows", tip_task.run(hear_tips)),
         spawn(&context, "anchor", recorder.keep_anchoring()),
         spawn(&context, "eras", follow_eras),
+        spawn(&context, "pledge", keep_pledge),
         spawn(&context, "certifier", certifier),
         spawn(&context, "readiness", readiness::run(observer, ordering.clone(), gauges)),
         spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),

@@ -5,7 +5,7 @@
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
 //! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
-//! | a petition, or pieces | see `replacement.rs` | the newcomer's word that it is ready carries its seating |
+//! | a petition, pieces or a pledge | see `replacement.rs` | the newcomer's word that it is ready, and enough pledges, carry its seating |
 //! | a staged program | see `programs.rs` | nothing is carried, since wallets need not know |
 //! | a succession | it replaces the chain's reserve, and nothing is carried | it carries the amendment for that |
 //! | a lost link | it extends the chain, and nothing is carried | it is the next link. What its carrying did is not done again |
@@ -121,6 +121,10 @@ impl Amendments {
                     link.endorsements.len() >= federation.t()
                 });
                 let is_seating = link.as_ref().is_some_and(|it| it.amendment.seating().is_some());
+                // Ballots may be old, but t endorsements show that the true ledger has called it off.
+                let replacements = &mut this.replacements;
+                replacements.is_pledged &=
+                    link.is_none() || replacements.current.as_ref().is_some_and(|it| it.is_ready);
                 this.chain.0.extend(link);
                 if is_seating {
                     this.seat(federation, *id, era);
@@ -132,7 +136,13 @@ impl Amendments {
                 Arc::make_mut(this).rotations.apply(lane, step, federation.t(), roster)
             }
             AmendmentStep::Petition(petition) => {
-                Arc::make_mut(this).replacements.current.as_mut()?.hear(petition)
+                let replacements = &mut Arc::make_mut(this).replacements;
+                let current = replacements.current.as_mut()?;
+                current.hear(petition);
+                replacements.is_pledged |= current.is_ready;
+            }
+            AmendmentStep::Pledge(order) => {
+                Arc::make_mut(this).replacements.current.as_mut()?.pledge(lane, *order)
             }
             AmendmentStep::Pieces(order, number, pieces) => {
                 let current = Arc::make_mut(this).replacements.current.as_mut()?;
@@ -169,8 +179,11 @@ impl Amendments {
         let amendment = match approved {
             Some((amendment, _)) => amendment.clone(),
             None => {
+                let is_due = |it: &Replacement| {
+                    it.is_ready && it.awaited(&federation.after_chain(&self.chain), &[]).is_empty()
+                };
                 let changes = vec![match self.replacements.current.as_ref() {
-                    Some(it) if it.is_ready => Change::SeatGuardian(it.seating.clone().into()),
+                    Some(it) if is_due(it) => Change::SeatGuardian(it.seating.clone().into()),
                     _ => self.rotations.advance(federation.t())?,
                 }];
                 Amendment { previous: self.chain.head(federation.id()), changes }
@@ -178,7 +191,8 @@ impl Amendments {
         };
         if let Some(terms) = amendment.rotation() {
             // The later order counts. A replacement's own rotation begins with the seating.
-            let replace = |it| Replacement::new(federation, &self.chain, amendment.id(), it, terms);
+            let so_far = (&self.chain, &self.replacements);
+            let replace = |it| Replacement::new(federation, so_far, amendment.id(), it, terms);
             self.replacements.current = amendment.replacement().map(replace);
             match self.replacements.current {
                 Some(_) => self.rotations.current = None,
@@ -191,7 +205,7 @@ impl Amendments {
 
     /// Ends `era`, whose last link is the seating with this id.
     fn seat(&mut self, federation: &Federation, seating: Digest, era: u32) {
-        self.replacements.ended_era = Some(era);
+        (self.replacements.ended_era, self.replacements.is_pledged) = (Some(era), false);
         // The leaver's ballot must not bind the newcomer, and another newcomer may no longer fit.
         let next = federation.after_chain(&self.chain);
         self.ballots.retain(|_, it| it.verify(&next));

@@ -1,5 +1,10 @@
 //! The ledger's part in replacing a guardian: it carries the seat's key shares to the newcomer, and
 //! seats the newcomer once that says that it holds them. Until then the old roster serves as ever.
+//!
+//! A leaver may cheat beside f present cheats, and carry on the old era with guardians that have
+//! missed the handover. So once the newcomer is ready, guardians answer only while the reserve says
+//! that their era is still open. Each *pledges* that in its lane, and the seating waits until too few
+//! are left to make a quorum of an old era. `docs/security.md` has the argument.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,6 +22,8 @@ pub struct Replacements {
     pub done: BTreeMap<GuardianId, Replacement>,
     /// The number of the era that the last seating has ended.
     pub ended_era: Option<u32>,
+    /// From a newcomer's word that it is ready, until a link has seated it or called that off.
+    pub(crate) is_pledged: bool,
 }
 
 /// One replacement. It is kept afterwards, since the newcomer gets its shares from here at each start.
@@ -40,12 +47,29 @@ pub struct Replacement {
     pub pieces: BTreeMap<GuardianId, Arc<Vec<SealedShares>>>,
     /// Whether the newcomer holds the shares.
     pub is_ready: bool,
+    /// For each seat whose holder has pledged here or before a seating, the last roster that it did so in.
+    pub pledges: BTreeMap<GuardianId, u32>,
+}
+
+impl Replacements {
+    /// Whether the era with this number may have been handed over, for all that this ledger knows.
+    pub fn may_have_ended(&self, era: u32) -> bool {
+        self.is_pledged || self.ended_era == Some(era)
+    }
+
+    /// The pledges that the last seating has left standing.
+    fn pledges(&self) -> BTreeMap<GuardianId, u32> {
+        let Some(last) = self.done.values().max_by_key(|it| it.roster) else { return [].into() };
+        let mut pledges = last.pledges.clone();
+        pledges.remove(&last.seating.seat);
+        pledges
+    }
 }
 
 impl Replacement {
     pub(crate) fn new(
         federation: &Federation,
-        chain: &Chain,
+        (chain, earlier): (&Chain, &Replacements),
         order: Digest,
         seating: &Seating,
         rotation: RotationTerms,
@@ -61,7 +85,34 @@ impl Replacement {
             helpers: Vec::new(),
             pieces: BTreeMap::new(),
             is_ready: false,
+            pledges: earlier.pledges(),
         }
+    }
+
+    /// Whether it waits for the pledge of the guardian in `seat`.
+    pub fn wants_pledge(&self, seat: GuardianId) -> bool {
+        self.is_ready && seat != self.seating.seat && self.pledges.get(&seat) != Some(&self.roster)
+    }
+
+    /// The guardians for whose pledges the seating would wait, if those of `more` came. Some of them may do.
+    ///
+    /// Of each roster so far, 2f+1 guardians that stay must have pledged in it or later, or else all
+    /// that stay. The rest and f cheats are then no quorum of it, or they need no honest guardian.
+    /// `federation` has the roster that helps.
+    pub fn awaited(&self, federation: &Federation, more: &[GuardianId]) -> Vec<GuardianId> {
+        let missing = |then: Federation| {
+            let holder = |it: &Federation, seat| it.guardian(seat).map(|it| it.identity);
+            let stays = |seat: &GuardianId| {
+                *seat != self.seating.seat && holder(&then, *seat) == holder(federation, *seat)
+            };
+            let knows = |seat: &GuardianId| {
+                more.contains(seat) || self.pledges.get(seat) >= Some(&then.roster_number())
+            };
+            let (aware, unaware): (Vec<_>, Vec<_>) =
+                then.guardian_ids().filter(stays).partition(knows);
+            (aware.len() <= 2 * then.f() && !unaware.is_empty()).then_some(unaware)
+        };
+        federation.under_each_roster().find_map(missing).unwrap_or_default()
     }
 
     /// Whether the ledger would act on `petition`.
@@ -89,6 +140,12 @@ impl Replacement {
                 self.pieces.clear();
             }
             None => self.is_ready = true,
+        }
+    }
+
+    pub(crate) fn pledge(&mut self, seat: GuardianId, order: Digest) {
+        if order == self.order && self.wants_pledge(seat) {
+            self.pledges.insert(seat, self.roster);
         }
     }
 

@@ -149,6 +149,8 @@ async fn take_steps<E: Runtime>(amender: &Amender<E>, steps: Steps) -> Result<In
         if let Some(current) = &amendments.replacements.current {
             due.extend(heard.filter(|it| current.wants(it)).map(AmendmentStep::Petition));
             due.extend(replacement::help(&amender.keyring, current));
+            let pledge = AmendmentStep::Pledge(current.order);
+            due.extend(current.wants_pledge(amender.seat.me).then_some(pledge));
         }
         due.retain(|step| steps == Steps::All || matches!(step, AmendmentStep::Endorsement(..)));
 

@@ -31,6 +31,7 @@ use crate::{
     },
     metrics::show,
     recovery_io::{
+        era::pledge::Pledge,
         freshness::{check::FreshnessCheck, history::History},
         lost_history::LostHistory,
     },
@@ -41,6 +42,7 @@ use crate::{
 pub(crate) struct Stages<E: Runtime, S: Sender> {
     pub catch_up: CatchUp<E, S>,
     pub freshness: FreshnessCheck<E>,
+    pub pledge: Pledge,
     pub history: Arc<History<E>>,
     pub lost_history: Arc<LostHistory<E>>,
     pub evidence: Arc<EvidencePool<E>>,
@@ -61,6 +63,7 @@ struct Follower<E: Runtime, S: Sender> {
     live: watch::Sender<bool>,
     due_handover: watch::Sender<Option<Motion>>,
     freshness: FreshnessCheck<E>,
+    pledge: Pledge,
     history: Arc<History<E>>,
     lost_history: Arc<LostHistory<E>>,
     evidence: Arc<EvidencePool<E>>,
@@ -106,6 +109,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
     let Stages {
         catch_up,
         freshness,
+        pledge,
         history,
         lost_history,
         evidence,
@@ -126,6 +130,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         recalled_height: ordering.recalled_height(),
         history,
         freshness,
+        pledge,
         lost_history: lost_history.clone(),
         evidence,
         lane,
@@ -197,6 +202,9 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     async fn apply(&mut self, block: BegunBlock) -> Result<(), Error> {
         assert_eq!(block.frontier.height(), self.place.height + 1, "blocks come without gaps");
         let id = block.frontier.block();
+        if *self.live.borrow() {
+            self.keep_pledge(id.height).await?;
+        }
         if !block.only_moves_the_cursor {
             self.last_change = id;
             if *self.live.borrow() {
@@ -225,6 +233,17 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             || self.ledger_roster() > roster
         {
             self.end_epoch(block.frontier).await?;
+        }
+        Ok(())
+    }
+
+    /// No answer may rest on the block at `height` before this has returned.
+    async fn keep_pledge(&mut self, height: u64) -> Result<(), Error> {
+        let Applier { seat, monitor, .. } = &*self.applier;
+        let era = seat.eras.restarts().count() as u32;
+        if monitor.amendments().replacements.may_have_ended(era) {
+            let final_height = self.ordering.borrow().delivered_height;
+            self.pledge.keep(height, final_height).await?;
         }
         Ok(())
     }
@@ -390,6 +409,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             self.handle.open();
         }
         if permissions.may_answer() && !permissions.was_answering {
+            self.keep_pledge(self.place.height).await?;
             self.freshness.tell_sources(self.last_change).await?;
             (permissions.payouts, permissions.halt) =
                 (lost_history.comparison(), lost_history.halt());

@@ -1,6 +1,6 @@
 //! `harbormint setup join`: takes a guardian's seat in a running mint, and then serves in it.
 
-use std::{io::Write, path::Path, time::Duration};
+use std::{io::Write, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -100,14 +100,23 @@ impl Newcomer {
             keys
         } else {
             let seat = roster::seat_of(federation, &self.replace)?;
+            ensure!(
+                files::is_empty(data),
+                "{} is not empty: a newcomer needs a data folder of its own",
+                data.display()
+            );
             let keys =
                 GuardianKeys { identity: draw_identity(federation, seat)?, shares: [].into() };
-            std::thread::scope(|it| it.spawn(|| make_first_folder(data, federation)).join())
-                .expect("it does not panic")?;
             save(&keys)?;
             keys
         };
         let identity = keys.identity.public();
+        // A first folder says that its key has never voted.
+        if federation.listing(&identity).is_none() && files::is_empty(data) {
+            // It starts a runtime of its own, so it needs a thread that has none.
+            let make = || harbormint_guardian_server::initialize(data, federation);
+            std::thread::scope(|it| it.spawn(make).join()).expect("it does not panic")?;
+        }
         if federation.listing(&identity).is_none() {
             let code = GuardianCode {
                 identity,
@@ -149,24 +158,16 @@ fn draw_identity(federation: &Federation, seat: GuardianId) -> Result<SigningKey
         .context("the keys of that seat's two neighbours are too alike: replace one of those first")
 }
 
-/// It starts a runtime of its own, so it needs a thread that has none.
-fn make_first_folder(data: &Path, federation: &Federation) -> Result<()> {
-    ensure!(
-        files::is_empty(data),
-        "{} is not empty: a newcomer needs a data folder of its own",
-        data.display()
-    );
-    Ok(harbormint_guardian_server::initialize(data, federation)?)
-}
-
 /// Gets the seat's shares and says that it is ready, until an amendment has seated it.
 async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
     let (mut petition, mut ask_again_at) = (None::<Petition>, Instant::now());
+    let mut told_of = Vec::new();
     while federation.find(&key.public()).is_none() {
         let order = federation.amendments().pending_replacement(&key.public());
         let order = order.context("the operators have called this replacement off. If they order it again, run this again")?;
         let pages = call(federation, Method::GET, Vec::new()).await?;
-        let shown = Vec::from_iter(pages.iter().filter_map(|it| decode::<Replacement>(it).ok()));
+        let (up, shown): (Vec<_>, Vec<Replacement>) =
+            pages.iter().filter_map(|(id, page)| Some((*id, decode(page).ok()?))).unzip();
         let number = petition.as_ref().map(|it| it.number);
         let asked = || shown.iter().filter(|it| (it.order, Some(it.number)) == (order, number));
         // One honest ledger must have the very pieces, since the shares are kept only there.
@@ -175,9 +176,19 @@ async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
         });
         let are_false = answered.is_some_and(|it| inherit(federation, it, key).is_none());
         if let Some(answered) = answered.filter(|_| !are_false) {
-            // The mint would pause from this word until the reserve can countersign the handover.
-            if HttpReserve::new(federation, None).rows().await.is_ok_and(|it| !it.is_copy) {
+            // From this word on the mint needs the reserve, so the seating should follow at once.
+            let awaited = answered.awaited(federation, &up);
+            if awaited.is_empty()
+                && HttpReserve::new(federation, None).rows().await.is_ok_and(|it| !it.is_copy)
+            {
                 petition = Some(Petition::sign(key, order, answered.number, None));
+            } else if !awaited.is_empty() && awaited != told_of {
+                let names = awaited.iter().map(|it| &*federation.guardians()[it.index()].name);
+                eprintln!(
+                    "Too few of the guardians that stay are up, so the seating waits. Start, or replace first: {}",
+                    Vec::from_iter(names).join(", ")
+                );
+                told_of = awaited;
             }
         } else if Instant::now() >= ask_again_at || are_false {
             let was_silent = |id: &GuardianId| {
@@ -187,7 +198,8 @@ async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
             let leaver = federation.listing(&key.public()).map(|(seat, _)| seat);
             let mut helpers = Vec::from_iter(federation.guardian_ids());
             helpers.sort_by_cached_key(|id| {
-                (was_silent(id), petition.is_none() && Some(*id) == leaver, rand::random::<u32>())
+                let is_avoided = petition.is_none() && Some(*id) == leaver;
+                (was_silent(id), !up.contains(id), is_avoided, rand::random::<u32>())
             });
             helpers.truncate(federation.t());
             helpers.sort_unstable();
@@ -205,7 +217,7 @@ async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
 }
 
 /// What the guardians answer at `/replacement`.
-async fn call(federation: &Federation, method: Method, body: Vec<u8>) -> Result<Vec<Vec<u8>>> {
+async fn call(federation: &Federation, method: Method, body: Vec<u8>) -> Result<Vec<(GuardianId, Vec<u8>)>> {
     let roster = federation.roster();
     let http =
         tls::client_for(roster.iter().map(|it| it.url.as_str())).timeout(PATIENCE).build()?;
@@ -215,5 +227,6 @@ async fn call(federation: &Federation, method: Method, body: Vec<u8>) -> Result<
         let mut response = call.body(body.clone()).send().await.ok()?.error_for_status().ok()?;
         read_body(&mut response, ROTATIONS_BYTES_MAX).await.ok()?
     };
-    Ok(join_all(roster.iter().map(|it| ask(&it.url))).await.into_iter().flatten().collect())
+    let pages = join_all(roster.iter().map(|it| ask(&it.url))).await;
+    Ok(federation.guardian_ids().zip(pages).filter_map(|(id, page)| Some((id, page?))).collect())
 }

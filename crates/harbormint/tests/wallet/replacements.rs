@@ -87,6 +87,17 @@ fn the_old_roster_serves_while_a_newcomer_stays_away_or_stops_half_way() {
     let [absent, second] = ["absent", "second"].map(|name| folder.path().join(name));
     let (other, leaver) = (Node::Guardian(GuardianId(0)), Node::Guardian(GuardianId(3)));
 
+    // Its first try cannot write the key file.
+    fs::create_dir_all(&absent).unwrap();
+    let mut first_try = Command::new(PROGRAM);
+    first_try.args(["setup", "join", &invite, "--name=New", "--address=a.example", "--replace"]);
+    first_try.args([
+        &local.federation().guardians()[3].name,
+        "--keys=/dev/null/keys",
+        "--data=data",
+    ]);
+    assert!(!first_try.current_dir(&absent).output().unwrap().status.success());
+
     let (_, code) = join(&local, &invite, &absent, 3, 4);
     order(&local, &key_files, 3, &code);
     // The mint now needs the leaver.

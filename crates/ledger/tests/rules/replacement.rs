@@ -3,8 +3,8 @@
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_ledger::{Amendments, Replacement};
 use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Change, Endorsement, NoteFee, Petition, RotationTerms,
-    SealedShares, decode, limits::DENOMINATIONS,
+    Amendment, AmendmentStep, Ballot, Change, Digest, Endorsement, NoteFee, Petition,
+    RotationTerms, SealedShares, decode, limits::DENOMINATIONS,
 };
 
 use super::*;
@@ -63,10 +63,24 @@ impl Ledger {
         }
     }
 
-    fn seat(&mut self, key: &SigningKey) {
+    fn pledge(&mut self, lanes: &[u8]) {
+        let order = self.replacement().order;
+        lanes.iter().for_each(|lane| self.in_era(0, *lane, AmendmentStep::Pledge(order)));
+    }
+
+    fn get_ready(&mut self, key: &SigningKey) {
         self.petition(key, 1, Some(HELPERS));
         self.help(&HELPERS, 1);
         self.petition(key, 1, None);
+    }
+
+    fn needs_reserve(&self) -> bool {
+        self.amendments().replacements.may_have_ended(0)
+    }
+
+    fn seat(&mut self, key: &SigningKey) {
+        self.get_ready(key);
+        self.pledge(&HELPERS);
         self.endorse(&HELPERS, &self.carried().unwrap());
     }
 }
@@ -80,16 +94,81 @@ fn only_the_newcomers_word_on_the_pieces_that_are_kept_seats_it() {
     ledger.petition(&key, 1, None);
     ledger.help(&[2], 1);
     ledger.petition(&DEALT.guardians[3].identity, 1, None);
-    assert_eq!(ledger.carried(), None);
+    assert!(!ledger.replacement().is_ready);
 
     ledger.petition(&key, 2, Some([0, 1, 3]));
     ledger.help(&[0, 1, 3], 1);
     ledger.petition(&key, 1, None);
     ledger.petition(&key, 2, None);
-    assert_eq!(ledger.carried(), None);
+    assert!(!ledger.replacement().is_ready);
     ledger.help(&[0, 1, 3], 2);
     ledger.petition(&key, 2, None);
+    ledger.pledge(&HELPERS);
     assert_eq!(ledger.carried().unwrap().seating().unwrap().identity, key.public());
+}
+
+#[test]
+fn neither_the_leavers_pledge_counts_nor_an_early_one_nor_one_for_another_order() {
+    let mut ledger = Ledger::owing(0);
+    let key = ledger.order_replacement(1);
+    ledger.pledge(&[0]);
+    ledger.get_ready(&key);
+    ledger.in_era(0, 0, AmendmentStep::Pledge(Digest([0; 32])));
+    ledger.pledge(&[1, 2, 3]);
+    assert_eq!(ledger.carried(), None);
+    assert_eq!(ledger.replacement().awaited(&DEALT.federation, &[]), [GuardianId(0)]);
+    ledger.pledge(&[0]);
+    assert!(ledger.carried().is_some());
+}
+
+#[test]
+fn the_reserve_is_needed_from_the_newcomers_word_until_a_link_calls_it_off_or_the_era_is_over() {
+    let mut ledger = Ledger::owing(0);
+    let key = ledger.order_replacement(1);
+    assert!(!ledger.needs_reserve());
+    ledger.get_ready(&key);
+    ledger.pledge(&[0, 1]);
+    ledger.carry(Change::MoveReserve("a".parse().unwrap()));
+    let call_off = ledger.next(Change::RotateKeys(TERMS));
+    ledger.vote(&HELPERS, 9, Some(&call_off));
+    ledger.endorse(&[0, 1], &call_off);
+    assert!(ledger.needs_reserve());
+    ledger.endorse(&[2], &call_off);
+    assert!(!ledger.needs_reserve());
+
+    let mut ledger = Ledger::owing(0);
+    let key = ledger.order_replacement(1);
+    ledger.seat(&key);
+    assert!(ledger.needs_reserve() && !ledger.amendments().replacements.may_have_ended(1));
+}
+
+/// Two leavers, two cheats and one guardian that has missed both handovers would be five of seven.
+#[test]
+fn a_second_leaver_waits_for_the_guardian_that_missed_the_first_unless_it_is_that_one() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let Dealt { federation, guardians, .. } = Dealt::new(7, rng, |_| ()).unwrap();
+    let mut ledger = Ledger::owing(0);
+    ledger.order_replacement(1);
+    let (seats, mint) = (|all: &[u8]| Vec::from_iter(all.iter().copied().map(GuardianId)), federation.id());
+    let mut replacement = ledger.replacement().clone();
+    let awaited = |it: &Replacement, up: &[u8]| it.awaited(&federation, &seats(up));
+    assert_eq!(awaited(&replacement, &[0, 1, 2, 3, 4]), seats(&[5, 6]));
+    assert_eq!(awaited(&replacement, &[0, 1, 2, 4, 5]), []);
+
+    let changes = vec![Change::SeatGuardian(Dealt::newcomer(&federation, SEAT, rng).1.into())];
+    let amendment = Amendment { previous: Digest(mint.0), changes };
+    let endorse = |(id, keys): (_, &harbormint_protocol::GuardianKeys)| {
+        Endorsement::sign(&keys.identity, mint, id, amendment.id())
+    };
+    let endorsements = federation.guardian_ids().zip(&guardians).map(endorse).collect();
+    federation.follow(&[harbormint_protocol::Link { amendment, endorsements }]);
+    replacement.pledges = seats(&[0, 1, 2, 4, 5]).into_iter().map(|it| (it, 0)).collect();
+    (replacement.roster, replacement.seating.seat) = (1, GuardianId(0));
+    assert_eq!(awaited(&replacement, &[1, 2, 3, 4, 5]), seats(&[6]));
+    assert_eq!(awaited(&replacement, &[1, 2, 3, 4, 6]), []);
+    replacement.seating.seat = GuardianId(6);
+    assert_eq!(awaited(&replacement, &[0, 1, 2, 3]), seats(&[4, 5]));
+    assert_eq!(awaited(&replacement, &[0, 1, 2, 3, 4]), []);
 }
 
 #[test]

@@ -27,6 +27,9 @@ pub enum AmendmentStep {
     Pieces(Digest, u64, Arc<Vec<SealedShares>>),
     /// After so many switches of program, the lane's author has staged the one with this version, or none.
     Staged(u64, Option<Line>),
+    /// The lane's author has seen that the newcomer of this order is ready, and so may miss a handover.
+    /// It answers nothing without the reserve until that replacement has ended.
+    Pledge(Digest),
 }
 
 /// The one amendment that an operator is in favour of. No running guardian signs one by itself.
@@ -70,7 +73,7 @@ impl AmendmentStep {
                         .is_some_and(|eras| eras.successions().any(|it| it == step))
             }),
             Self::Petition(petition) => petition.verify(federation),
-            Self::Pieces(..) => true,
+            Self::Pieces(..) | Self::Pledge(_) => true,
         }
     }
 }

@@ -10,6 +10,7 @@ mod checkpoints;
 mod closed;
 mod disks;
 mod floods;
+mod handover;
 mod hoard;
 mod last_copy;
 mod leaders;

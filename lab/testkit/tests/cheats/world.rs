@@ -10,7 +10,7 @@ use std::{
 use commonware_runtime::{Clock, Metrics, Runner, Supervisor, deterministic};
 use futures::future::{join, join_all};
 use harbormint_client::{Config, Mint, Quorum};
-use harbormint_crypto::bls::SecretKey;
+use harbormint_crypto::{bls::SecretKey, ed25519::SigningKey};
 use harbormint_guardian::{
     Checkpoint, Controls, Departure, Misconduct, Phase, Setup, Status, WorkerList,
     initialize_folder,
@@ -49,6 +49,7 @@ pub struct World {
     pub federation: Arc<Federation>,
     pub client: Quorum,
     pub mint_keys: Vec<SecretKey>,
+    pub reserve_key: SigningKey,
     pub machines: Vec<Machine>,
     pub runtime: deterministic::Context,
     network: Arc<Network>,
@@ -374,6 +375,14 @@ impl World {
         (self.machines[index].idle().await, self.setups[index].clone())
     }
 
+    /// Gives a guardian that is stopped the data folder of one that has never run.
+    pub async fn initialize(&mut self, guardian: u8, federation: &Federation) {
+        let machine = &mut self.machines[usize::from(guardian)];
+        machine.disk.restore(&Image::default());
+        initialize_folder(machine.idle().await, &Default::default(), federation, None).await.unwrap();
+        self.stop(guardian);
+    }
+
     /// Restarts `guardian` with an empty disk, and waits until it answers again.
     pub async fn wipe(&mut self, guardian: u8) {
         self.stop(guardian);
@@ -456,8 +465,9 @@ impl World {
                 guardian.client_address = format!("10.0.{number}.1:2");
             }
         });
-        let Dealt { federation, guardians, reserve, mint_keys } = dealt.unwrap();
-        let (reserve, federation) = (LocalReserve::new(reserve, &federation), Arc::new(federation));
+        let Dealt { federation, guardians, reserve: reserve_key, mint_keys } = dealt.unwrap();
+        let reserve = LocalReserve::new(reserve_key.clone(), &federation);
+        let federation = Arc::new(federation);
 
         let identities: Vec<_> = guardians.iter().map(|keys| keys.identity.clone()).collect();
         let opening = opening.map(|make| make(&federation).certify(&federation, &identities));
@@ -515,6 +525,7 @@ impl World {
             federation,
             client,
             mint_keys,
+            reserve_key,
             machines,
             runtime,
             network,

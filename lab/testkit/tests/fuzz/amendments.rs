@@ -80,7 +80,7 @@ fn steps() {
     let ballot = Ballot::sign(key, federation().id(), me, 1, Some(by_operators()));
     let steps = acts.map(|act| AmendmentStep::Rotation(RotationStep { attempt, act }));
     let seeds = steps.into_iter().chain([AmendmentStep::Ballot(ballot)]).chain(of_newcomers);
-    let seeds = seeds.chain([AmendmentStep::Staged(1, "2".parse().ok())]);
+    let seeds = seeds.chain([AmendmentStep::Staged(1, "2".parse().ok()), AmendmentStep::Pledge(attempt)]);
     target("amendment's step", seeds).fewer(10).check_every(50).run(
         canonical::<AmendmentStep>,
         |step| {

@@ -15,6 +15,7 @@
 
 pub(crate) mod gossip;
 pub(crate) mod handover;
+pub(crate) mod pledge;
 #[cfg(test)]
 mod tests;
 
