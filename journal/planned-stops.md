@@ -38,12 +38,13 @@ Guardians with different protocols refuse each other, so all operators had to re
 
 ## What it does now
 
-An operator puts the new program beside the installed one. The guardian has it read the options and keys, and puts its version in its lane. The ledger counts the versions, and the entry with which t agree is the switch.
-Those that staged it apply no later block, and the new program takes over their processes. One that was away or late follows as soon as t−1 others say over HTTP that they run its staged version.
+An operator puts the new program beside the installed one. The guardian has it read the options and keys, and puts its version in its lane. The ledger counts the versions, and the entry with which all agree is the switch, but for those that f+1 have not heard for 20 s.
+Those that staged it apply no later block, and the new program takes over their processes. One that was away or late follows as soon as f+1 others say over HTTP that they run its staged version.
 
 | question | chosen | not built, and why |
 |---|---|---|
 | How do they agree? | Entries in the lanes, with a section of the trailer | An amendment: every wallet would have to understand it. Gossip: a cheat could complete the count for only some. |
+| How many must agree? | All that are up. Those that are down count among the f, so t honest guardians switch | t, as we first built it: [one cheat closed the mint](review-of-the-bank-and-upgrades.md#what-is-left) by completing the count and staying behind. All n: one dead guardian would hold back a security fix. The operators' word: it takes another command for what guardians can see themselves. |
 | Does the era end? | No. The switch only makes them restart together, which was always safe | A handover would let a release change the engine's journal, but a program that fails could then not give way to the old one. |
 | What names a program? | Its version, which has a hash of the source | A hash of the file differs between processors. Each operator answers for the file anyway. |
 | Who starts the old one again? | The service manager. A record in the data folder says that the new one never opened | The old one could stay as a parent. It would keep its memory and the keys, and have to pass on signals and readiness. |
@@ -60,7 +61,8 @@ Both ran on one machine with a load average of 300 to 670, with empty ledgers an
 
 ## What it costs, and what is left
 
-- **The switch comes with the t-th operator,** so the mint can lose no guardian until the others have staged too. If f cheats are among the t and do not follow, it is closed until honest operators stage or the new programs give up. A delay, or a wait for all who are up, would soften that.
+- **One operator can hold an upgrade back,** by staying up and staging nothing. The others must then replace it.
+- A cheat that also controls the network could let one honest guardian switch and give up before the rest do. If the cheat then claims the new version only towards those, the mint is closed until that one's operator touches its file.
 - **It is not measured under load.** A restart replays up to three epochs, so a busy mint may pause for longer than 5 s.
 - A new program that hangs before it judges its own trial is ended by nobody. One that is stopped by chance during its trial counts as failed, until its operator touches the file.
 - A release that changes a rule of the ledger must still begin that by an entry of its own, since it replays blocks from before the switch.

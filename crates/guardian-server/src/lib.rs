@@ -140,7 +140,7 @@ impl Config {
             amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
             let (federation, controls) = (setup.federation.clone(), setup.controls.clone());
             let me = setup.keys.identity.public();
-            let staged = front.child("staged").spawn(async move |_| staged.follow((&federation, me), &controls).await);
+            let staged = front.child("staged").spawn(async move |clock| staged.follow(&clock, (&federation, me), &controls).await);
             let (clock, controls) = (front.child("space"), setup.controls.clone());
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {

@@ -67,4 +67,5 @@ pub const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a staged program may take to read the options and the keys.
 pub const STAGED_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long after a switch too few guardians may run the new program, before it gives up.
+/// A switch waits as long for a guardian that is silent, which may only be restarting.
 pub const TRIAL_TIMEOUT: Duration = Duration::from_secs(20);

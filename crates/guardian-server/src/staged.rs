@@ -19,6 +19,7 @@ use std::{
     time::Instant,
 };
 
+use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use futures::future::join_all;
 use harbormint_crypto::ed25519::PublicKey;
@@ -26,7 +27,9 @@ use harbormint_guardian::{
     Controls, Error, Phase,
     limits::{FOLLOW_INTERVAL, SAMPLE_INTERVAL},
 };
-use harbormint_protocol::{Federation, Line, limits::PROGRAM_VERSION_BYTES_MAX};
+use harbormint_protocol::{
+    Federation, GuardianId, Line, StagedVersion, limits::PROGRAM_VERSION_BYTES_MAX,
+};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -107,6 +110,7 @@ impl StagedProgram {
     /// Ends with [`Error::Switch`] if the others have switched without us, or with a failed trial.
     pub async fn follow(
         &self,
+        clock: &impl Clock,
         seat: (&Federation, PublicKey),
         controls: &Controls,
     ) -> Result<Infallible, Error> {
@@ -116,30 +120,41 @@ impl StagedProgram {
         }
         let mut seen = self.record().filter(|it| it.from == self.own_version).map(|it| it.file);
         *self.checked.lock() = None;
+        let began = clock.current();
         loop {
             let stamp = self.stamp();
             if std::mem::replace(&mut seen, stamp) != stamp {
-                self.offer(None, controls);
+                *self.checked.lock() = None;
+                controls.stage(None);
                 if let Some(file) = stamp {
                     // A thread of its own, for which the end of a run does not wait.
                     let ((tell, checked), path) = (oneshot::channel(), self.path.clone());
                     thread::spawn(move || tell.send(check(&path)));
                     match checked.await.or(Err(Error::Stopped))? {
                         Ok(version) if *version == *self.own_version => {}
-                        Ok(version) => self.offer(Some((version, file)), controls),
+                        Ok(version) => self.offer(version, file),
                         Err(error) => warn!("{} is not staged: {error}", self.path.display()),
                     }
                 }
             }
             let staged = self.checked.lock().clone();
-            // We were away at the switch, or our operator was not among the first t.
             let monitor = controls.monitor();
+            let heard = monitor.heard().unwrap_or_default();
+            // One that is only restarting is waited for.
+            let is_absent = |id: &GuardianId| {
+                let last = heard.get(id.index()).copied().flatten().map_or(began, |it| it.at);
+                clock.current() >= last + TRIAL_TIMEOUT
+            };
+            let absent = others(seat).filter(is_absent).collect();
+            let version = staged.as_ref().and_then(|it| it.to.parse().ok());
+            controls.stage(version.map(|version| StagedVersion { version, absent }));
+            // We were away at the switch, or the others stopped before they had shown us its block.
             let could_be_missed = !monitor.status().is_ready()
                 || monitor.amendments().programs.switched_to.as_deref()
                     == staged.as_ref().map(|it| &*it.to);
             if let Some(Record { to, .. }) = staged
                 && could_be_missed
-                && would_make_quorum(seat, &to).await
+                && seat.0.committee().includes_honest(others_running(seat, &to).await)
             {
                 return Err(Error::Switch);
             }
@@ -168,7 +183,7 @@ impl StagedProgram {
         let mut verdict_at = Instant::now() + TRIAL_TIMEOUT;
         while controls.monitor().status().phase != Phase::Live {
             if Instant::now() >= verdict_at {
-                if !would_make_quorum(seat, self.own_version).await {
+                if others_running(seat, self.own_version).await + 1 < seat.0.t() {
                     let why = "too few guardians run this version: ending, for the installed one to serve";
                     return Err(Error::Config(why.into()));
                 }
@@ -184,17 +199,10 @@ impl StagedProgram {
         Ok(())
     }
 
-    fn offer(&self, staged: Option<(Line, Stamp)>, controls: &Controls) {
-        *self.checked.lock() = staged.as_ref().map(|(version, file)| {
-            info!("version {version} is staged");
-            Record {
-                from: self.own_version.into(),
-                to: version.to_string(),
-                file: *file,
-                has_opened: false,
-            }
-        });
-        controls.stage(staged.map(|(version, _)| version));
+    fn offer(&self, version: Line, file: Stamp) {
+        info!("version {version} is staged");
+        let (from, to) = (self.own_version.into(), version.to_string());
+        *self.checked.lock() = Some(Record { from, to, file, has_opened: false });
     }
 
     fn stamp(&self) -> Option<Stamp> {
@@ -215,11 +223,14 @@ impl StagedProgram {
     }
 }
 
-/// Whether t−1 others say that they run `version`. That is only their word, and decides no more than a restart.
-async fn would_make_quorum((federation, me): (&Federation, PublicKey), version: &str) -> bool {
-    let others = federation.guardian_ids().filter(|id| Some(*id) != federation.find(&me));
-    let answers = join_all(others.map(|id| ask_version(federation, id))).await;
-    answers.iter().filter(|it| it.as_deref() == Some(version)).count() + 1 >= federation.t()
+/// How many others say that they run `version`. That is only their word, and decides no more than a restart.
+async fn others_running(seat: (&Federation, PublicKey), version: &str) -> usize {
+    let answers = join_all(others(seat).map(|id| ask_version(seat.0, id))).await;
+    answers.iter().filter(|it| it.as_deref() == Some(version)).count()
+}
+
+fn others((federation, me): (&Federation, PublicKey)) -> impl Iterator<Item = GuardianId> {
+    federation.guardian_ids().filter(move |id| Some(*id) != federation.find(&me))
 }
 
 /// Has the file read this guardian's options and keys. Returns its version.

@@ -435,7 +435,8 @@ pub async fn run_on<E: Runtime>(
         metrics
     }));
     let catch_up = CatchUp { applier, desk, checkpoints, fetcher: fetcher.clone() };
-    let (pledge, keep_pledge) = Pledge::new(context.child("pledge"), eras.current(), reserve.clone());
+    let (pledge, keep_pledge) =
+        Pledge::new(context.child("pledge"), eras.current(), reserve.clone());
     let stages = stage!(Stages {
         pledge: pledge,
         catch_up: catch_up,

@@ -14,7 +14,7 @@ use harbormint_crypto::ed25519::PublicKey;
 use harbormint_disk::Folder;
 use harbormint_ordering::Timing;
 use harbormint_protocol::{
-    Ballot, Eras, Federation, GuardianId, GuardianKeys, Line, Nonce, Petition, Position,
+    Ballot, Eras, Federation, GuardianId, GuardianKeys, Nonce, Petition, Position, StagedVersion,
 };
 use harbormint_transport::peers::Links;
 use tokio::sync::watch;
@@ -121,10 +121,10 @@ impl Controls {
         self.ballots.hear(petition, &self.publisher.amendments());
     }
 
-    /// Says which program is ready to run in this one's place. Once t guardians have said the same,
+    /// Says which program is ready to run in this one's place. Once all that are up have said the same,
     /// the run ends with [`Error::Switch`](crate::Error::Switch).
-    pub fn stage(&self, version: Option<Line>) {
-        self.staging.set(version);
+    pub fn stage(&self, program: Option<StagedVersion>) {
+        self.staging.set(program);
     }
 
     /// Each operator's newest ballot that was handed in here.

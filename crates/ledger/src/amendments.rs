@@ -148,8 +148,8 @@ impl Amendments {
                 let current = Arc::make_mut(this).replacements.current.as_mut()?;
                 current.add(lane, (*order, *number), pieces)
             }
-            AmendmentStep::Staged(after, version) => {
-                Arc::make_mut(this).programs.apply(lane, *after, version.as_ref(), federation.t());
+            AmendmentStep::Staged(after, staged) => {
+                Arc::make_mut(this).programs.apply(federation, (lane, *after), staged.as_ref());
                 return None;
             }
             AmendmentStep::Lost(link) => {

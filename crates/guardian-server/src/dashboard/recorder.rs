@@ -144,7 +144,9 @@ impl Recorder {
                 .map(|class| self.controls.links.peer(identity, class as u8));
         }
         guardians.iter_mut().zip(versions).for_each(|(peer, version)| peer.version = version);
-        for (guardian, version) in &self.monitor.amendments().programs.staged {
+        for (guardian, harbormint_protocol::StagedVersion { version, .. }) in
+            &self.monitor.amendments().programs.staged
+        {
             guardians[guardian.index()].staged = Some(version.to_string());
         }
         for (peer, port) in guardians.iter_mut().zip(closed_ports) {

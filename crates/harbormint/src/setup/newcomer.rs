@@ -217,7 +217,11 @@ async fn take_seat(federation: &Federation, key: &SigningKey) -> Result<()> {
 }
 
 /// What the guardians answer at `/replacement`.
-async fn call(federation: &Federation, method: Method, body: Vec<u8>) -> Result<Vec<(GuardianId, Vec<u8>)>> {
+async fn call(
+    federation: &Federation,
+    method: Method,
+    body: Vec<u8>,
+) -> Result<Vec<(GuardianId, Vec<u8>)>> {
     let roster = federation.roster();
     let http =
         tls::client_for(roster.iter().map(|it| it.url.as_str())).timeout(PATIENCE).build()?;

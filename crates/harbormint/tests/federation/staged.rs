@@ -20,24 +20,25 @@ use crate::{
 };
 
 #[test]
-fn the_third_of_four_to_stage_a_program_starts_it_for_all_and_the_fourth_follows() {
+fn a_switch_waits_for_the_fourth_unless_it_is_down_and_then_it_follows() {
     with_federation(4, async |local, member| {
         watch_for_programs(local);
         let (next, version) = next_release(local);
         let notes = member.deposit(&[0]).await;
-        for number in [0, 1] {
+        for number in 0..3 {
             install(&next, &staged(local, number));
             until_shown(local, &[], &format!("no. {number} has staged {version}"));
         }
         let notes = member.reissue(&notes).await;
         assert!(!(0..4).any(|number| has_logged(local, number, "switching to version")));
 
-        install(&next, &staged(local, 2));
+        local.kill(guardian(3)).unwrap();
         wait_until(|| (0..3).any(|number| has_logged(local, number, "switching to version")));
         let began = Instant::now();
         wait_until(|| (0..3).all(|number| has_logged(local, number, "has opened: install it")));
         println!("all three had opened after {:?}", began.elapsed());
         let notes = member.reissue(&notes).await;
+        local.start(guardian(3)).unwrap();
         wait_until(|| {
             (0..3).all(|number| runs(local, number, &version)) && runs(local, 3, VERSION)
         });
@@ -61,10 +62,10 @@ fn a_program_that_does_not_start_leaves_the_old_one_serving() {
         wait_until(|| has_logged(local, 3, "is not staged"));
 
         let fails_later = r#"case "$*" in *--check) echo broken ;; *) exit 1 ;; esac"#;
-        (0..3).for_each(|number| script(&staged(local, number), fails_later));
+        (0..4).for_each(|number| script(&staged(local, number), fails_later));
         // As a service manager would.
         let (mut ended, local) = (0, RefCell::new(local));
-        while ended < 3 {
+        while ended < 4 {
             wait_until(|| local.borrow_mut().check_running().is_err());
             let mut local = local.borrow_mut();
             for node in local.take_ended() {
@@ -76,7 +77,7 @@ fn a_program_that_does_not_start_leaves_the_old_one_serving() {
         local.start_all().unwrap();
         member.reissue(&notes).await;
         wait_until(|| (0..4).all(|number| runs(local, number, VERSION)));
-        assert!((0..3).all(|number| has_logged(local, number, "version broken did not open")));
+        assert!((0..4).all(|number| has_logged(local, number, "version broken did not open")));
 
         assert!(Command::new("touch").arg(staged(local, 1)).status().unwrap().success());
         until_shown(local, &[], "no. 1 has staged broken");

@@ -149,7 +149,8 @@ fn a_second_leaver_waits_for_the_guardian_that_missed_the_first_unless_it_is_tha
     let Dealt { federation, guardians, .. } = Dealt::new(7, rng, |_| ()).unwrap();
     let mut ledger = Ledger::owing(0);
     ledger.order_replacement(1);
-    let (seats, mint) = (|all: &[u8]| Vec::from_iter(all.iter().copied().map(GuardianId)), federation.id());
+    let (seats, mint) =
+        (|all: &[u8]| Vec::from_iter(all.iter().copied().map(GuardianId)), federation.id());
     let mut replacement = ledger.replacement().clone();
     let awaited = |it: &Replacement, up: &[u8]| it.awaited(&federation, &seats(up));
     assert_eq!(awaited(&replacement, &[0, 1, 2, 3, 4]), seats(&[5, 6]));

@@ -26,7 +26,7 @@ pub use petition::Petition;
 pub use rotation::{
     Act, Dealing, DealingBody, Proposal, RotationStep, RotationTerms, SealedShares,
 };
-pub use step::{AmendmentStep, Ballot, Endorsement};
+pub use step::{AmendmentStep, Ballot, Endorsement, StagedVersion};
 
 use crate::{
     Amount, Digest, GuardianId, KeysetId, KeysetSpec, NoteFee, Payout, Seating, hash,

@@ -26,10 +26,19 @@ pub enum AmendmentStep {
     /// A helper's answer to the petition with this order and number: a piece for each keyset.
     Pieces(Digest, u64, Arc<Vec<SealedShares>>),
     /// After so many switches of program, the lane's author has staged the one with this version, or none.
-    Staged(u64, Option<Line>),
+    Staged(u64, Option<StagedVersion>),
     /// The lane's author has seen that the newcomer of this order is ready, and so may miss a handover.
     /// It answers nothing without the reserve until that replacement has ended.
     Pledge(Digest),
+}
+
+/// A program that an operator has staged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StagedVersion {
+    /// What the program says of itself.
+    pub version: Line,
+    /// The peers that have long been silent, for whose operators this guardian would not wait.
+    pub absent: Vec<GuardianId>,
 }
 
 /// The one amendment that an operator is in favour of. No running guardian signs one by itself.
@@ -62,9 +71,9 @@ impl AmendmentStep {
             Self::Endorsement(amendment, endorsement) => endorsement.verify(federation, *amendment),
             Self::Rotation(step) => step.verify(federation),
             Self::Lost(link) => link.amendment.can_be_taken_in() && link.verify(federation),
-            Self::Staged(_, version) => {
-                version.iter().all(|it| it.len() <= PROGRAM_VERSION_BYTES_MAX)
-            }
+            Self::Staged(_, staged) => staged.iter().all(|it| {
+                it.version.len() <= PROGRAM_VERSION_BYTES_MAX && it.absent.len() < federation.n()
+            }),
             // The roster may have changed before the ledger could carry it.
             Self::Succession(step) => step.succession().is_some_and(|it| {
                 step.is_signed(federation, it.previous)

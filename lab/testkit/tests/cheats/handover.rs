@@ -144,7 +144,8 @@ fn terms() -> RotationTerms {
 
 /// Has all operators approve `change`, and returns the amendment's id once it is in force.
 async fn order(world: &World, change: Change) -> Digest {
-    let (mint, monitor) = (world.federation.id(), world.setups[usize::from(CHEAT)].controls.monitor());
+    let (mint, monitor) =
+        (world.federation.id(), world.setups[usize::from(CHEAT)].controls.monitor());
     let chain = monitor.amendments().chain.clone();
     let amendment = Amendment { previous: chain.head(mint), changes: vec![change] };
     for (operator, setup) in world.federation.guardian_ids().zip(&world.setups) {

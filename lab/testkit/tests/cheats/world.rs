@@ -379,7 +379,9 @@ impl World {
     pub async fn initialize(&mut self, guardian: u8, federation: &Federation) {
         let machine = &mut self.machines[usize::from(guardian)];
         machine.disk.restore(&Image::default());
-        initialize_folder(machine.idle().await, &Default::default(), federation, None).await.unwrap();
+        initialize_folder(machine.idle().await, &Default::default(), federation, None)
+            .await
+            .unwrap();
         self.stop(guardian);
     }
 

@@ -6,7 +6,7 @@ use harbormint_ceremony::rotation::{Commitments, FalseDealing, deal};
 use harbormint_protocol::{
     Account, Act, Amendment, AmendmentStep, Amount, Ballot, Change, Dealt, Digest, Disclosure,
     Endorsement, GuardianId, Link, NoteFee, Payout, Petition, Proposal, RotationStep,
-    RotationTerms, Seating, WindDown,
+    RotationTerms, Seating, StagedVersion, WindDown,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -80,7 +80,9 @@ fn steps() {
     let ballot = Ballot::sign(key, federation().id(), me, 1, Some(by_operators()));
     let steps = acts.map(|act| AmendmentStep::Rotation(RotationStep { attempt, act }));
     let seeds = steps.into_iter().chain([AmendmentStep::Ballot(ballot)]).chain(of_newcomers);
-    let seeds = seeds.chain([AmendmentStep::Staged(1, "2".parse().ok()), AmendmentStep::Pledge(attempt)]);
+    let staged = StagedVersion { version: "2".parse().unwrap(), absent: vec![me] };
+    let seeds =
+        seeds.chain([AmendmentStep::Staged(1, Some(staged)), AmendmentStep::Pledge(attempt)]);
     target("amendment's step", seeds).fewer(10).check_every(50).run(
         canonical::<AmendmentStep>,
         |step| {
