@@ -9,7 +9,7 @@ Money entered only by `reserve credit`, one process for each entry, and a redemp
 - **One commit.** The bank's tables are in `reserve.sqlite`, so a row and its movement are atomic, and backups have both. A connector with its own database lost: it needs a second backup that agrees with the first.
 - **All money is in the journal.** An unmatched credit goes to an account that no key owns. Keeping it in a table alone lost: sending it back would then move nothing, guardians would pin nothing, and an old image could send it back twice.
 - **Consent is a payment.** A cash-out address is a hash of the member, the IBAN and the name. The member redeems to it, and `export` debits only such addresses. Transfers, receipts and both wallets needed no change. The IBAN itself fits in an address, but the journal is public, so the hash is keyed with the reserve's secret.
-- **A reference** is ISO 11649 around 50 bits of a keyed hash. An address has 66 characters, and the field has 25. The keeper enrols members, since an open table could be filled by anyone.
+- **A reference** is ISO 11649 around 50 bits of a keyed hash. An address has 66 characters, and the field has 25.
 - **An entry's identity** is the account, the direction and `AcctSvcrRef`. With the date in it, a 053 and a 054 that differ in date would credit twice. So another date or amount under a known reference is listed, and so is a transfer whose member, day and amount the other kind of file has credited.
 - **Each payout is a `PmtInf` of its own,** since a bank that books a batch as one sum repeats only that id. Some banks may charge more for that.
 
@@ -26,6 +26,20 @@ The first rule knew a transfer only by its member, day and amount, and only acro
 
 The price: a member who pays the same amount within five days, with no end-to-end id, is listed if the two come in separate files. A bank that changes both the reference and, by more than five days, the booking day cannot be told from a member who pays twice.
 
+## Members enrol themselves
+
+A reference is needed before the first money, so "only accounts that have had money" cannot bound the table, and a fee cannot either. A reference that needs no table lost too: the address does not fit in 25 characters.
+So the table keeps the last 50,000 enrolments without money. Losing one had to be harmless anyway, since a restored reserve lacks them and its keeper has no record of them: names are derived from the reserve's key, and an enrolment claims what has come under its reference.
+
+The reserve checks the IBAN and signs what the bank will be told, and the wallet shows that. So that rule is written once, and not in each wallet.
+
+## No debit unasked
+
+- *A signature on each debit* lost. It is 100 characters to carry across a counter, the journal has no place for it, and the member must first redeem and then sign.
+- *A holding account* won. Its first 16 bytes mark it, so the rule needs no table, a wallet's history knows a cash-out by its address, and anybody can count the other debits in the journal.
+
+The keeper has the reserve's key and its disk, so this stops mistakes and makes theft visible. It does not prevent theft. `--from-records` must stay open for a restore.
+
 ## Wrong guesses
 
 - That banks always write `AcctSvcrRef`. Of 21 public samples with entries (genkgo/camt and OCA/bank-statement-import, read and not copied), 12 have none on their entries. Those are listed and not credited, which is safe, but is work for the keeper.
@@ -39,8 +53,6 @@ An exported file is valid by the published schema of pain.001.001.09. That was c
 
 ## Not built
 
-1. `wallet cash-out --to IBAN`, and both wallets showing the reference and a payment QR code. It takes a call in which a member enrols with a signature by their account. To bound the table, take it only from an account that has had money, or charge the transfer fee. The wallet checks the signed answer, and redeems to the address in it.
-2. `reserve debit` still takes a member's money unasked. It should need the member's signature, except `--from-records`.
-3. The bank's tables have no checksums. A member or payee is checked against its hash when it is used, and a credit against the journal. A stored batch, a decision and the member of a returned payout are not.
-4. Crediting by itself where a bank gives no references, text that is only in `AddtlNtryInf`, accounts without an IBAN, ZIP files, pain.002, pain.001.001.03, addresses of payees, and names in the SEPA character set. No real bank has been given a file.
-5. The teller's page, and `demo` with a bank.
+1. The bank's tables have no checksums. A member or payee is checked against its hash when it is used, and a credit against the journal. A stored batch, a decision and the member of a returned payout are not.
+2. Crediting by itself where a bank gives no references, text that is only in `AddtlNtryInf`, accounts without an IBAN, ZIP files, pain.002, pain.001.001.03, addresses of payees, and names in the SEPA character set. No real bank has been given a file.
+3. The teller's page.

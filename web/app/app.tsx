@@ -15,7 +15,8 @@ import { Line } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
-import { Deposit, Redeem } from "./screens/reserve.tsx";
+import { CashOut, Redeem } from "./screens/redeem.tsx";
+import { Deposit } from "./screens/reserve.tsx";
 import { OtherWords } from "./screens/other-words.tsx";
 import { FindRequest, Pay } from "./screens/pay.tsx";
 import { Send } from "./screens/send.tsx";
@@ -121,6 +122,7 @@ function Screens(given: {
   if (name === "address") return <Address {...props} />;
   if (name === "deposit") return <Deposit {...props} />;
   if (name === "redeem") return <Redeem {...props} />;
+  if (name === "cash-out") return <CashOut {...props} />;
   if (name === "settings") return <Settings {...props} />;
   if (name === "words") return <OtherWords {...props} />;
   // A history that may lack a payment would have the member make it again.

@@ -1,6 +1,6 @@
 // How an operation is put to a member: what happened, whether money moved, and what to do now.
 
-import { cashedOut, Code, DELAYS, paidOut, worth } from "../core/index.ts";
+import { wayOut, cashedOut, Code, DELAYS, paidOut, worth } from "../core/index.ts";
 import type { Operation, OperationOf } from "../core/index.ts";
 import { requestStory } from "./requests.ts";
 import { figure, signed } from "./wording.ts";
@@ -85,8 +85,11 @@ function storyOf(operation: Operation): Story {
       return operation.status === "pending"
         ? waiting(`The reserve has not answered about your play money. ${KEEPS_TRYING}`)
         : usual(operation, `${amount} of play money is in your account. Deposit it to spend it.`);
-    case "transfer":
-      return usual(operation, `The reserve has moved ${amount} from your accounts to the other.`);
+    case "transfer": {
+      const way = wayOutOf(operation);
+      const moved = `The reserve has moved ${amount} from your accounts to the other.`;
+      return usual(operation, way ? CASHED_OUT[way] : moved);
+    }
     case "deposit":
       return operation.status === "elsewhere"
         ? { badge: "On another device", tone: "plain", explanation: operation.problem.message }
@@ -237,7 +240,23 @@ function recoveryStory(operation: Operation): Story {
   return { title: "Received", ...arrived(operation, explanation) };
 }
 
+/** The account at the reserve that the member has named for it to pay. */
+export function payeeAccountOf({ kind, payout, moves }: Operation): string | undefined {
+  return kind === "transfer" ? moves?.at(-1)?.to : (payout?.account ?? undefined);
+}
+
+function wayOutOf(operation: Operation): ReturnType<typeof wayOut> {
+  return wayOut(payeeAccountOf(operation) ?? "");
+}
+
+const CASHED_OUT = {
+  bank: "The reserve's keeper transfers it to your bank account, which can take a few days.",
+  cash: "The cash waits for you at the counter, unless you have collected it.",
+};
+
 function redeemStory(operation: OperationOf<"redeem">): Story {
+  const way = wayOutOf(operation);
+  if (way && operation.step !== "delivering") return usual(operation, CASHED_OUT[way]);
   const account = operation.payout.account ? "the account" : "a new account of yours";
   if (operation.step !== "delivering")
     return usual(operation, `The reserve has paid ${figure(operation.amount)} into ${account}.`);

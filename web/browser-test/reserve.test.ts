@@ -22,7 +22,11 @@ describe("at the reserve", () => {
     await ada.press("Deposit");
     await ada.sees("Done");
 
-    await ada.redeem("2000");
+    await ada.go("Redeem");
+    await ada.type("Amount", "2000");
+    await ada.page.getByLabel("In cash").check();
+    await ada.press("Redeem");
+    await ada.press("Redeem it");
     await keeper("debit", await ada.read("Paid into"), "2000");
     await photograph(ada.page, "redeemed-account");
     await ada.redeem("3000");
@@ -34,7 +38,13 @@ describe("at the reserve", () => {
     await heir.go("Deposit");
     const account = await heir.read("Account with 3,000");
     await photograph(heir.page, "accounts");
-    await keeper("debit", account, "3000");
+    await assert.rejects(keeper("debit", account, "3000"), /has not asked for this debit/);
+    await heir.go("Deposit", "Take it out of the reserve");
+    await heir.type("Amount", "3000");
+    await heir.press("Go on");
+    await heir.press("Take it out");
+    await keeper("debit", await heir.read("Paid into"), "3000");
+    await heir.go("Deposit");
     await holdsAtReserve(heir, "0");
   });
 

@@ -108,6 +108,13 @@ describe("a stall", () => {
     await photograph(stall.page, "stall-recovered");
     await stall.holds("740");
     assert.match(await stall.page.locator(".history a").first().innerText(), /^Received/);
+
+    // The restore had found that one. Only the button can bring a token that is made after it.
+    await stall.go("Receive");
+    await stall.take(await ada.pay(await closed.ask("30")));
+    await stall.press("Recover it");
+    await stall.sees("Done");
+    await stall.holds("770");
   });
 });
 

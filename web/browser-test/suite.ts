@@ -1,10 +1,7 @@
 // A mint and a browser for the tests of one suite, each of which has phones of its own.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { resolve } from "node:path";
 import { after, afterEach, before } from "node:test";
-import { promisify } from "node:util";
 import type { Browser } from "playwright-core";
 import { LocalFederation } from "./federation.ts";
 import { launch, Phone } from "./phone.ts";
@@ -21,11 +18,10 @@ export function townWith(...options: string[]) {
   });
   return {
     mint,
-    /** Credits or debits an account, as the reserve's keeper does. */
+    /** Runs a command of the reserve's keeper, and returns what it printed. */
     async keeper(...command: string[]) {
       const place = ["--data", "mint/data/reserve", "--url", mint.node("reserve").url];
-      const program = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
-      await promisify(execFile)(program, ["reserve", ...command, ...place], { cwd: mint.folder });
+      return mint.run("reserve", ...command, ...place);
     },
     newPage: () => browser.newPage(),
     newPhone: () => Phone.open(browser, mint.walletUrl),

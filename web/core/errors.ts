@@ -46,6 +46,7 @@ export const Code = {
   badRequest: 733,
   falseProof: 734,
   givenUp: 736,
+  badCashOut: 739,
 } as const;
 
 /** Anything that can go wrong without a bug. The message is fit to show to a member. */

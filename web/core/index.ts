@@ -18,6 +18,8 @@ export { Receipt, signersOf } from "./protocol/statements.ts";
 export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
 export { formatAmount, parseAmount, type Unit } from "./protocol/unit.ts";
 export type { Holding } from "./wallet/operations/accounts.ts";
+export { paymentCode, wayOut, type Enrolment } from "./wallet/operations/bank.ts";
+export type { BankAccount } from "./net/reserve.ts";
 export { AlreadyPaid } from "./wallet/operations/pay.ts";
 export type { Delivery } from "./wallet/network/delivery.ts";
 export { saleIn, type OpenRequest, type Waiting, type Wish } from "./wallet/operations/requests.ts";

@@ -5,6 +5,7 @@
 //! This crate knows no balance, and has no clock or socket.
 
 pub mod camt;
+pub mod currency;
 pub mod orders;
 pub mod pain;
 pub mod reference;

@@ -104,6 +104,8 @@ pub struct Books {
     pub unmatched: Vec<Item>,
     /// The oldest thousand that are under way.
     pub payouts: Vec<Payout>,
+    /// Up to a thousand cash-out addresses that hold money, and whose IBAN is not known.
+    pub without_payee: Vec<(Account, Amount)>,
 }
 
 /// A transfer that matched nobody.

@@ -1,8 +1,9 @@
 //! `harbormint demo`: the mint's whole job, on real processes, with every step checked.
 
 use std::{
-    env,
+    env, fs,
     path::Path,
+    process,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,10 +11,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::try_join_all;
+use harbormint_bank::pain;
 use harbormint_client::{self as client, Answer, Config, Quorum};
 use harbormint_devnet::{Layout, Local, LocalShop, Node, Ports, draft::Draft};
-use harbormint_protocol::{Address, Amount, GuardianId, Invite, PaymentRequest, Token};
-use harbormint_reserve::HttpReserve;
+use harbormint_protocol::{Address, Amount, GuardianId, Invite, PaymentRequest, Token, Unit};
+use harbormint_reserve::{BankAccount, HttpReserve};
 use harbormint_runtime as runtime;
 use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::{
@@ -22,11 +24,17 @@ use harbormint_wallet::{
 };
 use serde_json::json;
 
+use crate::audit::in_unit;
+
 /// Start seven guardians on this machine, and show what the mint does.
 #[derive(Args)]
 pub struct Command {}
 
 const GUARDIANS: usize = 7;
+/// Both are the examples that banks print.
+const MINTS_IBAN: &str = "DE02120300000000202051";
+const BOBS_IBAN: &str = "DE89370400440532013000";
+const BANK_DAY: &str = "2027-01-08";
 const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Command {
@@ -54,7 +62,7 @@ fn tell(folder: &Path) -> Result<()> {
         story.race(Quorum::start(context, direct)).await?;
         story.sell().await?;
         let dead = story.lose_two_guardians().await?;
-        story.redeem().await?;
+        story.cash_out().await?;
         story.audit(dead).await
     })?
 }
@@ -62,7 +70,9 @@ fn tell(folder: &Path) -> Result<()> {
 fn found(folder: &Path) -> Result<Local> {
     chapter("Seven guardians found a mint");
     let (program, layout) = (env::current_exe()?, Layout::new(folder));
-    let mut local = Local::found(&program, layout, Ports::any()?, GUARDIANS, |_| ())?;
+    let mut local = Local::found(&program, layout, Ports::any()?, GUARDIANS, |charter| {
+        charter.unit = Some(euros());
+    })?;
     done("Seven processes made the keys together. None holds a whole key; any five can sign.");
     local.start_all()?;
     done("The guardians, a gateway and the reserve are running, each as a process of its own.");
@@ -74,6 +84,8 @@ struct Story {
     network: Network<Route, HttpReserve>,
     alice: Wallet,
     bob: Wallet,
+    /// What the made-up bank has booked, as XML.
+    bank_entries: String,
 }
 
 impl Story {
@@ -87,23 +99,33 @@ impl Story {
         let (alice, bob) = (join("alice")?, join("bob")?);
         done(format!("Alice and Bob joined with the invite code {}", abridged(&invite)));
         let network = Network::over(&federation, &invite.gateways, &Proxy::default(), PATIENCE);
-        Ok(Self { local, network, alice, bob })
+        Ok(Self { local, network, alice, bob, bank_entries: String::new() })
     }
 
     async fn deposit(&mut self) -> Result<()> {
-        chapter("Alice deposits 1000");
-        finished(self.alice.faucet(&self.network, Amount(1000)).await?)?;
+        chapter("Alice brings 10.00 EUR from her bank");
+        self.keeper(&["bank", MINTS_IBAN, "--name", "Harbor Community"])?;
+        let reference = self.alice.enrol(&self.network, None).await?.reference;
+        done(format!("Her wallet shows the IBAN, and her reference {reference}."));
+        self.bank_entries =
+            bank_entry("CRDT", "10.00", &format!("<RmtInf><Ustrd>{reference}</Ustrd></RmtInf>"));
+        for _ in 0..2 {
+            self.reconcile("10.00")?;
+        }
+        let held = self.network.reserve_balances(&[self.alice.address()]).await?;
+        let says = "The keeper imports the bank's statement, twice. She is credited once.";
+        check(held == [Amount(1000)], says)?;
         finished(self.alice.deposit(&self.network, Amount(1000)).await?)?;
         check(
             self.backing().await? == Amount(1000),
-            "The mint's account at the reserve holds 1000.",
+            "The mint's account at the reserve holds 10.00.",
         )?;
-        let says = "Alice has 1000 in notes, which the guardians signed without seeing them.";
+        let says = "Alice has 10.00 in notes, which the guardians signed without seeing them.";
         check(spendable(&self.alice)? == 1000, says)
     }
 
     async fn pay_offline(&mut self) -> Result<Token> {
-        chapter("She pays Bob 300, with no network");
+        chapter("She pays Bob 3.00, with no network");
         self.alice.make_change(&self.network, Amount(300)).await?;
         let text = saved(self.alice.send(Amount(300))?)?.1.to_string();
         done(format!("She hands him the token {}", abridged(&text)));
@@ -125,7 +147,7 @@ impl Story {
         let ended = self.bob.resume(&self.network).await?;
         let receipt = ended.iter().flat_map(|operation| &operation.receipts).next();
         let saved = receipt.is_some_and(|receipt| receipt.verify(self.local.federation()));
-        let says = "He has 300 in new notes, and a receipt that five guardians signed.";
+        let says = "He has 3.00 in new notes, and a receipt that five guardians signed.";
         check(saved && spendable(&self.bob)? == 300, says)?;
 
         let Progress::Failed(_, error @ Failure::Spent { .. }) =
@@ -176,12 +198,12 @@ impl Story {
     }
 
     async fn sell(&mut self) -> Result<()> {
-        chapter("A shop sells Alice a coffee for 35");
+        chapter("A shop sells Alice a biscuit for 0.35");
         let mut shop = LocalShop::new(&self.local)?;
         shop.restart()?;
         let (api, proxy) = (&shop.api, Proxy::default());
         let order =
-            api.post("/v1/orders", None, &json!({ "id": "A-1", "amount": 35, "memo": "Coffee" }))?;
+            api.post("/v1/orders", None, &json!({ "id": "A-1", "amount": 35, "memo": "Biscuit" }))?;
         let request: PaymentRequest = order["request"].as_str().unwrap_or_default().parse()?;
         done(format!(
             "Its program makes an order through the JSON API, and shows her {}",
@@ -209,12 +231,12 @@ impl Story {
             "Posted again, the token pays nothing more.",
         )?;
 
-        let refund = api.post("/v1/orders/A-1/refunds", Some("cold"), &json!({ "all": true }))?;
+        let refund = api.post("/v1/orders/A-1/refunds", Some("stale"), &json!({ "all": true }))?;
         let id = refund["id"].as_str().unwrap_or_default();
         let refund = api.get(&format!("/v1/orders/A-1/refunds/{id}?wait=60"))?;
         let token = refund["token"].as_str().unwrap_or_default().parse()?;
         finished(self.alice.receive(&self.network, &token).await?)?;
-        check(spendable(&self.alice)? == 700, "The coffee is cold, and the shop refunds it.")
+        check(spendable(&self.alice)? == 700, "The biscuit is stale, and the shop refunds it.")
     }
 
     async fn lose_two_guardians(&mut self) -> Result<[Node; 2]> {
@@ -240,17 +262,29 @@ impl Story {
         times.sort_unstable();
         let (median, slowest) = (times[times.len() / 2], times[times.len() - 1]);
         let says =
-            format!("Bob got all 20 payments of 10: median {median} ms, slowest {slowest} ms.");
+            format!("Bob got all 20 payments of 0.10: median {median} ms, slowest {slowest} ms.");
         check((spendable(&self.alice)?, spendable(&self.bob)?) == (500, 500), says)?;
         Ok(dead)
     }
 
-    async fn redeem(&mut self) -> Result<()> {
-        chapter("Bob redeems 450");
-        finished(self.bob.redeem(&self.network, Amount(450), Destination::Own).await?)?;
-        let says = "On five guardians' signatures, the reserve paid 450 into a new account of his.";
-        let held = self.network.reserve_balances(&self.bob.accounts()?).await?;
-        check(held == [Amount::ZERO, Amount(450)], says)
+    async fn cash_out(&mut self) -> Result<()> {
+        chapter("Bob cashes out 4.50 to his bank");
+        let payee = BankAccount { iban: BOBS_IBAN.into(), name: "Bob".into() };
+        let enrolled = self.bob.enrol(&self.network, Some(&payee)).await?;
+        let to = enrolled.cash_out.context("he has no cash-out address")?.account;
+        finished(self.bob.redeem(&self.network, Amount(450), Destination::Account(to)).await?)?;
+        let held = self.network.reserve_balances(&[Address(to)]).await?;
+        let says = "On five guardians' signatures, the reserve sets 4.50 aside for his IBAN.";
+        check(held == [Amount(450)], says)?;
+        let transfers = pain::read(self.keeper(&["export", "today"])?.as_bytes(), &euros())?;
+        let [transfer] = &transfers[..] else { bail!("the file has other transfers") };
+        let is_his = (transfer.iban.as_str(), transfer.amount) == (BOBS_IBAN, Amount(450));
+        check(is_his, "The keeper exports that transfer, as a file for the bank.")?;
+        let id = format!("<Refs><EndToEndId>{}</EndToEndId></Refs>", transfer.ids[0]);
+        self.bank_entries += &bank_entry("DBIT", "4.50", &id);
+        self.reconcile("5.50")?;
+        done("The next statement shows it paid, and 5.50 at the bank: just what the reserve owes.");
+        Ok(())
     }
 
     async fn audit(&mut self, dead: [Node; 2]) -> Result<()> {
@@ -268,13 +302,54 @@ impl Story {
             ("notes in Alice's and Bob's wallets", spendable(&self.alice)? + spendable(&self.bob)?),
             ("in the mint's account at the reserve", self.backing().await?.0),
         ];
-        figures.iter().for_each(|(name, figure)| println!("    {figure:>5}  {name}"));
+        figures.iter().for_each(|(name, figure)| {
+            println!("    {:>9}  {name}", in_unit(self.local.federation(), (*figure).into()))
+        });
         check(figures.iter().all(|(_, figure)| *figure == 550), "Every note is backed.")
+    }
+
+    /// Runs a command of the reserve's keeper, and returns what it printed.
+    fn keeper(&self, command: &[&str]) -> Result<String> {
+        let output = process::Command::new(env::current_exe()?)
+            .arg("reserve")
+            .args(command)
+            .args(["--url", &self.local.url(Node::Reserve), "--data"])
+            .arg(self.local.layout().data(Node::Reserve))
+            .output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Hands the keeper the bank's statement, and fails unless the books agree with it to the cent.
+    fn reconcile(&self, closing: &str) -> Result<()> {
+        let file = self.local.layout().root().join("statement.xml");
+        let statement = format!(
+            "<Document><BkToCstmrStmt><Stmt><Acct><Id><IBAN>{MINTS_IBAN}</IBAN></Id></Acct><Bal><Tp>\
+             <CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{closing}</Amt><CdtDbtInd>CRDT\
+             </CdtDbtInd><Dt><Dt>{BANK_DAY}</Dt></Dt></Bal>{}</Stmt></BkToCstmrStmt></Document>",
+            self.bank_entries
+        );
+        fs::write(&file, statement)?;
+        let said = self.keeper(&["reconcile", &file.to_string_lossy()])?;
+        ensure!(said.contains("with 0.00 EUR to spare"), said);
+        Ok(())
     }
 
     async fn backing(&self) -> Result<Amount> {
         Ok(self.network.reserve_balances(&[Address(self.local.federation().account())]).await?[0])
     }
+}
+
+fn euros() -> Unit {
+    Unit { code: "EUR".into(), decimals: 2 }
+}
+
+fn bank_entry(direction: &str, amount: &str, details: &str) -> String {
+    format!(
+        "<Ntry><Amt Ccy='EUR'>{amount}</Amt><CdtDbtInd>{direction}</CdtDbtInd><Sts>BOOK</Sts>\
+         <BookgDt><Dt>{BANK_DAY}</Dt></BookgDt><AcctSvcrRef>{direction}-1</AcctSvcrRef>\
+         <NtryDtls><TxDtls>{details}</TxDtls></NtryDtls></Ntry>"
+    )
 }
 
 fn finished(progress: Progress) -> Result<()> {

@@ -24,6 +24,7 @@ const PARTS: &[&str] = &[
     copies::SCHEMA,
     arrears::SCHEMA,
     bank::SCHEMA,
+    bank::members::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take

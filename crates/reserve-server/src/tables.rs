@@ -175,6 +175,13 @@ impl Tables {
         Ok(self.look_up(Kind::Transfers, query, payer.0)?.unwrap_or_default())
     }
 
+    /// Where the last transfer from `payer` is in the journal.
+    pub fn last_transfer(&self, payer: Account) -> Result<Option<u64>> {
+        let query =
+            "SELECT number FROM transfers_by_payer WHERE payer = ? ORDER BY ordinal DESC LIMIT 1";
+        self.read(query, [payer.0], |row| row.get(0))
+    }
+
     /// Fails on rot that has come since the start: an audit would take it for theft.
     pub fn movements(&self, after: u64) -> Result<Vec<Movement>> {
         let query = "SELECT movement, id, checksum, number FROM journal

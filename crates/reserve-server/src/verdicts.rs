@@ -2,7 +2,7 @@
 
 use harbormint_protocol::{Amount, Era, FederationId, Nonce, TransferId};
 use harbormint_reserve::{
-    Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
+    Adjustment, Direction, Holding, Movement, Refusal, Rejection, SignedTransfer, Transfer,
     limits::{FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, SUPPLY_MAX},
     refusal_id,
     wire::Verdict,
@@ -100,6 +100,9 @@ impl Book {
         match refusal {
             Some(refusal) => self.record_refusal(id, refusal)?,
             None if is_replay && direction == Direction::Debit => self.owe(adjustment)?,
+            None if direction == Direction::Debit && !self.may_debit(&adjustment)? => {
+                return Ok(Err(Rejection::Unasked));
+            }
             None => self.make(&Movement::Adjustment(adjustment))?,
         }
         Ok(self.recorded(id)?.ok_or(Rejection::Undecided))
@@ -114,6 +117,24 @@ impl Book {
     pub fn basis_of(&self, id: TransferId) -> Result<u64> {
         let line = self.tables.number(id.0)?.or(self.tables.number(refusal_id(id))?);
         Ok(line.unwrap_or(self.tables.length()))
+    }
+
+    /// A member asks for a debit by paying a holding account. The keeper may only undo a mistaken
+    /// credit, under its reference, and only until the member has paid from that account.
+    fn may_debit(&self, debit: &Adjustment) -> Result<bool> {
+        if Holding::of(debit.account).is_some() {
+            return Ok(true);
+        }
+        for entry in self.tables.adjustments_with(debit.reference)? {
+            if let Movement::Adjustment(credit) = entry
+                && (credit.direction, credit.account) == (Direction::Credit, debit.account)
+                && credit.amount >= debit.amount
+            {
+                let line = self.tables.number(credit.id(&self.identity.public()).0)?;
+                return Ok(self.tables.last_transfer(debit.account)? < line);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether another entry in this direction has the reference of `adjustment`, which is not made.

@@ -11,7 +11,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{
     Accounts, Adjustment, Board,
     Direction::{self, Credit, Debit},
-    Error, HttpReserve, Keeper, Refusal, Rejection, Reserve, Terms, Transfer,
+    Error, Holding, HttpReserve, Keeper, Refusal, Rejection, Reserve, Terms, Transfer,
     limits::{REFUSALS_PER_PAYER_MAX, REFUSALS_SHARED_MAX, SUPPLY_MAX},
 };
 use harbormint_reserve_server::LocalReserve;
@@ -79,10 +79,14 @@ async fn only_the_keeper_brings_money_in_and_each_entry_counts_once() {
         Err(Rejection::BadSignature.into())
     );
 
+    let counter = Holding::Counter.account([1; 32]);
+    let cashed_out = Transfer { to: counter, claim: None, ..cast.deposit(30, 0).transfer };
     for _ in 0..2 {
         assert_eq!(kept.enter(Debit, account, 5).await, Err(Refusal::InsufficientFunds.into()));
         kept.enter(Credit, account, 100).await.unwrap();
-        kept.enter(Debit, account, 30).await.unwrap();
+        assert_eq!(kept.enter(Debit, account, 30).await, Err(Rejection::Unasked.into()));
+        reserve.transfer(cast.sign(cashed_out)).await.unwrap();
+        kept.enter(Debit, counter, 30).await.unwrap();
         kept.enter(Credit, mint, 7).await.unwrap();
         assert_eq!(kept.enter(Debit, mint, 7).await, Err(Refusal::MintAccount.into()));
         assert_eq!(kept.enter(Credit, PAYEE, SUPPLY_MAX.0).await, Err(Refusal::SupplyLimit.into()));
@@ -184,6 +188,23 @@ async fn a_corrected_entry_is_refused_beside_the_first() {
         used
     );
     assert_eq!((reserve.balance(cast.account()).await, kept.rows("balances")), (Ok(Amount(30)), 1));
+}
+
+#[tokio::test]
+async fn a_credit_is_undone_only_at_its_account_and_until_the_member_has_paid() {
+    let kept @ Kept { cast, reserve, url, .. } = &Kept::start(0).await;
+    let (keeper, unasked) = (cast.keeper(url), Err(Rejection::Unasked.into()));
+    let undo = |credit: Adjustment| Adjustment { direction: Debit, ..credit };
+    let [early, late] = [50, 20].map(|amount| entry(Credit, cast.account(), amount));
+    keeper.adjust(early).await.unwrap();
+    kept.enter(Credit, PAYEE, 100).await.unwrap();
+    reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+    keeper.adjust(late).await.unwrap();
+    assert_eq!(keeper.adjust(undo(early)).await, unasked);
+    assert_eq!(keeper.adjust(Adjustment { amount: Amount(21), ..undo(late) }).await, unasked);
+    assert_eq!(keeper.adjust(Adjustment { account: PAYEE, ..undo(late) }).await, unasked);
+    keeper.adjust(undo(late)).await.unwrap();
+    assert_eq!(reserve.balance(cast.account()).await, Ok(Amount(49)));
 }
 
 #[tokio::test]

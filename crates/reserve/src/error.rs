@@ -84,6 +84,8 @@ pub enum Rejection {
     Unpinned,
     #[error("the row does not name the one that the reserve has of its guardian")]
     OtherRow,
+    #[error("the account's owner has not asked for this debit")]
+    Unasked,
 }
 
 impl Error {

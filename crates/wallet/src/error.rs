@@ -74,6 +74,8 @@ pub enum Error {
     KeyReused(String),
     #[error("a key or a memo is one line of up to {LABEL_BYTES_MAX} bytes, and a key is not empty")]
     BadLabel,
+    #[error("nothing was cashed out: {0}")]
+    CashOut(String),
     #[error("the list cannot be used: {0}")]
     BadList(String),
     #[error("the token is taken, but it does not pay the request: {missing} is missing")]
@@ -172,6 +174,7 @@ impl Error {
             Self::Terms(_) | Self::BadLabel => 733,
             Self::KeyReused(_) => 738,
             Self::BadList(_) => 737,
+            Self::CashOut(_) => 739,
             Self::Expired => 730,
             Self::PaidBefore(_) => 731,
             Self::ShopRefused(_) => 732,

@@ -1,4 +1,4 @@
-// The member's accounts at the reserve. Its keeper pays in and out by address, so each that holds money is shown.
+// The member's accounts at the reserve. Each that holds money is shown.
 
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
@@ -46,8 +46,10 @@ export function useAccounts(wallet: Wallet, isWatching: boolean, inputs: unknown
   return answer ? { ...answer, text: figure(answer.sum!) } : { ...none, text: "…" };
 }
 
-export function AccountsCard(props: Pick<Props, "wallet" | "windDown"> & { accounts: Accounts }) {
-  const { wallet, windDown, accounts } = props;
+export function AccountsCard(
+  props: Pick<Props, "wallet" | "windDown"> & { accounts: Accounts; hasBank: boolean },
+) {
+  const { wallet, windDown, accounts, hasBank } = props;
   const [standing, ...others] = accounts.holdings;
   const payouts = others.filter(({ amount }) => amount > 0n);
   return (
@@ -57,16 +59,13 @@ export function AccountsCard(props: Pick<Props, "wallet" | "windDown"> & { accou
         <output aria-label="At the reserve">{accounts.text}</output>
       </p>
       <small>
-        {windDown ? "This is your own address there." : "Money is paid in at this address."}
+        {windDown || hasBank
+          ? "This is your own address there."
+          : "Money is paid in at this address."}
         {standing && payouts.length > 0 && ` It holds ${figure(standing.amount)}.`}
       </small>
       <Copy label="Your account" text={wallet.account} />
-      {payouts.length > 0 && (
-        <small>
-          Each redemption has an account of its own. To take money out, give the reserve's keeper
-          the address that holds it.
-        </small>
-      )}
+      {payouts.length > 0 && <small>Each redemption has an account of its own.</small>}
       {payouts.map(({ account, amount }) => (
         <div key={account} class="field">
           <b>{figure(amount)}</b>

@@ -24,6 +24,19 @@ export function AmountField({ value, onChange, hint }: Field & { hint: string })
   );
 }
 
+export function TextField({ label, value, onChange }: Field & { label: string }) {
+  const id = useId();
+  return (
+    <div class="field">
+      <label for={id}>{label}</label>
+      <input
+        {...{ id, value, ...PRIVATE }}
+        onInput={(event) => onChange(event.currentTarget.value)}
+      />
+    </div>
+  );
+}
+
 /** A code to paste. With `onScan` it can also be read from a QR code. */
 export function CodeField(
   props: Field & { label: string; placeholder: string; onScan?(text: string): void },

@@ -66,7 +66,9 @@ export function Form(props: {
   );
 }
 
-export function Copy({ text, label }: { text: string; label: string }) {
+/** One that `isWhole` is never cut short, since people type it off the screen. */
+export function Copy({ text, label, isWhole }: { text: string; label: string; isWhole?: boolean }) {
+  const Field = isWhole ? "textarea" : "input";
   const [isCopied, setIsCopied] = useState(false);
   const copy = async () => {
     await navigator.clipboard.writeText(text);
@@ -75,11 +77,11 @@ export function Copy({ text, label }: { text: string; label: string }) {
   };
   return (
     <div class="copy">
-      <input
+      <Field
         readOnly
         aria-label={label}
         value={text}
-        onFocus={(event) => event.currentTarget.select()}
+        onFocus={(event: Event) => (event.currentTarget as HTMLInputElement).select()}
       />
       {navigator.clipboard && (
         <button type="button" onClick={copy}>

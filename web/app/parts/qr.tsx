@@ -5,7 +5,8 @@ import { split } from "../../core/index.ts";
 const FRAME_MS = 250;
 
 /** One QR code, or a loop of them if the text is long. One that `isWhole` is for a phone's own camera. */
-export function Qr({ text, isWhole }: { text: string; isWhole?: boolean }) {
+export function Qr(props: { text: string; isWhole?: boolean; isForBank?: boolean }) {
+  const { text, isWhole, isForBank } = props;
   const parts = useMemo(() => (isWhole ? [text] : split(text)), [text]);
   const [tick, setTick] = useState(0);
   useEffect(() => {
@@ -15,7 +16,8 @@ export function Qr({ text, isWhole }: { text: string; isWhole?: boolean }) {
   }, [parts]);
 
   const index = tick % parts.length;
-  const rows = encodeQR(parts[index]!, "raw", { ecc: "low", border: 4 });
+  // The banks' standard fixes the level of correction.
+  const rows = encodeQR(parts[index]!, "raw", { ecc: isForBank ? "medium" : "low", border: 4 });
   const squares = rows.flatMap((row, y) =>
     row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : "")),
   );

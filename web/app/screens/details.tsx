@@ -4,6 +4,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import {
+  wayOut,
   AccountText,
   canTakeBack,
   Receipt,
@@ -20,7 +21,7 @@ import { Copy, Form, Headline, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { useLine, type Found } from "../lines.ts";
-import { unspentWording, wordingAmong } from "../outcomes.ts";
+import { payeeAccountOf, unspentWording, wordingAmong } from "../outcomes.ts";
 import { missingOf } from "../sales.ts";
 import { figure, gains, particulars, when } from "../wording.ts";
 
@@ -100,6 +101,7 @@ function Details({ wallet, operations, operation, history }: Props & Found) {
         </a>
       )}
       {status === "done" && !operation.payout?.account && <Payouts receipts={receipts} />}
+      {status === "done" && <Counter {...{ wallet, operation }} />}
       {status === "offered" && <Offer wallet={wallet} restore={operation} />}
       {token && <Copy label="Token" text={token} />}
       {token && wallet.mint.hasRotated && <MintUpdate wallet={wallet} />}
@@ -195,6 +197,21 @@ export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation 
   );
 }
 
+/** What the member shows to get the cash that they have redeemed. */
+function Counter({ wallet, operation }: { wallet: Wallet; operation: Operation }): VNode | null {
+  const account = payeeAccountOf(operation);
+  const isCash = !!account && wayOut(account) === "cash";
+  const enrolment = useLoaded(async () => (isCash ? wallet.enrol() : undefined), [isCash]);
+  if (!isCash) return null;
+  return (
+    <section class="card">
+      <small>Tell a teller your reference, or give the reserve's keeper the address.</small>
+      {enrolment && <Copy label="Reference" text={enrolment.reference} />}
+      <Copy label="Paid into" text={AccountText.format(account)} />
+    </section>
+  );
+}
+
 /** Where the member's own money went. Each request pays an account of its own. */
 function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
   const payouts = receipts.flatMap(({ fact }) => fact.payout ?? []);
@@ -203,7 +220,7 @@ function Payouts({ receipts }: Pick<Operation, "receipts">): VNode | null {
     <section class="card">
       {payouts.map(({ account, amount }) => (
         <div class="field">
-          <small>To take out the {figure(amount)}, give the reserve's keeper this address.</small>
+          <small>The {figure(amount)} went to this account of yours.</small>
           <Copy label="Paid into" text={AccountText.format(account)} />
         </div>
       ))}

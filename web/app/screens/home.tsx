@@ -4,6 +4,7 @@ import { useIsOnline } from "../hooks.ts";
 import { useAccounts } from "../parts/accounts.tsx";
 import { History } from "../parts/history.tsx";
 import { Copy, Headline, Icon, Offline } from "../parts/layout.tsx";
+import { Arrival } from "../parts/pay-in.tsx";
 import { Unspendable } from "../parts/unspendable.tsx";
 import { isRecovery, isWorthShowing, wordingOf } from "../outcomes.ts";
 import { figure } from "../wording.ts";
@@ -60,6 +61,7 @@ export function Home(props: Props & { trouble: unknown; isSlow: boolean; hasJust
         <p class="notice wait">The wallet is waiting for an answer. It keeps trying.</p>
       )}
       {windDown && <Closing windDown={windDown} />}
+      {!windDown && <Arrival wallet={wallet} />}
       <News {...props} />
       {offer && <Offer wallet={wallet} restore={offer} />}
       {isEmpty && (

@@ -1,18 +1,19 @@
-// Money in from the reserve, and out to it.
+// The member's money at the reserve: paying it in, depositing it, and paying it on.
 
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { AccountText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useRepeatedly, useTask } from "../hooks.ts";
+import { remember } from "../bank-details.ts";
+import { useLoaded, useRepeatedly, useTask } from "../hooks.ts";
 import { nextNumber, useFollowing } from "../lines.ts";
 import { wordingOf } from "../outcomes.ts";
 import { AccountsCard, OtherAccounts, RESERVE_PAUSE_MS, useAccounts } from "../parts/accounts.tsx";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
+import { PayIn, useEnrolment } from "../parts/pay-in.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
-import { Unspendable } from "../parts/unspendable.tsx";
-import { costs, figure, gains, amountOf } from "../wording.ts";
+import { figure, gains, amountOf } from "../wording.ts";
 import { Closing } from "./home.tsx";
 
 const PLAY_MONEY = 10_000n;
@@ -27,6 +28,12 @@ export function Deposit(props: Props) {
   const waiting = operations.filter(
     ({ kind, status }) => kind === "deposit" && status === "pending",
   );
+  const enrolment = useEnrolment(wallet, !windDown);
+  const fee = useLoaded(async () => (await wallet.reserveTerms()).transferFee, [enrolment]) ?? 0n;
+  const holdings = accounts.holdings.filter(({ amount }) => amount > fee);
+  const most = holdings.reduce((sum, { amount }) => sum + amount - fee, 0n);
+  const wanted = amountOrZero(typed);
+  const lacking = wanted > most ? wanted + fee - (accounts.holdings[0]?.amount ?? 0n) : 0n;
   const deposit = async (): Promise<Proposal> => {
     const amount = amountOf(typed);
     const quote = await wallet.quote("deposit", amount);
@@ -37,14 +44,17 @@ export function Deposit(props: Props) {
     };
     return {
       question: quote.fee || quote.reserveFee ? question : undefined,
-      carryOut: (signal) => follow(review.task, () => wallet.deposit(amount, signal)),
+      async carryOut(signal) {
+        await follow(review.task, () => wallet.deposit(amount, signal));
+        remember(wallet, { expectsUntilMs: 0 });
+      },
     };
   };
   return (
     <Screen title={windDown ? "Reserve" : "Deposit"}>
       {blocked && <p class="notice bad">{blocked}</p>}
       {windDown && <Closing windDown={windDown} />}
-      <AccountsCard {...{ wallet, windDown, accounts }} />
+      <AccountsCard {...{ wallet, windDown, accounts }} hasBank={!!enrolment?.bank} />
       {!windDown && !review.question && <PlayMoney {...{ wallet, operations }} />}
       {!review.task.isBusy &&
         waiting.map(({ amount }) => (
@@ -60,7 +70,18 @@ export function Deposit(props: Props) {
             onChange={setTyped}
             hint="From your accounts at the reserve, into this wallet"
           />
+          {most > 0n && (
+            <button type="button" class="link" onClick={() => setTyped(figure(most))}>
+              All of it
+            </button>
+          )}
         </ReviewedForm>
+      )}
+      {!windDown && enrolment && <PayIn {...{ wallet, enrolment, lacking }} />}
+      {!!accounts.sum && (
+        <a class="button" href="#cash-out">
+          Take it out of the reserve
+        </a>
       )}
       {!!accounts.sum && <PayOn {...props} />}
       <OtherAccounts wallet={wallet} />
@@ -68,60 +89,15 @@ export function Deposit(props: Props) {
   );
 }
 
-export function Redeem(props: Props) {
-  const { wallet, balance, operations } = props;
-  const [typed, setTyped] = useState("");
-  const [isForOther, setIsForOther] = useState(false);
-  const [account, setAccount] = useState("");
-  const [review, follow] = [useReview(balance.spendable), useFollowing(operations, ["redeem"])];
-  const redeem = async (): Promise<Proposal> => {
-    const amount = amountOf(typed);
-    const to = isForOther ? AccountText.format(AccountText.parse(account)) : undefined;
-    const isOwn = !to || to === wallet.account;
-    const own = to ? "Your account at the reserve" : "A new account of yours at the reserve";
-    const payee = { name: "To", value: isOwn ? own : to, isCode: !isOwn };
-    const quote = await wallet.quote("redeem", amount);
-    return {
-      question: {
-        title: isOwn ? `Redeem ${figure(amount)}?` : `Pay ${figure(amount)} to another account?`,
-        facts: [payee, ...costs(quote)],
-        caution: isOwn ? undefined : "You cannot take it back.",
-        yes: "Redeem it",
-      },
-      carryOut: (signal) => follow(review.task, () => wallet.redeem(amount, to, signal, quote.fee)),
-    };
-  };
-  return (
-    <Screen title="Redeem">
-      <ReviewedForm review={review} action="Redeem" propose={redeem}>
-        <AmountField
-          value={typed}
-          onChange={setTyped}
-          hint={`Out of this wallet's ${figure(balance.spendable)}, to ${isForOther ? "another account" : "a new account of yours"} at the reserve`}
-        />
-        <button type="button" class="link" onClick={() => setTyped(figure(balance.spendable))}>
-          All of it
-        </button>
-        <Unspendable {...props} class="quiet centred" />
-        <label class="card choice">
-          <input type="checkbox" checked={isForOther} onChange={() => setIsForOther(!isForOther)} />
-          <b>Pay it to another account</b>
-        </label>
-        {isForOther && (
-          <CodeField
-            label="Account at the reserve"
-            placeholder="hmaddr1…"
-            value={account}
-            onChange={setAccount}
-            onScan={setAccount}
-          />
-        )}
-      </ReviewedForm>
-    </Screen>
-  );
+function amountOrZero(typed: string): bigint {
+  try {
+    return amountOf(typed);
+  } catch {
+    return 0n;
+  }
 }
 
-/** The only way out for money at the reserve, once this mint takes no deposits. */
+/** How money at the reserve gets to another mint, once this one takes no deposits. */
 function PayOn({ wallet, operations, windDown }: Props): VNode {
   const [typed, setTyped] = useState("");
   const [account, setAccount] = useState("");

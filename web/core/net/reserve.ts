@@ -12,11 +12,13 @@ import {
   named,
   option,
   random32,
+  string,
   struct,
   u64,
+  where,
 } from "../protocol/borsh.ts";
 import type { Codec, Hex, Value } from "../protocol/borsh.ts";
-import { hash, isSigned, sign, Signature } from "../protocol/signing.ts";
+import { hash, isSigned, publicKey, sign, Signature } from "../protocol/signing.ts";
 import { Receipt, type Deposit } from "../protocol/statements.ts";
 import { ask, utf8, type Connection } from "./http.ts";
 
@@ -54,6 +56,26 @@ export const Transfers = struct({
 });
 
 export const Paid = struct({ mint: bytes32, requests: list(bytes32) });
+
+/** These words become lines of a payment code. */
+const line = where(string, (text) => !/\p{Cc}/u.test(text));
+const BankAccount = struct({ iban: line, name: line });
+export type BankAccount = Value<typeof BankAccount>;
+const Enrolment = struct({
+  reserve: bytes32,
+  member: bytes32,
+  nonce: bytes32,
+  payee: option(struct({ iban: string, name: string })),
+});
+const Enrolled = struct({
+  enrolment: bytes32,
+  reference: line,
+  counter: bytes32,
+  bank: option(BankAccount),
+  step: u64,
+  cash_out: option(struct({ account: bytes32, payee: BankAccount })),
+  objection: option(line),
+});
 
 /** Why a transfer is refused for ever. */
 export interface Refusal {
@@ -118,6 +140,15 @@ export class Reserve {
       believe(isPaid || (mayBeVoid && says([])), "it is not paid");
       return isPaid;
     });
+  }
+
+  /** The reference and the cash-out addresses of the account with this `secret`. */
+  enrol(secret: Hex, payee: BankAccount | null): Promise<Value<typeof Enrolled>> {
+    const [reserve, member] = [this.reserve.identity, publicKey(secret)];
+    const statement = { reserve, member, nonce: random32(), payee };
+    const digest = hash("reserve/enrolment", Enrolment.write(statement));
+    const body = JSON.stringify({ statement, signature: sign(secret, digest) });
+    return this.#ask("/members", "enrolled", Enrolled, (it) => it.enrolment === digest, body);
   }
 
   terms(): Promise<Terms> {

@@ -1,6 +1,6 @@
 import { Code, Problem } from "../errors.ts";
 import { RECENT_OPERATIONS } from "../limits.ts";
-import type { Terms as ReserveTerms } from "../net/reserve.ts";
+import type { BankAccount, Terms as ReserveTerms } from "../net/reserve.ts";
 import { whyBlocked } from "../net/routes.ts";
 import type { WindDown } from "../protocol/amendments.ts";
 import { random32 } from "../protocol/borsh.ts";
@@ -15,6 +15,7 @@ import {
   tooLittleAtReserve,
 } from "./operations/accounts.ts";
 import type { Holding } from "./operations/accounts.ts";
+import { enrol, type Enrolment } from "./operations/bank.ts";
 import { AlreadyPaid, openRequest, paymentFor } from "./operations/pay.ts";
 import { Till, type OpenRequest, type Wish } from "./operations/requests.ts";
 import { backupOf, type Backup } from "./backup.ts";
@@ -216,6 +217,19 @@ export class Wallet {
   async findAccounts(): Promise<number> {
     await this.#upkeep.follow();
     return findAccounts(this.#context);
+  }
+
+  /** How to pay the standing account from a bank, and where to `redeem` to for a transfer to `payee` or else for cash. */
+  async enrol(payee?: BankAccount): Promise<Enrolment> {
+    await this.#read();
+    await this.#upkeep.follow();
+    return enrol(this.#context, payee);
+  }
+
+  /** What the standing account holds. Unlike `reserveAccounts`, this links no accounts. */
+  async paidIn(): Promise<bigint> {
+    const [held] = await this.#context.reserve.balances([AccountText.parse(this.account)]);
+    return held!;
   }
 
   async reserveTerms(): Promise<ReserveTerms> {

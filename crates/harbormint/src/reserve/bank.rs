@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_bank::{
-    Party, camt,
+    Party, camt, currency,
     orders::{Books, Call, Decision, Item, Order, Outcome, Tally},
     pain, reference,
 };
@@ -131,10 +131,8 @@ impl Command {
         let status = keeper.status().await?.with_context(|| access.other_key())?;
         Unit::show_on_this_thread(status.unit.clone());
         let unit = status.unit.clone().context("the reserve's mints name no common unit")?;
-        let currency = iso_currency::Currency::from_code(&unit.code.to_uppercase());
-        let decimals = currency.and_then(|it| u8::try_from(it.exponent()?).ok());
-        let currency_decimals =
-            decimals.with_context(|| format!("{} is no currency that banks know", unit.code))?;
+        let currency_decimals = currency::decimals(&unit)
+            .with_context(|| format!("{} is no currency that banks know", unit.code))?;
         let session = Session { keeper, status, is_replay: *from_records, unit, currency_decimals };
         let tidy = |id: &str| id.trim().to_uppercase();
         let settle = |id, decision| Order::Settle { id: tidy(id), decision };
@@ -253,7 +251,8 @@ impl Session<'_> {
     }
 
     async fn list(&self) -> Result<()> {
-        let (_, Books { unmatched_count, unmatched, payouts, .. }) = self.books("").await?;
+        let (_, Books { unmatched_count, unmatched, payouts, without_payee, .. }) =
+            self.books("").await?;
         say(&format!("Unmatched: {unmatched_count}."))?;
         for Item { id, date, is_credit, transfer, reason } in &unmatched {
             let way = if *is_credit { "from" } else { "paid to" };
@@ -265,6 +264,13 @@ impl Session<'_> {
         if unmatched_count > unmatched.len() as u64 {
             say("The rest are shown once these are settled.")?;
         }
+        for (account, amount) in without_payee {
+            say(&format!(
+                "{} holds {amount} for an IBAN that the reserve has lost. It is exported once its \
+                 member has entered that IBAN and name in their wallet again.",
+                Address(account)
+            ))?;
+        }
         payouts.iter().try_for_each(|it| {
             say(&format!(
                 "{} {} to {:?} {}: exported as {:?}, and not booked yet.",
@@ -275,9 +281,8 @@ impl Session<'_> {
 
     async fn export(&self, name: &str) -> Result<()> {
         let created = jiff::Zoned::now().strftime("%Y-%m-%dT%H:%M:%S").to_string();
-        let finer = self.unit.decimals.saturating_sub(self.currency_decimals);
-        let order =
-            Order::Export { name: name.into(), created, step: Amount(10u64.pow(finer.into())) };
+        let step = currency::step(&self.unit).unwrap_or(Amount(1));
+        let order = Order::Export { name: name.into(), created, step };
         let (batch, is_repeat) = match self.send(order).await? {
             Outcome::Exported(batch) => (batch.context("nothing waits to be paid out")?, false),
             Outcome::ExportedBefore(batch) => (batch, true),

@@ -27,7 +27,7 @@ pub struct Access {
 
 #[derive(Args)]
 pub struct Entry {
-    /// What the member's `wallet account` prints.
+    /// For a credit, what the member's `wallet account` prints. For a debit, what their `wallet cash-out --cash` does.
     account: Address,
 
     /// How much, such as 40.00 or "40 EUR". In a unit with decimals, a bare 40 is refused.
@@ -142,6 +142,11 @@ impl Entry {
                 "nothing was changed: a debit --from-records still waits for its money, so this \
                  account may hold less than it shows. Hand nothing out"
             ),
+            (Err(error @ Error::Rejected(Rejection::Unasked)), _) => bail!(
+                "nothing was changed: {error}. Have them cash out in their wallet, and debit the \
+                 address that it shows. A mistaken credit can be undone under its own --reference, \
+                 until the member has paid from that account"
+            ),
             (Err(Error::Rejected(Rejection::MintUnheard)), _) => bail!(
                 "nothing was changed: too few guardians have confirmed the reserve since its \
                  start. Hand nothing out. {WAY_ON}. {repeat}"
@@ -151,7 +156,7 @@ impl Entry {
             }
             (Err(Error::Refused(refusal @ Refusal::ReferenceUsed)), _) => bail!(
                 "nothing was changed: {refusal}. To correct that entry, undo it with the opposite \
-                 one, and then enter the right one under a new reference"
+                 one under the same reference, and then enter the right one under a new reference"
             ),
             (Err(Error::Refused(refusal)), _) => bail!("nothing was changed: {refusal}"),
             (Err(error), _) => bail!("{error}. The entry may have been made. {repeat}"),

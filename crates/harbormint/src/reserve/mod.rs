@@ -68,7 +68,7 @@ pub struct Command {
 enum Order {
     /// Add to an account, for money that you have taken in. The reserve must be running.
     Credit(Entry),
-    /// Take from a member's account, for money that you hand out once this has succeeded.
+    /// Take what a member has cashed out, for money that you hand out once this has succeeded.
     Debit(Entry),
     #[command(flatten)]
     Bank(bank::Command),

@@ -40,11 +40,19 @@ pub enum Action {
         /// Such as 1250, or 12.50 at a mint with a unit.
         amount: String,
     },
-    /// Turn money in your account at the reserve into notes.
+    /// Turn money in your account at the reserve into notes. Without an amount, show how to pay in.
     Deposit {
-        /// Such as 1250, or 12.50 at a mint with a unit.
-        amount: String,
+        /// Such as 1250, 12.50 at a mint with a unit, or `all`.
+        amount: Option<String>,
+        /// Show how to pay in, and deposit once the money has come. A bank may take a day.
+        #[arg(long)]
+        wait: bool,
+        /// Also draw the code that a banking app scans, on standard error.
+        #[arg(long)]
+        qr: bool,
     },
+    /// Have money transferred to your bank account, or handed to you in cash.
+    CashOut(CashOut),
     /// Print a token to hand to the payee. Needs no network when the change is at hand.
     ///
     /// Online its notes are reissued first, so that no copy of the wallet can have spent them.
@@ -210,6 +218,27 @@ pub struct Asking {
 }
 
 #[derive(Args)]
+pub struct CashOut {
+    /// Such as 12.50. Without it, only the address that pays out is shown, and what waits there.
+    pub amount: Option<String>,
+    /// Your bank account.
+    #[arg(long, value_name = "IBAN", requires = "name", required_unless_present = "cash")]
+    pub to: Option<String>,
+    /// Its holder, as the bank knows them.
+    #[arg(long, requires = "to")]
+    pub name: Option<String>,
+    /// Take it in cash, from the reserve's keeper or a teller.
+    #[arg(long, conflicts_with = "to")]
+    pub cash: bool,
+    /// Take it from your accounts at the reserve, and not from your notes.
+    #[arg(long, conflicts_with = "key", requires = "amount")]
+    pub from_account: bool,
+    /// Your name for this payment. With the same key, the command pays only once.
+    #[arg(long, requires = "amount")]
+    pub key: Option<String>,
+}
+
+#[derive(Args)]
 pub struct Payroll {
     /// It has the columns `payee` and `amount`, and perhaps `memo`.
     pub file: PathBuf,
@@ -264,16 +293,18 @@ impl Action {
 
     /// Whether it counts on the wallet's memory of what is paid, which a copy may lack.
     pub fn relies_on_keys(&self) -> bool {
-        matches!(self, Self::PayMany(_)) || !matches!(self.keyed(), Ok(None))
+        matches!(self, Self::PayMany(_) | Self::CashOut(CashOut { key: Some(_), .. }))
+            || !matches!(self.keyed(), Ok(None))
     }
 
     /// The amount that it names, or zero.
     pub fn amount(&self, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
         match self {
-            Self::Transfer { .. } if self.transfers_all() => Ok(Amount::ZERO),
+            _ if self.transfers_all() => Ok(Amount::ZERO),
             Self::Faucet { amount }
             | Self::Transfer { amount, .. }
-            | Self::Deposit { amount }
+            | Self::Deposit { amount: Some(amount), .. }
+            | Self::CashOut(CashOut { amount: Some(amount), .. })
             | Self::Send { amount, .. }
             | Self::Lock { amount, .. }
             | Self::Redeem { amount, .. }
@@ -282,8 +313,15 @@ impl Action {
         }
     }
 
+    /// Whether it moves all that the accounts at the reserve can pay.
     pub fn transfers_all(&self) -> bool {
-        matches!(self, Self::Transfer { amount, .. } if amount.trim().eq_ignore_ascii_case("all"))
+        match self {
+            Self::Transfer { amount, .. } | Self::Deposit { amount: Some(amount), .. } => {
+                amount.trim().eq_ignore_ascii_case("all")
+            }
+            Self::Deposit { amount: None, wait, .. } => *wait,
+            _ => false,
+        }
     }
 
     /// Whether it uses a network at all.
@@ -325,6 +363,8 @@ impl Action {
                 | Self::Faucet { .. }
                 | Self::Account { .. }
                 | Self::Transfer { .. }
+                | Self::Deposit { amount: None, wait: false, .. }
+                | Self::CashOut(CashOut { amount: None, .. } | CashOut { from_account: true, .. })
                 | Self::Check { payment: Some(_), .. }
         );
         self.reads_notices() && !only_looks
@@ -338,6 +378,7 @@ impl Action {
                 | Self::Pay { .. }
                 | Self::Lock { .. }
                 | Self::Redeem { .. }
+                | Self::CashOut(CashOut { amount: Some(_), from_account: false, .. })
                 | Self::Check { payment: None, all: false }
         )
     }

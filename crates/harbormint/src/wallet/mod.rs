@@ -1,6 +1,7 @@
 //! `harbormint wallet`: a member's commands.
 
 mod action;
+mod bank;
 mod consent;
 mod history;
 mod input;
@@ -100,7 +101,7 @@ impl Command {
         news.has_proxy = proxy.is_set();
         // Before the wallet is locked: whoever writes the input may need the wallet first.
         let (invite, backup) = self.read_input(&folder)?;
-        let wallet = match invite {
+        let mut wallet = match invite {
             Some(invite) => {
                 news.has_gateways = !self.gateways(&invite.gateways).is_empty();
                 self.join(&folder, invite, backup.as_ref().map(|it| &it.seed), &proxy).await?
@@ -110,6 +111,23 @@ impl Command {
         let unit = wallet.federation().charter().unit.clone();
         let amount = self.action.amount(unit.as_ref())?;
         Unit::show_on_this_thread(unit);
+        if let Action::Deposit { wait: true, qr, .. } = self.action {
+            if wallet.wind_down().is_some() {
+                return Err(Error::WindingDown);
+            }
+            let (usual, address) = (wallet.gateways(), wallet.address());
+            let network =
+                Network::over(wallet.federation(), self.gateways(&usual), &proxy, self.timeout());
+            print(
+                Ok(bank::pay_in(&wallet, &network, amount, qr).await?),
+                &News::default(),
+                self.json,
+            );
+            // Other commands may use the wallet meanwhile.
+            drop(wallet);
+            bank::until_paid_in(&network, address, amount).await;
+            wallet = self.in_turn(|| Wallet::open(&folder)).await?;
+        }
         let Action::Request(asking @ Asking { wait: true, .. }) = &self.action else {
             return self.visit(wallet, (proxy, amount), backup, None, news).await;
         };

@@ -157,7 +157,7 @@ pub fn joined(wallet: &Wallet, audience: Audience) -> Result<Report, Error> {
         ),
         aside: format!(
             "The mint's fee is {fee} for each new note.\n\n\
-             To get some notes, have money paid to that address, and deposit it. At a mint with play money:\n  \
+             `harbormint wallet deposit` shows how to pay money in, and then turns it into notes. At a mint with play money:\n  \
              harbormint wallet faucet 1000\n  harbormint wallet deposit 1000\n"
         ),
         json: json!({

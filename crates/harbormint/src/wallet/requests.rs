@@ -40,7 +40,7 @@ pub fn made(request: &PaymentRequest, asking: &Asking) -> Report {
 }
 
 /// Black on white, whatever the terminal's own colours are.
-fn qr_code(text: &str) -> String {
+pub fn qr_code(text: &str) -> String {
     let code = QrCode::with_error_correction_level(text, EcLevel::L).expect("any link fits one");
     let drawn = code.render::<Dense1x2>().build();
     Vec::from_iter(drawn.lines().map(|line| format!("\x1b[30;107m{line}\x1b[0m"))).join("\n")

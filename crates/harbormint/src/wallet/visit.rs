@@ -15,6 +15,7 @@ use tokio::signal::ctrl_c;
 use super::{
     Action,
     action::destination,
+    bank,
     consent::{Audience, Proposal},
     history,
     output::News,
@@ -214,12 +215,15 @@ impl Visit<'_> {
         Ok(())
     }
 
-    async fn act(&mut self, action: &Action, earlier: Option<u64>) -> Result<Report, Error> {
+    pub async fn act(&mut self, action: &Action, earlier: Option<u64>) -> Result<Report, Error> {
         if let Some(report) = self.take_update(action)? {
             return Ok(report);
         }
         if action.transfers_all() {
             self.amount = self.wallet.transferable(&self.network).await?;
+        }
+        if let Action::Deposit { amount: None, wait: false, qr } = *action {
+            return bank::pay_in(&self.wallet, &self.network, Amount::ZERO, qr).await;
         }
         let (amount, as_offline) = (self.amount, |amount| self.pays_as_offline(amount));
         let proposal = Proposal::of(action, amount, &self.wallet, &self.proxy, as_offline);
@@ -237,6 +241,7 @@ impl Visit<'_> {
             Action::History(ref listing) => {
                 return wallet.reading(|| history::report(wallet, listing, self.audience));
             }
+            Action::CashOut(ref order) => return self.cash_out(order).await,
             Action::PayMany(ref payroll) => return self.pay_many(payroll).await,
             Action::Request(ref asking) => {
                 return match self.awaited.take() {
@@ -271,7 +276,13 @@ impl Visit<'_> {
                 wallet.transfer(network, amount, to.parse()?).await?
             }
             Action::Faucet { .. } => wallet.faucet(network, amount).await?,
-            Action::Deposit { .. } => wallet.deposit(network, amount).await?,
+            Action::Deposit { .. } => match wallet.deposit(network, amount).await {
+                Err(short @ Error::AccountsShort(_)) => {
+                    let advice = "`harbormint wallet deposit` shows how to pay in.";
+                    return Ok(report::error(&short).adding(advice));
+                }
+                progress => progress?,
+            },
             Action::Recover { ref token } => wallet.recover(network, &token.parse()?).await?,
             Action::TakeBack { number } => match earlier {
                 Some(earlier) => wallet.carry_through(network, earlier).await?,

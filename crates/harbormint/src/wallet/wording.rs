@@ -1,6 +1,7 @@
 //! How one operation is put, for people and as JSON.
 
 use harbormint_protocol::{Address, Amount, Conflict, NoteFee, encode};
+use harbormint_reserve::Holding;
 use harbormint_wallet::{
     Cause, DepositStep, Destination, Failure, Kind, Operation, RedeemStep, RestoreStep, Status,
     now_s,
@@ -190,6 +191,9 @@ pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
         Kind::Redeem(Destination::Own, _) => format!(
             "The reserve paid {amount} to a new account of yours: see `harbormint wallet account`."
         ),
+        Kind::Redeem(Destination::Account(account), _) if Holding::of(account).is_some() => {
+            format!("Cashed out {amount}.")
+        }
         Kind::Redeem(Destination::Account(account), _) => {
             format!("The reserve paid {amount} to {}.", Address(account))
         }

@@ -1,9 +1,14 @@
 //! Money comes from a bank and goes back, by the steps of `docs/bank.md`.
 
-use std::{fs, process::Stdio};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
 
 use harbormint_protocol::{Account, Address, Charter, Unit};
 use harbormint_testkit::local::{Local, Node};
+use serde_json::Value;
 
 use crate::{
     audit::invite,
@@ -352,6 +357,66 @@ fn a_sum_is_not_credited_to_the_only_transfer_that_it_shows() {
         let sum = entry("CRDT", "300.00", "A", &transfer("1.00", "", &office.reference));
         assert!(office.statement(&sum).contains("Unmatched: 1."));
         assert_eq!(office.balance(), 0);
+    });
+}
+
+#[test]
+fn a_member_pays_in_and_cashes_out_with_no_help_from_the_keeper() {
+    with_charter(4, euros, async |local, _| {
+        let office @ Office { shell, .. } = &Office::open(local);
+        shell.wallet("bo", &format!("join {}", invite(local))).unwrap();
+        let mut waiting = shell.command("wallet --folder bo --json deposit 50 --wait");
+        let mut waiting = waiting.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(waiting.stdout.take().unwrap()).lines();
+        let shown: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!(shown["bank"]["iban"], "DE02 1203 0000 0000 2020 51");
+        assert!(shown["payment_code"].as_str().unwrap().contains("EUR50.00"));
+        office.statement(&credit("50.00", "A", shown["reference"].as_str().unwrap()));
+        assert!(waiting.wait().unwrap().success());
+
+        let cash_out = |rest: &str| shell.wallet("bo", &format!("cash-out {rest}"));
+        assert_eq!(cash_out("30 --to DE89370400440532013001 --name Bo"), Err(739));
+        assert_eq!(cash_out(&format!("30 --to {OURS} --name Bo")), Err(739));
+        for _ in 0..2 {
+            cash_out(&format!("30 --to {} --name Bo --key rent", THEIRS.to_lowercase())).unwrap();
+        }
+        assert_eq!(cash_out(&format!("--to {THEIRS} --name Bo")).unwrap()["amount"], 3000);
+        assert!(office.keeper("export monday").contains("<CtrlSum>30.00<"));
+        let counter = cash_out("20 --cash").unwrap()["cash_out"]["address"].take();
+        assert!(office.refused("export tuesday").contains("nothing waits"));
+        office.keeper(&format!("debit {} 20.00", counter.as_str().unwrap()));
+        assert_eq!(cash_out("--cash").unwrap()["amount"], 0);
+    });
+}
+
+#[test]
+fn money_finds_a_member_whose_enrolment_is_lost_once_their_wallet_has_called() {
+    with_charter(4, euros, async |local, member| {
+        let office @ Office { shell, .. } = &Office::open(local);
+        shell.wallet("bo", &format!("join {}", invite(local))).unwrap();
+        back_up(local, "old");
+        let reference = shell.wallet("bo", "deposit").unwrap()["reference"].take();
+        let paid_in = credit("50.00", "A", reference.as_str().unwrap());
+        office.statement(&paid_in);
+        let to_bank = format!("--to {THEIRS} --name Bo");
+        let address =
+            shell.wallet("bo", &format!("cash-out {to_bank}")).unwrap()["cash_out"].take();
+
+        restore(local, "old");
+        adopt_the_journal(local, &member).await;
+        office.keeper("resume-exports --none");
+        assert!(office.statement(&paid_in).contains("Unmatched: 1."));
+        office.keeper(&format!("credit {} 7.00", address["address"].as_str().unwrap()));
+        assert_eq!(
+            office.keeper("unmatched").matches("an IBAN that the reserve has lost").count(),
+            1
+        );
+        for _ in 0..2 {
+            assert_eq!(shell.wallet("bo", "deposit").unwrap()["amount"], 5000);
+        }
+        shell.wallet("bo", &format!("cash-out {to_bank}")).unwrap();
+        assert_eq!(office.keeper("unmatched").trim(), "Unmatched: 0.");
+        assert!(office.keeper("export monday").contains("<CtrlSum>7.00<"));
     });
 }
 

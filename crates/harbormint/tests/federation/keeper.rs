@@ -37,7 +37,10 @@ fn money_enters_and_leaves_only_by_the_keepers_commands() {
         }
         shell.wallet("ada", "deposit 60").unwrap();
         assert!(shell.fail(&entry("debit", 41)).contains("does not hold that much"));
-        shell.succeed(&entry("debit", 30));
+        assert!(shell.fail(&entry("debit", 30)).contains("has not asked"));
+        let cashed_out = shell.wallet("ada", "cash-out 30 --cash --from-account").unwrap();
+        let counter = cashed_out["cash_out"]["address"].as_str().unwrap();
+        shell.succeed(&entry("debit", 30).replace(&address, counter));
 
         // The next start replays these entries.
         local.kill(Node::Reserve).unwrap();

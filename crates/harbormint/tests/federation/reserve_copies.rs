@@ -251,12 +251,20 @@ fn after_a_cold_start_an_image_gives_no_verdict_once_the_guardians_are_up() {
     });
 }
 
+/// An account that the keeper may debit by 40.
+fn cashed_out_40(local: &Local) -> Address {
+    let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+    let account = Address(harbormint_reserve::Holding::Counter.account([1; 32]));
+    Shell::new()
+        .succeed(&format!("reserve credit --data {} --url {url} {account} 40", data.display()));
+    account
+}
+
 #[test]
 fn a_true_folder_that_starts_while_the_mint_is_closed_pays_only_on_its_keepers_word() {
     with_federation(4, async |local, member| {
-        let (ada, bo) = (funded(&member, 40).await, funded(&member, 40).await);
+        let (ada, account) = (funded(&member, 40).await, cashed_out_40(local));
         let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
-        let account = Address(Account(bo.public().0));
         let debit = format!("reserve debit --data {} --url {url} {account} 40", data.display());
         let request = member.draft(&[]).paying(payout(8)).spend(&member.deposit(&[3]).await);
         secure(local, &member).await;
@@ -374,7 +382,7 @@ fn after_a_loss_the_reserve_pays_only_the_redemptions_that_the_ledger_has() {
 #[test]
 fn a_copy_takes_a_debit_only_from_the_keepers_records() {
     with_federation(4, async |local, member| {
-        let account = Address(Account(funded(&member, 40).await.public().0));
+        let account = cashed_out_40(local);
         let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
         let debit = format!("reserve debit --data {} --url {url} {account} 40", data.display());
         let shell = Shell::new();

@@ -13,6 +13,7 @@ use rusqlite::Result;
 use super::{from_json, json, refused};
 use crate::book::Book;
 
+const NO_MEMBER: &str = "it has no member's reference";
 const UNNAMED: &str = "the bank gave it no reference of its own, so it may repeat another entry";
 const REUSED: &str = "an entry with another date or amount has the same bank reference";
 const HIDDEN: &str = "an entry with the same bank reference did not show this transfer";
@@ -147,7 +148,7 @@ impl Book {
         let members = references.iter().filter_map(|it| self.member_with(it).transpose());
         Ok(match members.collect::<Result<Vec<_>>>()?[..] {
             [member] => Ok(member),
-            [] => Err("it has no member's reference"),
+            [] => Err(NO_MEMBER),
             _ => Err("it has the references of several members"),
         })
     }
@@ -156,6 +157,9 @@ impl Book {
         if item.is_credit {
             let account = self.suspense_account(&item.id);
             self.post(Credit, account, item.transfer.amount, ("entry", &item.id))?;
+        }
+        if item.reason == NO_MEMBER {
+            self.await_member(item)?;
         }
         let insert = "INSERT OR IGNORE INTO bank_unmatched VALUES (?, ?, ?, NULL)";
         self.tables.write(insert, (&item.id, item.is_credit, json(item)))

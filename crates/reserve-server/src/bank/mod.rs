@@ -6,6 +6,7 @@
 
 mod incoming;
 mod lost_exports;
+pub(crate) mod members;
 mod outgoing;
 mod server;
 mod sightings;
@@ -14,10 +15,9 @@ use borsh::BorshSerialize;
 use harbormint_bank::{
     Party,
     orders::{Books, Call, Order, Outcome},
-    reference,
 };
 use harbormint_protocol::{Account, Amount, Nonce, hash};
-use harbormint_reserve::{Adjustment, Direction, Movement, Rejection, limits::SUPPLY_MAX};
+use harbormint_reserve::{Adjustment, Direction, Holding, Movement, Rejection, limits::SUPPLY_MAX};
 use rusqlite::{Params, Result, Row, types::FromSqlError};
 use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use server::routes;
@@ -32,15 +32,6 @@ pub(crate) const SCHEMA: &str = "
         one INTEGER PRIMARY KEY CHECK (one = 1),
         party TEXT NOT NULL
     ) STRICT;
-    CREATE TABLE IF NOT EXISTS bank_members (
-        reference TEXT PRIMARY KEY,
-        member BLOB NOT NULL
-    ) STRICT, WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS bank_payees (
-        account BLOB PRIMARY KEY,
-        member BLOB NOT NULL,
-        party TEXT NOT NULL
-    ) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bank_entries (
         id BLOB PRIMARY KEY,
         date TEXT NOT NULL,
@@ -97,8 +88,7 @@ impl Book {
             return Ok(Err(Rejection::Arrears));
         }
         let lineage = || lineage.expect("the caller has waited for it");
-        let account = self.json_rows("SELECT party FROM bank_account", ())?.pop();
-        Ok(Ok(match (call.order, account) {
+        Ok(Ok(match (call.order, self.bank_account()?) {
             (Order::Review { date }, account) => Outcome::Books(self.books(account, &date)?),
             (Order::Connect(party), _) => {
                 self.tables.write("REPLACE INTO bank_account VALUES (1, ?)", [json(&party)])?;
@@ -120,22 +110,8 @@ impl Book {
         }))
     }
 
-    fn enrol(&self, member: Account, payee: Option<Party>) -> Result<Outcome> {
-        if self.is_mint(member) {
-            return Ok(refused("that is a mint's account, and no member's"));
-        }
-        let reference = self.reference_of(member);
-        let insert = "INSERT OR IGNORE INTO bank_members VALUES (?, ?)";
-        self.tables.write(insert, (&reference, member.0))?;
-        if self.member_with(&reference)? != Some(member) {
-            return Ok(refused("another member has this account's reference"));
-        }
-        let cash_out = payee.as_ref().map(|payee| self.cash_out_account(member, payee));
-        if let Some((account, payee)) = cash_out.zip(payee) {
-            let insert = "INSERT OR IGNORE INTO bank_payees VALUES (?, ?, ?)";
-            self.tables.write(insert, (account.0, member.0, json(&payee)))?;
-        }
-        Ok(Outcome::Enrolled { reference, cash_out })
+    fn bank_account(&self) -> Result<Option<Party>> {
+        self.tables.read("SELECT party FROM bank_account", (), from_json)
     }
 
     fn books(&self, account: Option<Party>, date: &str) -> Result<Books> {
@@ -163,6 +139,7 @@ impl Book {
             )?),
             unmatched: self.json_rows(unmatched, ())?,
             payouts: self.json_rows(payouts, ())?,
+            without_payee: self.without_payee()?,
         })
     }
 
@@ -172,25 +149,6 @@ impl Book {
         hash("harbormint/1/reserve/bank", &(self.identity.seed(), purpose, value)).0
     }
 
-    fn reference_of(&self, member: Account) -> String {
-        reference::of(&reference::code(self.secret_hash("reference", &member)))
-    }
-
-    /// The member is checked against the reference, so a row that has rotted credits nobody.
-    fn member_with(&self, reference: &str) -> Result<Option<Account>> {
-        let query = "SELECT member FROM bank_members WHERE reference = ?";
-        let member = self.tables.read(query, [reference], |row| row.get(0).map(Account))?;
-        Ok(member.filter(|it| self.reference_of(*it) == reference))
-    }
-
-    fn cash_out_name(&self, member: Account, payee: &Party) -> String {
-        incoming::long_code(self.secret_hash("cash-out", &(member, payee)))
-    }
-
-    fn cash_out_account(&self, member: Account, payee: &Party) -> Account {
-        self.holding_account(&self.cash_out_name(member, payee))
-    }
-
     /// Where the money of an item that matched nobody is kept.
     fn suspense_account(&self, item: &str) -> Account {
         self.holding_account(item)
@@ -198,7 +156,7 @@ impl Book {
 
     /// An account that no key owns. Its name is short enough to be part of a payout's id.
     fn holding_account(&self, name: &str) -> Account {
-        Account(self.secret_hash("holding", &name))
+        Holding::Bank.account(self.secret_hash("holding", &name))
     }
 
     fn has_room_for(&self, amount: u128) -> Result<bool> {

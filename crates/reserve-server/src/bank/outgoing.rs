@@ -1,12 +1,17 @@
 //! Pays out what members have sent to their cash-out accounts, and what the keeper sends back.
 
+use std::collections::BTreeSet;
+
 use harbormint_bank::{
     Batch, Party, Payout, Transfer,
     orders::{Decision, Item, Outcome},
     pain,
 };
 use harbormint_protocol::{Account, Amount};
-use harbormint_reserve::Direction::{Credit, Debit};
+use harbormint_reserve::{
+    Direction::{Credit, Debit},
+    Holding,
+};
 use rusqlite::Result;
 
 use super::{from_json, json, refused};
@@ -57,6 +62,7 @@ impl Book {
     }
 
     pub(super) fn add_payout(&self, payout: &Payout) -> Result<()> {
+        self.keep_enrolled(payout.source)?;
         let insert = "INSERT INTO bank_payouts VALUES (?, ?, ?, ?, 'exported')";
         self.tables.write(insert, (&payout.id, &payout.batch, payout.amount.0, json(payout)))
     }
@@ -138,10 +144,20 @@ impl Book {
         transfer.ids.iter().find_map(|id| self.payout(id).transpose()).transpose()
     }
 
-    /// The member for whom a cash-out account was made.
-    pub(super) fn member_behind(&self, account: Account) -> Result<Option<Account>> {
-        let query = "SELECT member FROM bank_payees WHERE account = ?";
-        self.tables.read(query, [account.0], |row| row.get(0).map(Account))
+    /// Cash-out addresses that hold money, although their enrolment is lost.
+    pub(super) fn without_payee(&self) -> Result<Vec<(Account, Amount)>> {
+        let query =
+            "SELECT json_quote(id) FROM bank_unmatched WHERE decision IS NULL OR decision = ?";
+        let items = self.json_rows::<String>(query, [json(&Decision::SendBack)])?;
+        let in_suspense = BTreeSet::from_iter(items.iter().map(|it| self.suspense_account(it)));
+        let query = "SELECT account, amount FROM balances WHERE account BETWEEN ? AND ?
+                     AND account NOT IN (SELECT account FROM bank_payees)";
+        let mut query = self.tables.0.prepare_cached(query)?;
+        let range = [0, 255].map(|byte| Holding::Bank.account([byte; 32]).0);
+        let rows = query.query_map(range, |row| Ok((Account(row.get(0)?), Amount(row.get(1)?))))?;
+        rows.filter(|it| !it.as_ref().is_ok_and(|it| in_suspense.contains(&it.0)))
+            .take(1000)
+            .collect()
     }
 
     pub(super) fn payout(&self, id: &str) -> Result<Option<(Payout, String)>> {

@@ -1,4 +1,4 @@
-//! The bank's part of the HTTP API: one call, which only the keeper can make.
+//! The bank's part of the HTTP API: one call for the keeper, and one for members.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use axum::{
     routing::post,
 };
 use harbormint_bank::orders::{Answer, Call};
-use harbormint_reserve::{Rejection, wire::Signed};
+use harbormint_reserve::{BankAccount, Enrolled, Enrolment, Rejection, wire::Signed};
 
 use crate::{
     book::Book,
@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
-    Router::new().route("/bank", post(bank))
+    Router::new().route("/bank", post(bank)).route("/members", post(enrol))
 }
 
 async fn bank(
@@ -45,4 +45,22 @@ async fn bank(
         hold.until_pinned(length).await?;
     }
     Ok(Json(desk.sign(Answer { nonce, outcome })))
+}
+
+async fn enrol(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Signed<Enrolment>>, JsonRejection>,
+) -> Reply<Signed<Enrolled>> {
+    let Json(signed) = body.map_err(malformed)?;
+    desk.witnesses.hold().until_confirmed().await?;
+    let payment = caller.book.pay(price::TRANSFER).await;
+    let asked = Enrolment::open(signed, &desk.identity.public()).ok_or(Rejection::BadSignature)?;
+    if asked.payee.as_ref().is_some_and(|it| it.iban.len() + it.name.len() > BankAccount::BYTES_MAX)
+    {
+        return Err(Rejection::Malformed.into());
+    }
+    let unit = crate::common_unit(&desk.mints);
+    let enrolled = desk.call(payment, move |book| book.enrol_self(asked, unit.as_ref())).await??;
+    Ok(Json(desk.sign(enrolled)))
 }

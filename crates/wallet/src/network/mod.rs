@@ -23,13 +23,15 @@ use futures::{
     stream::{self, Buffered, Iter, TryCollect},
 };
 use harbormint_client::{Answer, Issued, Mint};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Account, Address, Amount, Certificate, Deposit, Federation, Memo, Nonce, Note, Position,
     Reading, Receipt, Record, Rejection, Request, Serial, Statement, Summary, Tag,
     limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{
-    self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
+    self as reserve, Accounts, BankAccount, Enrolled, HttpReserve, Refusal, Reserve,
+    SignedTransfer, Transfer,
 };
 use tokio::task::spawn_blocking;
 
@@ -60,6 +62,18 @@ impl<M> Network<M, HttpReserve> {
             })
         };
         at_once(accounts.iter().map(ask)).await
+    }
+
+    pub(crate) async fn enrol(
+        &self,
+        member: &SigningKey,
+        payee: Option<&BankAccount>,
+    ) -> Result<Enrolled, Error> {
+        self.reserve
+            .ask(self.timeout, |at| async move {
+                at.enrol(member, payee.cloned()).await.map_err(Miss::of_reserve)
+            })
+            .await
     }
 }
 

@@ -1,0 +1,100 @@
+// A member's money comes from a bank, buys at a stall, and goes back, by the screens and the keeper's commands.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+import { decodeQR } from "qr/decode.js";
+import { Phone, photograph } from "./phone.ts";
+import { townWith } from "./suite.ts";
+
+const OURS = "DE02120300000000202051";
+const THEIRS = "DE89370400440532013000";
+
+describe("with a bank", () => {
+  const { mint, newPhone, keeper } = townWith("--unit", "EUR", "--decimals", "2");
+  let entries = "";
+
+  function book(way: string, amount: string, details: string): void {
+    entries += `<Ntry><Amt Ccy="EUR">${amount}</Amt><CdtDbtInd>${way}</CdtDbtInd><Sts>BOOK</Sts>
+      <BookgDt><Dt>2027-01-08</Dt></BookgDt><AcctSvcrRef>${entries.length}</AcctSvcrRef>
+      <NtryDtls><TxDtls>${details}</TxDtls></NtryDtls></Ntry>`;
+  }
+
+  async function reconcile(closing: string): Promise<void> {
+    const statement = `<Document><BkToCstmrStmt><Stmt><Acct><Id><IBAN>${OURS}</IBAN></Id></Acct>
+      <Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">${closing}</Amt>
+      <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-08</Dt></Dt></Bal>${entries}</Stmt></BkToCstmrStmt></Document>`;
+    writeFileSync(join(mint.folder, "statement.xml"), statement);
+    assert.match(await keeper("reconcile", "statement.xml"), /with 0.00 EUR to spare/);
+  }
+
+  async function member(): Promise<Phone> {
+    const phone = await newPhone();
+    await phone.press("Join the mint");
+    await phone.holds("0.00 EUR");
+    return phone;
+  }
+
+  test("money is transferred in, spent at a stall and cashed out, and the books agree", async () => {
+    await keeper("bank", OURS, "--name", "Hafen & Söhne e.V.");
+    const [ada, stall] = await Promise.all([member(), member()]);
+    await ada.go("Deposit");
+    await ada.type("Amount", "50");
+    await ada.sees("Transfer 50.00 EUR from your bank");
+    assert.equal(await ada.read("IBAN"), "DE02 1203 0000 0000 2020 51");
+    const reference = (await ada.read("Reference")).replaceAll(" ", "");
+    const code = `BCD\n002\n1\nSCT\n\nHafen & Söhne e.V.\n${OURS}\nEUR50.00\n\n${reference}`;
+    assert.equal(await codeOn(ada), code);
+    await photograph(ada.page, "bank-deposit");
+
+    book("CRDT", "50.00", `<RmtInf><Ustrd>${reference}</Ustrd></RmtInf>`);
+    await reconcile("50.00");
+    await ada.go();
+    await photograph(ada.page, "bank-arrival");
+    await ada.go(/^50.00 EUR has come/);
+    await ada.press("All of it");
+    await ada.press("Deposit");
+    await ada.sees("Done");
+    await stall.take(await ada.pay(await stall.ask("12.50")));
+    await stall.sees("Paid");
+    await stall.holds("12.50 EUR");
+
+    await stall.go("Redeem");
+    await stall.press("All of it");
+    await stall.page.getByLabel("To my bank").check();
+    await stall.type("Your IBAN", THEIRS.replace("3000", "3001"));
+    await stall.type("The account holder's name", " Zoë  <b>& Co ");
+    await stall.press("Redeem");
+    await stall.sees(/no valid IBAN/);
+    await stall.type("Your IBAN", "iban de89 3704\u00a00044-0532 0130 00");
+    await photograph(stall.page, "bank-redeem");
+    await stall.press("Redeem");
+    assert.equal(await stall.fact("IBAN"), "DE89 3704 0044 0532 0130 00");
+    await photograph(stall.page, "bank-redeem-question");
+    await stall.press("Redeem it");
+    await stall.sees(/transfers it to your bank account/);
+    await stall.go("Redeem");
+    assert.equal(await stall.read("The account holder's name"), "Zoë <b>& Co");
+
+    const file = await keeper("export", "monday");
+    assert.match(file, />12.50<.*\n.*Zoë &lt;b&gt;&amp; Co.*DE89370400440532013000/);
+    book("DBIT", "12.50", `<Refs>${/<EndToEndId>\w+<\/EndToEndId>/.exec(file)![0]}</Refs>`);
+    await reconcile("37.50");
+  });
+});
+
+/** What a camera reads from the screen's one QR code. */
+async function codeOn({ page }: Phone): Promise<string> {
+  const { width, pixels } = await page.getByLabel("QR code").evaluate((svg: SVGSVGElement) => {
+    const width = 4 * svg.viewBox.baseVal.width;
+    const context = new OffscreenCanvas(width, width).getContext("2d")!;
+    context.fillStyle = "#fff";
+    context.fillRect(0, 0, width, width);
+    context.fillStyle = "#000";
+    context.scale(4, 4);
+    context.fill(new Path2D(svg.firstElementChild!.getAttribute("d")!));
+    return { width, pixels: [...context.getImageData(0, 0, width, width).data] };
+  });
+  return decodeQR({ width, height: width, data: Uint8Array.from(pixels) });
+}

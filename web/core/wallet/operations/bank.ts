@@ -1,0 +1,59 @@
+// How money gets to the member's account from a bank or a counter, and back. See `docs/bank.md`.
+
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { Code, Problem } from "../../errors.ts";
+import type { BankAccount } from "../../net/reserve.ts";
+import type { Hex } from "../../protocol/borsh.ts";
+import { AccountText } from "../../protocol/text.ts";
+import type { Unit } from "../../protocol/unit.ts";
+import type { Context } from "../context.ts";
+
+export interface Enrolment {
+  /** What the member writes on a transfer, or tells a teller. It never changes. */
+  reference: string;
+  /** The reserve's bank account, if it has one. */
+  bank: BankAccount | undefined;
+  /** What is redeemed to this address is transferred to `payee`, or without one handed out in cash. */
+  cashOut: string;
+  /** As the bank will be told. */
+  payee: BankAccount | undefined;
+  /** Only multiples of this amount can be paid in or out. */
+  step: bigint;
+}
+
+const PAYEE_BYTES_MAX = 1000;
+const HOLDING_PREFIX = bytesToHex(utf8ToBytes("harbormint hold"));
+
+export async function enrol(context: Context, typed?: BankAccount): Promise<Enrolment> {
+  const refuse = (why: string) => new Problem(Code.badCashOut, `Nothing was cashed out: ${why}.`);
+  // Half of a surrogate pair has no bytes, and so no signature.
+  const asBytes = (text: string) => text.replace(/\p{Cs}/gu, "");
+  const payee = typed ? { iban: asBytes(typed.iban), name: asBytes(typed.name) } : null;
+  if (payee && utf8ToBytes(payee.iban + payee.name).length > PAYEE_BYTES_MAX)
+    throw refuse("the IBAN or the name is too long");
+  const answer = await context.reserve.enrol(context.secrets.account(), payee);
+  const { reference, bank, counter, step, cash_out, objection } = answer;
+  if (payee && !cash_out) throw refuse(objection ?? "");
+  const cashOut = AccountText.format(cash_out?.account ?? counter);
+  return { reference, bank: bank ?? undefined, cashOut, payee: cash_out?.payee, step };
+}
+
+/** How the money in an account leaves the reserve, if that is a cash-out address. */
+export function wayOut(account: Hex): "bank" | "cash" | undefined {
+  if (account.startsWith(`${HOLDING_PREFIX}00`)) return "bank";
+  return account.startsWith(`${HOLDING_PREFIX}01`) ? "cash" : undefined;
+}
+
+/** What a banking app scans, by EPC069-12. There is one for euros only. An `amount` of 0 leaves it to the payer. */
+export function paymentCode(
+  { bank, reference }: Enrolment,
+  unit: Unit | undefined,
+  amount = 0n,
+): string | undefined {
+  if (!bank || unit?.code.toUpperCase() !== "EUR") return undefined;
+  const cents = (amount * 100n) / 10n ** BigInt(unit.decimals);
+  const euros = `EUR${cents / 100n}.${String(cents % 100n).padStart(2, "0")}`;
+  const sum = cents > 0n && cents < 10n ** 11n ? euros : "";
+  const [iban, text] = [bank.iban, reference].map((it) => it.replaceAll(" ", ""));
+  return ["BCD", "002", "1", "SCT", "", bank.name, iban, sum, "", text].join("\n");
+}
