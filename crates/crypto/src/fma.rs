@@ -60,6 +60,17 @@ pub fn run<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// Hides a mask from the compiler, which might put it on loads. `black_box` would send all through memory.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+pub fn opaque(mut vector: __m256d) -> __m256d {
+    // SAFETY: it has no instruction.
+    unsafe {
+        asm!("/* {} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags))
+    };
+    vector
+}
+
 /// Bit i of `lanes` as the sign of lane i. The other bits mean nothing.
 #[inline]
 #[target_feature(enable = "avx2,fma")]

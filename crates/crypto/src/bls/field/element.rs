@@ -8,7 +8,7 @@ use super::{Field, Lanes, Words};
 #[repr(transparent)]
 pub struct Element<F, const TIGHT: bool>(F);
 
-/// Within 2p of zero, and good for anything.
+/// Within its back end's bound, and good for anything.
 pub type Fe<F> = Element<F, true>;
 
 /// A sum that was not reduced, and is good only as a factor.
@@ -99,6 +99,12 @@ impl<F: Field> Fe<F> {
     #[inline(always)]
     pub fn eighth_add_mul<const T: bool>(&mut self, a: &Self, b: &Element<F, T>) {
         self.0.eighth_add_mul(&a.0, &b.0);
+    }
+
+    /// See [`Field::turn`]. The lanes may be secret.
+    #[inline(always)]
+    pub fn turn(&self, lanes: [Lanes; 2], powers: [&Self; 3]) -> Self {
+        Self(self.0.turn(lanes, raw(powers)))
     }
 
     #[inline(always)]

@@ -38,8 +38,8 @@ pub const P: [u64; 6] = [
 
 /// [`Self::LANES`] field elements, each kept times 2^[`Self::SHIFT`] and not always below p.
 ///
-/// An element is *tight* if it is within 2p of zero. Every result is, but that of [`Self::loose`], and every
-/// argument must be, but a factor. A sum has P terms plus and N minus, with P ≤ 3 and P + 2N ≤ 7.
+/// An element is *tight* if it is within a back end's bound, such as 2p. Every result is, but that of
+/// [`Self::loose`], and every argument must be, but a factor. A sum has P terms plus and N minus, with P ≤ 3 and P + 2N ≤ 7.
 ///
 /// Only [`Self::from_words`] makes a value out of nothing, so a value proves that the processor has
 /// this back end's instructions. All `unsafe` calls of those rest on that.
@@ -51,7 +51,7 @@ pub trait Field: Copy + Instructions {
     /// One lane's element by itself.
     type Single: Copy;
 
-    /// Takes integers of at most 2p as they are. [`BlstField`] takes those from p up only as factors.
+    /// Takes integers of at most 2p, with no factor. [`BlstField`] takes those from p up only as factors.
     ///
     /// # Safety
     ///
@@ -75,7 +75,12 @@ pub trait Field: Copy + Instructions {
     }
     /// Makes it `self / 8 + a · b`.
     fn eighth_add_mul(&mut self, a: &Self, b: &Self);
-    /// `Σ plus − Σ minus`, which may be 2p larger for each term.
+    /// Multiplies some lanes by β and some by β², given the `powers` 1, β and β². No lane is in both.
+    #[inline(always)]
+    fn turn(&self, [once, twice]: [Lanes; 2], powers: [&Self; 3]) -> Self {
+        self.mul_sub(&powers[0].select(once, powers[1]).select(twice, powers[2]), [])
+    }
+    /// `Σ plus − Σ minus`, which may be larger by that bound for each term.
     fn loose<const P: usize, const N: usize>(plus: [&Self; P], minus: [&Self; N]) -> Self;
     /// `Σ plus − Σ minus`.
     fn tight<const P: usize, const N: usize>(plus: [&Self; P], minus: [&Self; N]) -> Self;
@@ -86,16 +91,16 @@ pub trait Field: Copy + Instructions {
     fn select(&self, lanes: Lanes, other: &Self) -> Self;
 }
 
-/// Limb `index` of `words`, for limbs of this many `bits`.
+/// `len` bits of `words`, from `start` up.
 #[inline(always)]
 #[cfg(target_arch = "x86_64")]
-pub const fn limb(words: &[u64; 6], bits: usize, index: usize) -> u64 {
-    let (word, shift) = (bits * index / 64, bits * index % 64);
+pub const fn bits(words: &[u64; 6], start: usize, len: usize) -> u64 {
+    let (word, shift) = (start / 64, start % 64);
     let next = if word < 5 { words[word + 1] } else { 0 };
-    ((words[word] as u128 | (next as u128) << 64) >> shift) as u64 & ((1 << bits) - 1)
+    ((words[word] as u128 | (next as u128) << 64) >> shift) as u64 & ((1 << len) - 1)
 }
 
-/// The number below 2p that has these limbs, reduced below p.
+/// The number of at most 384 bits that has these limbs.
 #[inline(always)]
 #[cfg(target_arch = "x86_64")]
 pub fn pack<const N: usize>(limbs: [u64; N], bits: usize) -> blst_fp {
@@ -105,5 +110,5 @@ pub fn pack<const N: usize>(limbs: [u64; N], bits: usize) -> blst_fp {
         words[bits * index / 64] |= shifted as u64;
         words[bits * index / 64 + 1] |= (shifted >> 64) as u64;
     }
-    super::fp::add(&blst_fp { l: std::array::from_fn(|i| words[i]) }, &blst_fp::default())
+    blst_fp { l: std::array::from_fn(|i| words[i]) }
 }

@@ -80,10 +80,13 @@ fn multiple(times: usize, element: &blst_fp) -> blst_fp {
 
 /// Montgomery's product for `F`.
 fn product<F: Field>(a: &blst_fp, b: &blst_fp) -> blst_fp {
-    static INVERSES: std::sync::LazyLock<[blst_fp; 33]> = std::sync::LazyLock::new(|| {
-        array::from_fn(|bits| fp::invert(&fp::reduce(&(1u64 << bits).to_be_bytes())).unwrap())
+    // For each shift, 2³⁸⁴ over two to that power.
+    static FACTORS: std::sync::LazyLock<Vec<blst_fp>> = std::sync::LazyLock::new(|| {
+        let half = fp::invert(&fp::reduce(&[2])).unwrap();
+        let first = fp::reduce(&[&[1][..], &[0; 48]].concat());
+        std::iter::successors(Some(first), |it| Some(fp::mul(it, &half))).take(417).collect()
     });
-    fp::mul(&fp::mul(a, b), &INVERSES[F::SHIFT as usize - 384])
+    fp::mul(&fp::mul(a, b), &FACTORS[F::SHIFT as usize])
 }
 
 /// In each lane an integer of at most 2p: at or near a multiple of p, or runs of ones, or random.

@@ -14,7 +14,10 @@ use super::{
 };
 use crate::{
     avx512::{self, splat, transpose},
-    bls::field::{Field, Lanes, Words, pack},
+    bls::{
+        field::{Field, Lanes, Words, pack},
+        fp,
+    },
     instructions::requires,
 };
 
@@ -56,7 +59,8 @@ impl Field for IfmaField {
     fn to_words(&self) -> Words {
         // SAFETY: `self` exists, and any bytes are a value of either type.
         let lanes: [[u64; 8]; 8] = unsafe { transmute(transpose(self.0.limbs)) };
-        array::from_fn(|lane| pack(lanes[lane], BITS as usize))
+        // Adding nothing takes off p if it can.
+        array::from_fn(|lane| fp::add(&pack(lanes[lane], BITS as usize), &Default::default()))
     }
 
     #[inline(always)]

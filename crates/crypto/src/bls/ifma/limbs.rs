@@ -11,7 +11,7 @@ pub type Limbs = [u64; 8];
 pub const P: Limbs = {
     let (mut limbs, mut i) = ([0; 8], 0);
     while i < 8 {
-        limbs[i] = field::limb(&field::P, BITS as usize, i);
+        limbs[i] = field::bits(&field::P, BITS as usize * i, BITS as usize);
         i += 1;
     }
     limbs

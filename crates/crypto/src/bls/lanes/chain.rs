@@ -236,9 +236,8 @@ impl<F: Field> Curve<F> {
         product: &mut Fe<F>,
     ) {
         let Buckets { sums: [a, b, c], term, run, rise, .. } = buckets;
-        let turn = self.one.select(digits.with(TURNS[0]), &self.beta);
-        term.x = turn.select(digits.with(TURNS[1]), &self.beta_squared);
-        term.x.mul_assign(&multiple.x);
+        let turns = [digits.with(TURNS[0]), digits.with(TURNS[1])];
+        term.x = multiple.x.turn(turns, [&self.one, &self.beta, &self.beta_squared]);
         term.y = multiple.y.select(digits.with(NEGATIVE), &multiple.y.negative());
         let (in_b, in_c) = (digits.with(BUCKETS[1]), digits.with(BUCKETS[2]));
         *rise = *product;

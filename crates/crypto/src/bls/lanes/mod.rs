@@ -80,8 +80,10 @@ impl<F: Field> Curve<F> {
 
     pub fn detect() -> Option<Self> {
         let raw_one = blst_fp { l: [1, 0, 0, 0, 0, 0] };
-        let power = |n: u32| Fe::detect(&[(0..n).fold(raw_one, |it, _| fp::add(&it, &it)); 8]);
-        let from_blst = power(2 * F::SHIFT - 384)?;
+        let doubled = |n: u32| (0..n).fold(raw_one, |it, _| fp::add(&it, &it));
+        let power = |n: u32| Fe::detect(&[doubled(n); 8]);
+        // blst's product divides by 2³⁸⁴.
+        let from_blst = Fe::detect(&[fp::mul(&doubled(2 * F::SHIFT), &raw_one); 8])?;
         let splat = |element: blst_fp| from_blst.mul_words(&[element; 8]);
         let ratio =
             |a: u8, b: u8| Some(splat(fp::mul(&fp::reduce(&[a]), &fp::invert(&fp::reduce(&[b]))?)));

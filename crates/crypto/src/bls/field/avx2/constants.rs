@@ -1,53 +1,58 @@
-//! Numbers in limbs of 49 bits with a sign. A wrong one would spoil every product in the tests.
+//! Numbers a + b·ω, as the limbs of a and then those of b. A wrong one would spoil every product in the tests.
 
 use std::{arch::x86_64::__m256d, mem::transmute};
 
-/// The limbs of p.
-pub const P: [f64; 8] = [
-    281474976688811.,
-    -183987809035009.,
-    67658748461056.,
-    -21001948356906.,
-    -153140024815316.,
-    -85648670803164.,
-    -436322144609.,
-    223374201971.,
-];
+use blst::blst_fp;
 
-/// −1/p modulo 2⁴⁹.
-const MINUS_P_INVERSE: f64 = -12885098499.;
-
-/// Row k has the limbs of 2^(49·(k − 7)) modulo p, taken within p/2 of zero.
+/// Z³ + Z² − 1 + (Z − 1)·ω, which is zero in the field. Its norm is 3p.
 #[rustfmt::skip]
-pub const FOLDS: [[f64; 8]; 7] = [
-    [-270060848175615., 24780107590028., -134633736041921., -255233354175155.,
-     -22059862878670., -26374092089307., -40831718689928., 75016455492.],
-    [154550789498508., 48842264657111., -270295321344691., -121027747155357.,
-     63773424538389., 147944032699717., 200604393883371., -3893650469.],
-    [-158548033617989., -7393442131337., 62078656879805., -113215474904565.,
-     -189284421570818., -223856741171325., 39843291479031., 89274882740.],
-    [104193427981849., 74508094158768., 178064857953629., 274475171204770.,
-     42515841840517., -141778532823414., 228107669785845., -54592834381.],
-    [36284170281548., 46212717810124., -174995916997471., 263855920740937.,
-     -85060878215555., 66030716329788., 55095235601657., 84995832563.],
-    [-161524163755255., 15087098359095., 137776280209474., -180781292113927.,
-     97931812498013., 154341899742535., -203921504112225., -64172810186.],
-    [104470398757122., -228265096578302., -125554909791312., -69637601885787.,
-     -105477831907156., -147545322513182., 135924924278141., -5112708.],
+pub const MODULUS: [f64; 8] = [
+    -281470681743361., -75856336584703., 212430794926337., 19422808493760.,
+    -281474976645121., 26881., 0., 0.,
 ];
 
-/// Where [`TABLE`] has −1/p. The limbs of p but the lowest come next.
-pub const ROUND: usize = 56;
+/// One over the modulus, in units of the top limb. Its b is far too small to count.
+pub const RECIPROCAL: f64 = 5.148586005578196e-14;
 
-/// The rows of [`FOLDS`] and then those numbers, each in every lane.
-pub static TABLE: [__m256d; 64] = {
-    let (mut table, mut n) = ([[0.; 4]; 64], 0);
-    while n < 64 {
-        table[n] = match n {
-            ..ROUND => [FOLDS[n / 8][n % 8]; 4],
-            ROUND => [MINUS_P_INVERSE; 4],
-            _ => [P[n - ROUND]; 4],
-        };
+/// Row k is the number nearest to zero that is 2^(49·(k − 3)) in the field.
+#[rustfmt::skip]
+pub const FOLDS: [[f64; 8]; 3] = [
+    [280086278340813., -188928149916532., 7097356671779., 4190200881674.,
+     -159280627972794., 51742926225689., 69633450892488., 2044442392010.],
+    [-181185563631442., 103389441781587., -42319286107116., -619756005254.,
+     182829244229461., -256883888478293., -127706303505918., -6095362324594.],
+    [90164248504577., 112228183367041., 63332761493658., 2261.,
+     75858098252032., -212430794926337., -19422808493760., 0.],
+];
+
+/// An integer is read in two halves, of which the lower has this many bits.
+pub const HALF_BITS: usize = 191;
+
+/// 2^(191 + 147): the factor of the upper half.
+#[rustfmt::skip]
+pub const UPPER_HALF: [f64; 8] = [
+    132328824320848., 94846328423737., -279322639934643., 3525645305669.,
+    196382107266760., 121426674329715., 275116091490893., 75152822466.,
+];
+
+/// What ω is in the field, in blst's form.
+pub const OMEGA: blst_fp = blst_fp {
+    l: [
+        0x30f1_361b_798a_64e8,
+        0xf3b8_ddab_7ece_5a2a,
+        0x16a8_ca3a_c615_77f7,
+        0xc26a_2ff8_74fd_029b,
+        0x3636_b766_6070_1c6e,
+        0x051b_a4ab_241b_6160,
+    ],
+};
+
+/// For each row of [`FOLDS`] and then for the [`MODULUS`]: its a, its b, and a − b, each in every lane.
+pub static TABLE: [__m256d; 48] = {
+    let (mut table, mut n) = ([[0.; 4]; 48], 0);
+    while n < 48 {
+        let (row, at) = (if n < 36 { FOLDS[n / 12] } else { MODULUS }, n % 12);
+        table[n] = [if at < 8 { row[at] } else { row[at - 8] - row[at - 4] }; 4];
         n += 1;
     }
     // SAFETY: any bytes are a value of either type.
