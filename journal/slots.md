@@ -51,3 +51,17 @@ Open tokens, locks to a standing address, and payers of `1de76c81` fill no slot.
 The payee cannot see any of that offline, so it still warns. `web/test/limits.test.ts` asserts the warning, and that the payer's words bring the token.
 
 **Tests.** Six shared scenarios, the shared vectors, and `slots` in each wallet's tests.
+
+## A second reading of the changed tests
+
+A reader who wrote none of the change compared each older test with what it was before. None was run for this.
+
+| test | what changed | as strict? |
+|---|---|---|
+| `web/test/market.test.ts` | The stall's heir is no longer handed the payer's tokens before the sums are compared. | Stricter: its words alone must find what is locked to it. The days, seeds and both assertions are the same. |
+| `paid_once.rs` | Only spendable money counts, where an unclaimed lock did too. One test is new. | Stricter, for the same total at every moment. |
+| `restores.rs` | A restore has 46 moments to die at, where it had 42. | The same: the count is exact, and each moment has the same checks. |
+| `web/test/limits.test.ts` | The test deletes the slot's record, and expects the new wording of the warning. | The same, for the case that is left. `slots.test.ts` has the filled slot. |
+| `requests.rs`, `web/test/requests.test.ts` | Three more vectors. The heir must hold 740 without `recover`. | Stricter. |
+| `web/browser-test/rivals.test.ts` | The two tokens are paid after the restore. | The same: both still need recovering, and every assertion stays. |
+| `web/browser-test/stall.test.ts` | The new phone holds 740 before "Recover it", where it held nothing. | Stricter for the restore, but **laxer for the button.** It would now pass if "Recover it" moved no money, and no other test in a browser carries that through. `limits.test.ts` still does so for the wallet's own call. |
