@@ -60,15 +60,25 @@ pub fn run<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// Hides a mask from the compiler, which might put it on loads. `black_box` would send all through memory.
+/// `other` in the lanes whose `mask` has a sign, and `vector` in the rest. The mask may be secret.
+///
+/// Given the intrinsic, the compiler puts the mask on loads and stores, whose time may depend on it.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
-pub fn opaque(mut vector: __m256d) -> __m256d {
-    // SAFETY: it has no instruction.
+pub fn blend(vector: __m256d, other: __m256d, mask: __m256d) -> __m256d {
+    let blended;
+    // SAFETY: it touches only these registers.
     unsafe {
-        asm!("/* {} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags))
-    };
-    vector
+        asm!(
+            "vblendvpd {}, {}, {}, {}",
+            lateout(ymm_reg) blended,
+            in(ymm_reg) vector,
+            in(ymm_reg) other,
+            in(ymm_reg) mask,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    blended
 }
 
 /// Bit i of `lanes` as the sign of lane i. The other bits mean nothing.

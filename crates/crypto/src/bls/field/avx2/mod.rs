@@ -166,10 +166,10 @@ impl Field for Avx2Field {
         let mut limbs = self.0;
         // SAFETY: `self` exists.
         unsafe {
-            let mask = fma::opaque(fma::signs(lanes));
+            let mask = fma::signs(lanes);
             unroll!(I => {
                 let limb = &mut limbs[I / 4][I % 4];
-                *limb = _mm256_blendv_pd(*limb, other.0[I / 4][I % 4], mask)
+                *limb = fma::blend(*limb, other.0[I / 4][I % 4], mask)
             });
         }
         Self(limbs)
@@ -225,7 +225,7 @@ unsafe fn integers(limbs: Part) -> [blst_fp; 4] {
         let mut rest = 0i64;
         let take = |i: usize| {
             // The lower bits of a rounded sum are its integer.
-            let limb = limbs[i][lane] - ROUNDER.to_bits() as i64 + rest;
+            let limb = limbs[i][lane].wrapping_sub(ROUNDER.to_bits() as i64).wrapping_add(rest);
             rest = limb >> 49;
             limb as u64 & ((1 << 49) - 1)
         };
