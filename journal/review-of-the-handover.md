@@ -36,6 +36,9 @@ Only the protocol's page said so, and it left out adoptions. The documents are m
 
 To convict while the roster is the first would let anybody frame an honest guardian before a verifier that lacks the amendments. The cure is for a batch to sign the number of its roster.
 
+**Mended since,** with a hash of the roster and those before it in place of the number, since two rosters can have one number after a signed restart.
+The founders' name takes no bytes. No release had another roster, so the batches and stored proofs of the releases name the right one, and convict as they did.
+
 ### 3. Low: `setup join` cannot always be run again
 
 It makes the data folder before it writes the key file. Give it a `--keys` that cannot be written, and then a good one: it says that the data folder is not empty. A kill between the two does the same.

@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_ceremony::rotation::FalseDealing;
 use harbormint_checkpoint::FalseCheckpoint;
 use harbormint_ordering::{Evidence, Verdict, roster};
-use harbormint_protocol::{Entry, Federation, Guardian, GuardianId, Proof, Rejection, decode};
+use harbormint_protocol::{
+    AmendmentStep, Entry, Federation, Guardian, GuardianId, LaneBatch, Proof, Rejection, decode,
+};
 use harbormint_worker::verify_entries;
 use rand_core::CryptoRng;
 
@@ -113,13 +115,17 @@ impl Conviction {
     }
 }
 
-/// Judges a batch on this thread, as a worker would. Its author may know a keyset that we do not,
-/// and may have checked guardians' signatures against another roster.
+/// Judges a batch on this thread, as a worker would, against the roster that the batch names.
+///
+/// Its author may know a roster, a keyset or an era that we do not, so nothing that depends on one counts.
 fn is_invalid(federation: &Federation, payload: &[u8], rng: &mut impl CryptoRng) -> bool {
-    let Ok(entries) = decode::<Vec<Entry>>(payload) else { return true };
-    let verdicts = verify_entries(federation, entries.iter(), rng).into_iter();
-    entries.iter().zip(verdicts).any(|pair| match pair {
-        (_, Ok(_) | Err(Rejection::UnknownKeyset | Rejection::UnattestedDeposit)) => false,
-        (entry, Err(_)) => !matches!(entry, Entry::Amendment(_) | Entry::Adoption(_)),
+    let Ok(batch) = decode::<LaneBatch>(payload) else { return true };
+    let Some(then) = batch.under_its_roster(federation) else { return false };
+    let verdicts = verify_entries(&then, batch.entries.iter(), rng).into_iter();
+    batch.entries.iter().zip(verdicts).any(|pair| match pair {
+        (_, Ok(_) | Err(Rejection::UnknownKeyset)) => false,
+        // An earlier roster may have signed it, which only the list of eras shows.
+        (Entry::Amendment(step), Err(_)) => !matches!(**step, AmendmentStep::Succession(_)),
+        (_, Err(_)) => true,
     })
 }

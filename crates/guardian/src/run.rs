@@ -415,6 +415,7 @@ pub async fn run_on<E: Runtime>(
     let spreader = stage!(Spreader {
         context: context.child("spread"),
         me,
+        federation,
         signer,
         workers,
         unapplied,

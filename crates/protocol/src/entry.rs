@@ -1,11 +1,45 @@
-//! What guardians put in order. A batch in a lane is an encoded `Vec<Entry>`.
+//! What guardians put in order.
 
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::Hint;
 
-use crate::{AdoptionStep, AmendmentStep, Excerpt, Paid, Request, RequestId, Verified};
+use crate::{
+    AdoptionStep, AmendmentStep, Digest, Excerpt, Federation, Paid, Request, RequestId, Verified,
+    hash, trailing,
+};
+
+/// The payload of a batch in a lane, which its author signs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneBatch {
+    /// In the order to apply them.
+    pub entries: Vec<Entry>,
+    /// The roster against which the author has checked the guardians' signatures in them. The founders
+    /// take no bytes, so a batch of a release that knew no other roster names them.
+    #[borsh(serialize_with = "trailing::serialize", deserialize_with = "trailing::deserialize")]
+    roster: Option<Digest>,
+}
+
+impl LaneBatch {
+    /// A batch of entries that have been checked against the present roster of `federation`.
+    pub fn new(entries: Vec<Entry>, federation: &Federation) -> Self {
+        Self { entries, roster: roster_name(federation) }
+    }
+
+    /// `federation` under the roster that the batch names, if that is its present one or an earlier one.
+    pub fn under_its_roster(&self, federation: &Federation) -> Option<Federation> {
+        federation.under_each_roster().find(|then| roster_name(then) == self.roster)
+    }
+}
+
+/// A hash of the roster and of all before it. Its number would not do: a signed restart can lose a
+/// seating, and the next roster then has the number of the lost one.
+fn roster_name(federation: &Federation) -> Option<Digest> {
+    let keys = |then: Federation| Vec::from_iter(then.guardians().iter().map(|it| it.identity));
+    let rosters = || Vec::from_iter(federation.under_each_roster().map(keys));
+    (federation.roster_number() > 0).then(|| hash("harbormint/1/roster", &rosters()))
+}
 
 /// One thing to be applied to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

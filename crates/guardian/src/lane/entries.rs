@@ -1,12 +1,13 @@
 //! Reads the entries of a batch that needs no verifying.
 
 use borsh::BorshDeserialize;
-use harbormint_protocol::{Entry, Federation, Finding, VerifiedEntry, decode};
+use harbormint_protocol::{Entry, Federation, Finding, LaneBatch, VerifiedEntry, decode};
 
 /// The entries of a batch that has enough attesters, or is in a finalized block. Either way an
 /// honest guardian has verified them, so `None` means that t have cheated.
 pub(crate) fn vouched(federation: &Federation, payload: &[u8]) -> Option<Vec<VerifiedEntry>> {
-    let entries = harbormint_worker::vouched(federation, &decode::<Vec<Entry>>(payload).ok()?);
+    let entries =
+        harbormint_worker::vouched(federation, &decode::<LaneBatch>(payload).ok()?.entries);
     entries.into_iter().map(Result::ok).collect()
 }
 

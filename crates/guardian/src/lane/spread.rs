@@ -5,7 +5,8 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use futures::StreamExt;
 use harbormint_ordering::{AppendError, Handle};
 use harbormint_protocol::{
-    AdoptionStep, AmendmentStep, Entry, Excerpt, Federation, GuardianId, VerifiedEntry, encode,
+    AdoptionStep, AmendmentStep, Entry, Excerpt, Federation, GuardianId, LaneBatch, VerifiedEntry,
+    encode,
 };
 use harbormint_steps::{self as steps, Step};
 use harbormint_transport::{Source, batches::batches};
@@ -86,6 +87,8 @@ impl Admitted {
 pub(crate) struct Spreader<E> {
     pub context: E,
     pub me: GuardianId,
+    /// Its roster is the era's, so it is the one against which each entry was admitted.
+    pub federation: Arc<Federation>,
     pub signer: Arc<Signer<E>>,
     pub workers: Pool,
     pub unapplied: Unapplied,
@@ -118,7 +121,7 @@ pub(crate) async fn run<E: Runtime>(
         spreader.metrics.count("admitted", batch.len());
         let (entries, verified, places): (Vec<_>, _, Vec<_>) =
             batch.into_iter().map(|a| (a.entry, a.verified, [a.place, a.awaited])).collect();
-        let payload = encode(&entries);
+        let payload = encode(&LaneBatch::new(entries, &spreader.federation));
         let drafted = spreader.signer.draft(spreader.me.0, verified);
         let mut checked = Checked::new(drafted, spreader.context.current(), &spreader.metrics);
         let counted = spreader.unapplied.add(payload.len(), now);

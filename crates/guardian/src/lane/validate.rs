@@ -21,7 +21,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use harbormint_ordering::{Attesters, limits::LANE_CROWDED_BYTES};
-use harbormint_protocol::{Entry, Federation, decode};
+use harbormint_protocol::{Entry, Federation, LaneBatch, decode};
 use harbormint_steps::{self as steps, Step};
 use harbormint_worker::{Begun, Class, JOB_NOTES_TARGET, Pool, Sound, pieces, vouched, weigh};
 use tokio::sync::{Mutex, Semaphore, oneshot};
@@ -89,7 +89,10 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
             attesters.defer();
         }
         let check = async move {
-            let entries: Vec<Entry> = decode(&payload).ok()?;
+            let batch: LaneBatch = decode(&payload).ok()?;
+            // Nobody could judge a forgery under a roster that its author has made up.
+            batch.under_its_roster(&this.federation)?;
+            let entries = batch.entries;
             this.learn_keysets(&entries).await;
             let role = this.role(author, &entries);
             let begun = Begun::default();

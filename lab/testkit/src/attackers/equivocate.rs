@@ -6,7 +6,7 @@ use harbormint_ordering::{
     Cut, Header, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote,
     wire::{Bulk, Control},
 };
-use harbormint_protocol::{Entry, decode, encode};
+use harbormint_protocol::{LaneBatch, decode, encode};
 
 use super::rig::{Attacker, Channel, Cheat, Letter, Rivals};
 
@@ -39,7 +39,7 @@ impl Equivocate {
         if branch.is_none() && !cheat.strikes(header) {
             return;
         }
-        let mut entries: Vec<Entry> = decode(&batch.payload).unwrap_or_default();
+        let mut entries = decode::<LaneBatch>(&batch.payload).unwrap_or_default().entries;
         entries.extend(entries.first().cloned());
         let payload = Some(encode(&entries)).filter(|it| it.len() <= PAYLOAD_BYTES_MAX);
         let parent = branch.map_or(header.parent, |tip| tip.digest);

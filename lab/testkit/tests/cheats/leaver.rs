@@ -9,9 +9,11 @@ use futures::executor::block_on;
 use harbormint_client::Readings;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::Misconduct;
+use harbormint_ordering::{self as ordering, Evidence};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, Board, Reserve, Transfer};
 use harbormint_reserve_server::LocalReserve;
+use harbormint_transport::keys;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -117,6 +119,49 @@ impl Mint {
         convicted
     }
 
+    /// Whether a program that knows `known` convicts guardian 0 of having signed this batch.
+    fn convicts_author(&self, payload: Vec<u8>, known: &Federation) -> bool {
+        let header = ordering::Header {
+            author: 0,
+            lane: ordering::LaneName::default(),
+            sequence: 1,
+            parent: [0; 32],
+            payload: blake3::hash(&payload).into(),
+        };
+        let signed = header.sign(&known.id().0, &keys::signer(&self.dealt.guardians[0].identity));
+        let evidence = Evidence::InvalidBatch { header: signed.into(), payload: payload.into() };
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        Misconduct::Ordering(evidence).convicted_key(known, rng).is_some()
+    }
+
+    fn deposit(&self, signers: &[Signer]) -> Arc<Request> {
+        let key = SigningKey::from_seed([7; 32]);
+        let (transfer, claim) = (TransferId([1; 32]), key.public());
+        let attested = self.certify(signers, Deposit { transfer, amount: Amount(1), claim });
+        let output = OutputSecret::from_seed(Denomination::new(0).unwrap(), &[0; 32]).output();
+        let keyset = self.now.active_keyset().id();
+        let terms = Terms { tag: Tag::of(&key), keyset, outputs: vec![output], payout: None };
+        Request::deposit(self.now.id(), attested, &key, terms, &key).into()
+    }
+
+    /// A deposit, a step of an amendment and an adoption, each on the word of `signers`.
+    fn entries_signed_by(&self, signers: &[Signer]) -> [Entry; 3] {
+        let (mint, amendment) = (self.now.id(), Digest([1; 32]));
+        let (seat, key) = signers.iter().find(|it| it.0.0 == SEAT).unwrap();
+        let endorsement = Endorsement::sign(key, mint, *seat, amendment);
+        let head = JournalHead::EMPTY.then(&0);
+        let motion = Motion::Adopt(Adoption { generation: None, credits: 0, head });
+        let approve = |(id, key): &Signer| {
+            (*id, 0, Approval::sign(key, mint, *id, 0, Some(motion.clone())).signature)
+        };
+        let carried = Carried { approvals: signers.iter().map(approve).collect(), motion };
+        [
+            Entry::Request(self.deposit(signers)),
+            Entry::Amendment(AmendmentStep::Endorsement(amendment, endorsement).into()),
+            Entry::Adoption(AdoptionStep::Carried(carried).into()),
+        ]
+    }
+
     fn outvoted(&self, accused: &Signer, others: &[Signer]) -> Proof {
         let said = Statement::Open(OpenEra { nonce: Nonce([0; 32]), number: 0 });
         let other = LedgerHead { head: Digest([2; 32]), ..MARK };
@@ -146,24 +191,55 @@ fn they_forge_no_refusal_and_no_read_even_for_a_wallet_that_has_slept() {
 
 #[test]
 fn they_forge_no_deposit() {
-    let (mint, key) = (Mint::new(), SigningKey::from_seed([7; 32]));
+    let mint = Mint::new();
     // As a guardian has it: the roster is the era's, whatever amendments say.
     let guardian = mint.dealt.federation.clone();
     assert!(guardian.enter(&mint.eras()));
-    let deposit = Deposit { transfer: TransferId([1; 32]), amount: Amount(1), claim: key.public() };
-    let output = OutputSecret::from_seed(Denomination::new(0).unwrap(), &[0; 32]).output();
-    let keyset = guardian.active_keyset().id();
-    let terms = Terms { tag: Tag::of(&key), keyset, outputs: vec![output], payout: None };
     let rejection = |signers: Vec<Signer>| {
-        let attested = mint.certify(&signers, deposit);
-        let request = Request::deposit(guardian.id(), attested, &key, terms.clone(), &key);
-        verify_all(&guardian, [Arc::new(request)], &mut ChaCha8Rng::seed_from_u64(0))
-            .remove(0)
-            .err()
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        verify_all(&guardian, [mint.deposit(&signers)], rng).remove(0).err()
     };
     assert_eq!(rejection(mint.gang()), Some(Rejection::UnattestedDeposit));
     assert_eq!(rejection(mint.former_quorum()), Some(Rejection::UnattestedDeposit));
     assert_eq!(rejection(mint.present(mint.former_quorum())), None);
+}
+
+#[test]
+fn a_batch_convicts_its_author_exactly_if_it_is_forged_under_the_roster_that_it_names() {
+    let mint = Mint::new();
+    let [founders, now] = mint.stale_and_current();
+    let by_former = mint.entries_signed_by(&mint.former_quorum());
+    let by_present = mint.entries_signed_by(&mint.present(mint.former_quorum()));
+    // By a program that has only the founding file, and by one that knows of the seating.
+    let convicted = |entry: &Entry, roster| {
+        let payload = encode(&LaneBatch::new(vec![entry.clone()], roster));
+        [founders, now].map(|known| mint.convicts_author(payload.clone(), known))
+    };
+    for (former, present) in by_former.iter().zip(&by_present) {
+        assert_eq!(convicted(former, founders), [false, false]);
+        assert_eq!(convicted(present, now), [false, false]);
+        assert_eq!(convicted(present, founders), [true, true]);
+        assert_eq!(convicted(former, now), [false, true]);
+        // As the releases that knew only the founders wrote it.
+        assert!(mint.convicts_author(encode(&vec![present]), now));
+    }
+}
+
+#[test]
+fn a_batch_under_a_seating_that_was_lost_frames_nobody() {
+    let mint = Mint::new();
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let (_, seating) = Dealt::newcomer(&mint.dealt.federation, GuardianId(SEAT), rng);
+    let (other, mut link) =
+        (mint.dealt.federation.clone(), mint.link(&[], Change::SeatGuardian(seating.into())));
+    link.amendment.previous = Chain::default().head(other.id());
+    let endorse = |(id, key): Signer| Endorsement::sign(&key, other.id(), id, link.amendment.id());
+    link.endorsements = mint.former_quorum().into_iter().map(endorse).collect();
+    other.follow(&[link]);
+    assert_eq!(other.roster_number(), mint.now.roster_number());
+
+    let entries = mint.entries_signed_by(&mint.present(mint.former_quorum()));
+    assert!(!mint.convicts_author(encode(&LaneBatch::new(entries.into(), &mint.now)), &other));
 }
 
 #[test]

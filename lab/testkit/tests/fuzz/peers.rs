@@ -26,7 +26,7 @@ use harbormint_ordering::{
 };
 use harbormint_protocol::{
     Adoption, AdoptionStep, Amount, Carried, Entry, Excerpt, Finding, GuardianId, JournalHead,
-    Motion, Nonce, Paid, Position, ReserveCursor, decode,
+    LaneBatch, Motion, Nonce, Paid, Position, ReserveCursor, decode,
 };
 use harbormint_store::{Manifest, SegmentRef, transfer};
 use harbormint_transport::keys::{self, PeerKey};
@@ -62,7 +62,7 @@ fn batch_entries() {
         Entry::Adoption(step) => _ = step.verify(federation()),
     };
     let target = target("batch entries", seeds).check_every(20);
-    target.run(canonical::<Vec<Entry>>, |all| all.into_iter().for_each(look));
+    target.run(canonical::<LaneBatch>, |batch| batch.entries.into_iter().for_each(look));
 }
 
 #[test]

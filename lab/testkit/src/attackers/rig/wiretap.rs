@@ -11,7 +11,7 @@ use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients
 use commonware_runtime::{Clock, IoBufs};
 use harbormint_guardian::{Channels, Runtime};
 use harbormint_ordering::{Vote, wire::Bulk};
-use harbormint_protocol::{Entry, GuardianId, decode, encode};
+use harbormint_protocol::{Entry, GuardianId, LaneBatch, decode, encode};
 use harbormint_transport::keys::PeerKey;
 
 use super::{
@@ -75,7 +75,9 @@ impl Letter {
     /// What the letter adds to a lane.
     pub fn entries(&self) -> Vec<Entry> {
         match self.read(Channel::Bulk) {
-            Some(Bulk::Push(batch)) => decode(&batch.payload).unwrap_or_default(),
+            Some(Bulk::Push(batch)) => {
+                decode::<LaneBatch>(&batch.payload).unwrap_or_default().entries
+            }
             _ => Vec::new(),
         }
     }
