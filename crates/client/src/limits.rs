@@ -123,7 +123,7 @@ pub const REREAD_DELAY_MIN: Duration = ms(50);
 /// A read is repeated at least this often.
 pub const REREAD_DELAY_MAX: Duration = ms(2_000);
 
-/// One request in this time is asked of all guardians, and the others of t,
+/// One request in this time is asked of all guardians, and the others of their verifiers,
 pub const ASK_ALL_INTERVAL: Duration = ms(20);
 
 /// or this many at once after a quiet time.

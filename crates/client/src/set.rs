@@ -7,6 +7,9 @@ use harbormint_protocol::GuardianId;
 pub struct Set(u32);
 
 impl Set {
+    /// Every guardian, however many there are.
+    pub const ALL: Self = Self(u32::MAX);
+
     /// Returns whether `guardian` is new.
     pub fn insert(&mut self, guardian: GuardianId) -> bool {
         let is_new = !self.contains(guardian);
@@ -34,6 +37,11 @@ impl Set {
     /// Those that are also among `better`, or all if none is.
     pub fn narrowed(self, better: Self) -> Self {
         Some(self.among(better)).filter(|both| !both.is_empty()).unwrap_or(self)
+    }
+
+    /// A bit for each.
+    pub fn bits(self) -> u32 {
+        self.0
     }
 
     pub fn len(self) -> usize {

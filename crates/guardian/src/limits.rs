@@ -136,16 +136,12 @@ pub const OWN_BATCH_RESERVATION_TARGET: Duration = Duration::from_millis(16);
 
 /// The least time between two of a stranger's verification batches. Each pays for its pairings.
 pub const VERIFY_GAP: Duration = Duration::from_millis(10);
-/// Between two waves: enough for a peer to verify a batch and for its report to arrive.
-pub const ATTESTER_TIMEOUT: Duration = Duration::from_millis(150);
-/// The part of that which is for verifying. A spare whose own verdicts take longer waits longer.
+/// What a verdict takes while cores are idle. A spare whose own verdicts take longer waits longer.
 pub const VERDICT_TIME_ALLOWED: Duration = Duration::from_millis(40);
-/// One request in so many shows whether we are asked to sign a lane,
-pub const DEMAND_SAMPLE_STEP: usize = 8;
-/// over about this many of its batches,
-pub const DEMAND_MEMORY_BATCHES: f64 = 8.0;
-/// if they have at least this many entries each.
-pub const DEMAND_BATCH_ENTRIES_MIN: f64 = 6.0;
+/// One request in so many shows whether clients wait for a batch.
+pub const WATCHED_SAMPLE_STEP: usize = 8;
+/// A batch's verifiers avoid a guardian if the sessions of one in so many of its requests do.
+pub const AVOIDING_PARTS: usize = 4;
 /// For each so many bytes of the lane's window, one admitted entry may wait for a place in it.
 pub const LANE_QUEUE_ENTRY_BYTES: usize = 4 << 10;
 /// The windows of all lanes together get one part in this many of the memory that is not the index's.

@@ -64,7 +64,7 @@ fn main() {
     sleep(Duration::from_secs(3));
     let append = |author: usize, bytes| {
         let payload = Bytes::from(vec![1; bytes]);
-        block_on(handles[author % handles.len()].append(payload, Some(Instant::now())))
+        block_on(handles[author % handles.len()].append(payload, Some(Instant::now()), 0))
             .expect("ordering runs");
     };
 

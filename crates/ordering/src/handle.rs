@@ -16,7 +16,7 @@ use crate::{
 /// Feeds and steers ordering. `C` is the validator's [`Checked`](crate::Validator::Checked).
 #[derive(Clone)]
 pub struct Handle<C> {
-    pub(crate) appends: mpsc::Sender<(Bytes, C)>,
+    pub(crate) appends: mpsc::Sender<(Bytes, C, u32)>,
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) heard: watch::Receiver<Vec<Option<Heard>>>,
@@ -40,11 +40,18 @@ impl<C> Handle<C> {
     ///
     /// Waits while the lane is too far ahead of finality. The batch is ordered unless this
     /// guardian stops first. Around a [`jump`](Self::jump) it may be ordered twice.
-    pub async fn append(&self, payload: Bytes, checked: C) -> Result<(), AppendError> {
+    ///
+    /// The guardians in `avoided`, which has a bit for each, are named to verify it only if too few others can.
+    pub async fn append(
+        &self,
+        payload: Bytes,
+        checked: C,
+        avoided: u32,
+    ) -> Result<(), AppendError> {
         if payload.is_empty() || payload.len() > PAYLOAD_BYTES_MAX {
             return Err(AppendError::Size(payload.len()));
         }
-        self.appends.send((payload, checked)).await.map_err(|_| AppendError::Stopped)
+        self.appends.send((payload, checked, avoided)).await.map_err(|_| AppendError::Stopped)
     }
 
     /// Lets ordering sign votes and milestones, once its probe or its recovery has ended too.

@@ -117,6 +117,19 @@ pub(crate) const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(2);
 /// Pushes that are timed for each peer: as many as one block can order.
 pub(crate) const UNACKNOWLEDGED_PUSHES_MAX: usize = BLOCK_LANE_BYTES_MAX / BATCH_WEIGHT_BYTES_MIN;
 
+/// Once f have attested a batch, a spare waits at least this long for the other verifiers,
+pub(crate) const STAND_IN_DELAY_MIN: Duration = Duration::from_millis(100);
+/// and at most this long. It waits as long for those f,
+pub(crate) const STAND_IN_DELAY_MAX: Duration = Duration::from_millis(300);
+/// and also so many times as long as its own verdicts are delayed for lack of cores.
+pub(crate) const SLOWNESS_TIMES: u32 = 3;
+/// If a vote waits for a batch, a spare verifies it this long after it came, or twice as long if cores are short.
+pub(crate) const VOTE_WAIT: Duration = Duration::from_millis(150);
+/// A peer that has not been named for so many batches is named as one verifier more, to time it.
+pub(crate) const PROBE_BATCHES: u64 = 16;
+/// Attestations in one report, and those of one peer that are kept until their batches come.
+pub(crate) const ATTESTATIONS_MAX: usize = 32;
+
 /// The least time between two reports of batches that we have checked, on average.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);
 

@@ -16,7 +16,7 @@ use crate::{
     Cut, SignedBatch,
     limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, OWED_ANSWERS_MAX, STRETCH_ANSWERS_MAX},
     metrics::Metrics,
-    wire::{Bulk, Control, encode},
+    wire::{Bulk, Control, Report, Spares, encode},
 };
 
 /// Which key holds each seat of the committee, and which seat is ours.
@@ -73,11 +73,11 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
     }
 
     /// Sends a batch of our own to every peer that `has_room` for it.
-    pub fn push(&mut self, batch: SignedBatch, has_room: impl Fn(u8) -> bool) {
+    pub fn push(&mut self, batch: SignedBatch, spares: Spares, has_room: impl Fn(u8) -> bool) {
         let keys = self.roster.guardians().zip(&self.roster.keys);
         let keys = keys.filter(|(peer, _)| *peer != self.roster.me && has_room(*peer));
         let recipients = Recipients::Some(keys.map(|(_, key)| key.clone()).collect());
-        self.bulk.send(recipients, encode(&Bulk::Push(batch)), false);
+        self.bulk.send(recipients, encode(&Bulk::Push(batch, spares)), false);
     }
 
     /// Sends an answer once there is room in `window`, and returns its size.
@@ -186,7 +186,7 @@ impl Checker {
         }
         let whole = |cut: &Cut| cut.tips.len() == self.roster.size();
         Bulk::decode(bytes).filter(|message| match message {
-            Bulk::Push(batch) => batch.signed.header.author == peer,
+            Bulk::Push(batch, _) => batch.signed.header.author == peer,
             Bulk::Batches(all) => all.len() <= ANSWER_BATCHES_MAX,
             Bulk::Blocks(all) => all.len() <= ANSWER_BLOCKS_MAX && all.iter().all(whole),
         })
@@ -196,7 +196,7 @@ impl Checker {
         let Roster { namespace, keys, .. } = &*self.roster;
         let authentic = |batch: &SignedBatch| batch.is_authentic(namespace, keys);
         match message {
-            Bulk::Push(batch) => authentic(batch),
+            Bulk::Push(batch, _) => authentic(batch),
             Bulk::Batches(all) => all.iter().all(authentic),
             Bulk::Blocks(_) => true,
         }
@@ -213,7 +213,10 @@ impl Checker {
         let guardians = self.roster.size();
         match message {
             Control::Proposal(cut) => cut.tips.len() == guardians,
-            Control::Report(report) => report.tips.len() == guardians,
+            Control::Report(Report { tips, attested, .. }) => {
+                tips.len() == guardians
+                    && attested.iter().all(|(author, _)| usize::from(*author) < guardians)
+            }
             Control::GetBatches { author, .. } | Control::GetStretch { author, .. } => {
                 usize::from(*author) < guardians
             }

@@ -4,6 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use harbormint_crypto::Committee;
 
 use crate::{Cut, Digest, Milestone, SignedBatch, SignedHeader, Tip};
 
@@ -11,7 +12,7 @@ use crate::{Cut, Digest, Milestone, SignedBatch, SignedHeader, Tip};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Bulk {
     /// The next batch in the sender's own lane.
-    Push(SignedBatch),
+    Push(SignedBatch, Spares),
     /// Answers [`Control::GetBatches`] or [`Control::GetStretch`], newest first. It may stop short.
     Batches(Vec<SignedBatch>),
     /// Answers [`Control::GetBlocks`], newest first. It may stop short.
@@ -26,8 +27,9 @@ impl Bulk {
         }
         let mut rest = &bytes[1..];
         let (signed, len) = <(SignedHeader, u32)>::deserialize(&mut rest).ok()?;
-        let push = || Self::Push(SignedBatch { signed, payload: bytes.slice_ref(rest) });
-        (rest.len() == len as usize).then(push)
+        let (payload, spares) = rest.split_at_checked(len as usize)?;
+        let batch = SignedBatch { signed, payload: bytes.slice_ref(payload) };
+        Some(Self::Push(batch, borsh::from_slice(spares).ok()?))
     }
 
     /// Whether `bytes` claim to be a [`Bulk::Push`], without decoding a megabyte to find out.
@@ -41,6 +43,21 @@ impl Bulk {
             [1, a, b, c, d, ..] => u32::from_le_bytes([a, b, c, d]),
             _ => 0,
         }
+    }
+}
+
+/// The peers that need not verify a batch, in the order in which they are to stand in.
+///
+/// All others are its *verifiers*. The list decides only who does the work, so it is not signed or stored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spares(pub Vec<u8>);
+
+impl Spares {
+    /// Those before `guardian`, with a bit for each, if it is one of them. Only the first f count.
+    pub(crate) fn ahead_of(&self, guardian: u8, committee: Committee) -> Option<u32> {
+        let place = self.0.iter().take(committee.faults()).position(|it| *it == guardian)?;
+        let bits = self.0[..place].iter().filter_map(|it| 1_u32.checked_shl((*it).into()));
+        Some(bits.fold(0, |all, bit| all | bit))
     }
 }
 
@@ -106,6 +123,8 @@ pub struct Report {
     pub committed_height: u64,
     /// How far it could order each lane now: it holds every batch up to there, and they are valid.
     pub tips: Vec<Tip>,
+    /// The batches that it has verified itself since its last report, each with its author.
+    pub attested: Vec<(u8, Tip)>,
     /// Whether it votes.
     pub voting: bool,
     /// Whether it finds itself fit to serve. That is shown to operators, and decides nothing.

@@ -15,7 +15,8 @@ use crate::{
 /// What a client asks of a guardian.
 ///
 /// The usual way is to `Submit` a request to one guardian and `Watch` it at the others. Each then
-/// states its outcome once: `Accepted` with its `Shares`, or `Refused`.
+/// states its outcome once: `Accepted` with its `Shares`, or `Refused`. A busy client sends
+/// `WatchIfVerifier` instead, so that only t of them make shares.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -80,6 +81,17 @@ pub enum Query {
     ExplainReadiness,
     /// State which era is open, with this nonce.
     Era(Nonce),
+    /// Like [`Query::Watch`], but a guardian that has not verified the request answers its acceptance
+    /// with [`Notice::Known`]. It replaces the session's earlier questions about the request.
+    WatchIfVerifier {
+        /// The request.
+        id: RequestId,
+        /// Its recovery tag.
+        tag: Tag,
+    },
+    /// This session cannot use the shares of these guardians, with a bit for each. Name others to verify
+    /// the requests that it submits. There is no answer.
+    Avoid(u32),
 }
 
 impl Query {
@@ -115,8 +127,8 @@ pub enum Notice {
         /// When it may be worth asking again.
         retry_after_ms: u32,
     },
-    /// The watched request was accepted earlier, or the guardian has come to it late. `Collect` its
-    /// shares.
+    /// The watched request was accepted earlier, or the guardian has come to it late or has not verified
+    /// it. `Collect` its shares.
     Known(RequestId),
     /// The reserve knows no such transfer to this mint.
     NoSuchDeposit(TransferId),

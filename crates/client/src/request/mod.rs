@@ -111,7 +111,8 @@ impl Requests {
 
     /// Does what is due. Returns how many requests are answered, and wait only for late shares.
     pub fn sweep(&mut self, sessions: &mut Sessions, banned: Set, now: SystemTime) -> usize {
-        self.shared.signers.review();
+        self.shared.signers.review(sessions.connected().without(banned));
+        sessions.avoid(self.shared.signers.wish());
         let (are_many, mut lingering) = (self.len() > SWEEP_ALL_MAX, 0);
         self.slots.retain(|_, slot| {
             let goes_on = (are_many && now < slot.due)

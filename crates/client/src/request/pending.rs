@@ -51,13 +51,15 @@ pub struct PendingRequest {
     unread: Vec<(GuardianId, Notice)>,
     tally: Tally,
     stage: Stage,
-    /// The guardians whose answers are wanted, or `None` for all. See [`signers`](crate::routing::Signers).
-    signers: Option<Set>,
+    /// The guardians whose shares are wanted even if they do not verify it. See [`Signers`].
+    wanted: Set,
     /// When f+1 guardians had stated its acceptance.
     decided_at: Option<SystemTime>,
+    /// Whether the grace after that has ended.
+    is_overdue: bool,
     /// When each guardian is next asked for the outcome, if it has not answered by then.
     ask_at: Vec<SystemTime>,
-    /// Guardians that say the request was accepted before.
+    /// Guardians that say that the request is accepted, and that their shares must be collected.
     known_to: Set,
     /// A guardian has refused, and a watch would not hear of an old refusal from the others.
     inquiring: bool,
@@ -95,8 +97,9 @@ impl PendingRequest {
             unread: Vec::new(),
             tally: Tally::default(),
             stage: Stage::Asking,
-            signers: (!signers.asks_all(now)).then(Set::default),
+            wanted: if signers.asks_all(now) { Set::ALL } else { Set::default() },
             decided_at: None,
+            is_overdue: false,
             ask_at: vec![now; n],
             known_to: Set::default(),
             inquiring: false,
@@ -122,7 +125,7 @@ impl PendingRequest {
 
     pub fn add_collector(&mut self, caller: Caller<Answer>) {
         self.collectors.push(caller);
-        self.signers = None;
+        self.wanted = Set::ALL;
     }
 
     /// Does whatever is due. Returns whether the request goes on.
@@ -133,6 +136,7 @@ impl PendingRequest {
         banned: Set,
         now: SystemTime,
     ) -> bool {
+        self.note_lateness(&mut shared.signers, sessions.connected(), now);
         if let Stage::Answered(at) = self.stage {
             return self.linger(at, shared, sessions.connected(), banned, now);
         }
@@ -156,15 +160,12 @@ impl PendingRequest {
         // Once an honest guardian has accepted, ordering it again would bring nothing.
         if self.decided_at.is_none() {
             for submission in &mut self.submissions {
-                let (is_new, late) = (submission.is_new(), shared.signers.late());
-                let holder =
-                    submission.hand_on(self.signers, late, &mut shared.pace, sessions, now);
+                let (is_new, late) = (submission.is_new(), shared.signers.avoided());
+                let holder = submission.hand_on(late, &mut shared.pace, sessions, now);
                 if let Some(holder) = holder {
                     if !is_new {
                         shared.metrics.handed_on.inc();
                     }
-                    self.signers = self.signers.filter(|_| !submission.has_timed_out());
-                    self.signers.iter_mut().for_each(|signers| _ = signers.insert(holder));
                     self.ask_at[holder.index()] = now + RENEWAL_INTERVAL;
                 }
             }
@@ -201,7 +202,8 @@ impl PendingRequest {
             Stage::Combining(_) => asks.min(),
             Stage::Answered(at) => {
                 let cross_check = self.unchecked_since.map(|since| since + CROSS_CHECK_DELAY);
-                cross_check.into_iter().chain([at + shared.timeouts.linger]).min()
+                let ends = [at + shared.timeouts.linger].into_iter();
+                ends.chain(cross_check).chain(self.grace_ends(&shared.signers)).min()
             }
         }
     }
@@ -225,7 +227,7 @@ impl PendingRequest {
         let (guardian, now) = (said.guardian(), said.at);
         if matches!(said.statement(), Statement::Refused(_)) {
             if !self.inquiring && !evidence.banned(now).contains(guardian) {
-                (self.inquiring, self.signers) = (true, None);
+                (self.inquiring, self.wanted) = (true, Set::ALL);
                 self.ask_at.fill(now);
             }
             self.ask_at[guardian.index()] = now + REPEAT_INTERVAL;
@@ -235,9 +237,11 @@ impl PendingRequest {
         if self.tally.offers.len() > offers {
             steps::requests(Step::Heard(guardian), [self.id]);
             self.unchecked_since.get_or_insert(now);
-            shared
-                .signers
-                .timed(guardian, self.decided_at.map_or(Duration::ZERO, |at| since(at, now)));
+            // Shares that we had to collect say nothing of how prompt their guardian is.
+            if !self.known_to.contains(guardian) {
+                let lag = self.decided_at.map_or(Duration::ZERO, |at| since(at, now));
+                shared.signers.timed(guardian, lag);
+            }
         }
         if shared.federation.committee().includes_honest(self.tally.accepted_by.len()) {
             self.decided_at.get_or_insert(now);
@@ -365,7 +369,7 @@ impl PendingRequest {
             }
             Combination::Lacking => {
                 self.tally.discard(liars);
-                self.signers = None;
+                self.wanted = Set::ALL;
                 self.stage = Stage::Gathering(since);
             }
             Combination::Impossible => {
@@ -394,16 +398,23 @@ impl PendingRequest {
 
     /// The guardians that are asked, and have not answered in full.
     fn awaited(&self, connected: Set) -> Set {
-        self.tally.awaited(self.signers.map_or(connected, |signers| signers.among(connected)))
+        self.tally.awaited(connected.without(self.known_to.without(self.wanted)))
     }
 
-    /// When the spares are to be asked, unless all have been or enough shares have come.
+    /// When those who have not answered are late, unless that time has been noted.
     fn grace_ends(&self, signers: &Signers) -> Option<SystemTime> {
-        let is_short = matches!(self.stage, Stage::Asking | Stage::Gathering(_));
-        self.signers.and(self.decided_at).filter(|_| is_short).map(|at| at + signers.grace())
+        self.decided_at.filter(|_| !self.is_overdue).map(|at| at + signers.grace())
     }
 
-    /// Replaces the signers that cannot be counted on, and asks all once an answer is overdue.
+    fn note_lateness(&mut self, signers: &mut Signers, connected: Set, now: SystemTime) {
+        if self.grace_ends(signers).is_some_and(|end| now >= end) {
+            self.is_overdue = true;
+            let silent = self.awaited(connected).without(self.known_to);
+            silent.iter().for_each(|late| signers.missed(late));
+        }
+    }
+
+    /// Asks the spares too, once too few verifiers are left to count on or an answer is overdue.
     fn review_signers(
         &mut self,
         shared: &mut Shared,
@@ -411,21 +422,34 @@ impl PendingRequest {
         banned: Set,
         now: SystemTime,
     ) {
-        let Some(signers) = self.signers else { return };
-        if self.grace_ends(&shared.signers).is_some_and(|end| now >= end) {
-            self.awaited(connected).iter().for_each(|late| shared.signers.missed(late));
+        if self.wanted == Set::ALL {
+            return;
+        }
+        // Where one has lied, a second may, and a wrong share would cost its whole batch a round trip.
+        if !banned.is_empty() {
+            for guardian in connected.without(banned).without(self.wanted).iter() {
+                self.wanted.insert(guardian);
+                if self.submissions.iter().all(|it| it.holder() != Some(guardian)) {
+                    self.ask_at[guardian.index()] = now;
+                }
+            }
+        }
+        let (awaited, offered_by) = (self.awaited(connected), self.tally.offered_by);
+        // A guardian that has been late since may have been named before.
+        let doubtful = if self.decided_at.is_some() { shared.signers.avoided() } else { banned };
+        let hoped_for = awaited.without(offered_by).without(doubtful).without(banned);
+        let is_short = matches!(self.stage, Stage::Asking | Stage::Gathering(_));
+        if self.is_overdue && is_short
+            || hoped_for.len() + offered_by.without(banned).len() < shared.federation.t()
+        {
+            self.wanted = Set::ALL;
             shared.metrics.spares_asked.inc();
-            self.signers = None;
-        } else if !matches!(self.stage, Stage::Combining(_)) {
-            let first =
-                self.submissions.iter().find_map(Submission::holder).unwrap_or(GuardianId(0));
-            self.signers = shared.signers.top_up(signers, first, connected, banned);
         }
     }
 
     /// Tells readiness if too few have answered an accepted request, and keeps asking them if it heeds that.
     fn report_stall(&mut self, federation: &Federation, service: &mut Service, now: SystemTime) {
-        let Some(decided_at) = self.decided_at.filter(|_| self.signers.is_none()) else { return };
+        let Some(decided_at) = self.decided_at.filter(|_| self.wanted == Set::ALL) else { return };
         let awaited = self.tally.awaited(federation.guardian_ids().collect());
         if federation.committee().includes_honest(awaited.len()) {
             service.lacks_shares(self.id, awaited, decided_at, now);
@@ -450,9 +474,13 @@ impl PendingRequest {
                 sessions.send(guardian, Query::Inquire(submission.request.clone()));
             }
         } else {
-            let terms = &self.summary.terms;
-            let watch = Query::Watch { id: self.id, tag: terms.tag };
-            sessions.send_expecting(guardian, price::outcome(terms), watch);
+            let (id, tag) = (self.id, self.summary.terms.tag);
+            let watch = if self.wanted.contains(guardian) {
+                Query::Watch { id, tag }
+            } else {
+                Query::WatchIfVerifier { id, tag }
+            };
+            sessions.send_expecting(guardian, price::outcome(&self.summary.terms), watch);
         }
     }
 
@@ -484,7 +512,7 @@ impl PendingRequest {
         self.stage = Stage::Answered(now);
     }
 
-    /// A liar need not be among the first t to speak, so the rest are waited for and checked too.
+    /// A liar need not be among the first t to speak, so the rest that were asked are waited for and checked too.
     fn linger(
         &mut self,
         answered_at: SystemTime,
@@ -493,7 +521,7 @@ impl PendingRequest {
         banned: Set,
         now: SystemTime,
     ) -> bool {
-        let awaited = self.awaited(connected).without(self.tally.refused_by);
+        let awaited = self.awaited(connected).among(self.wanted).without(self.tally.refused_by);
         let goes_on = !awaited.is_empty() && since(answered_at, now) < shared.timeouts.linger;
         if !goes_on || self.unchecked_since.is_some_and(|at| since(at, now) >= CROSS_CHECK_DELAY) {
             self.cross_check(shared, banned, now);

@@ -136,10 +136,6 @@ impl Submission {
         self.tried.is_empty() && self.timeouts == 0
     }
 
-    pub fn has_timed_out(&self) -> bool {
-        self.timeouts > 0
-    }
-
     /// The request is not handed on before this, unless its holder drops it.
     pub fn due(&self, pace: &Pace, now: SystemTime) -> SystemTime {
         if self.holder.is_some() { self.handed_at + pace.patience() } else { now }
@@ -147,11 +143,9 @@ impl Submission {
 
     /// Hands the request to another guardian if it is time to, and says to which.
     ///
-    /// One of its `signers` is preferred, since the guardian that takes a request signs it too.
-    /// Those whose shares come `late` are avoided.
+    /// Those whose shares come `late` are avoided, since the guardian that takes a request signs it too.
     pub fn hand_on(
         &mut self,
-        signers: Option<Set>,
         late: Set,
         pace: &mut Pace,
         sessions: &mut Sessions,
@@ -165,11 +159,10 @@ impl Submission {
         if is_dropped && self.stays_held(pace, sessions, now) {
             return None;
         }
-        let mut next =
-            if is_dropped { self.choose(signers, late, pace, sessions, now) } else { None };
+        let mut next = if is_dropped { self.choose(late, pace, sessions, now) } else { None };
         let may_time_out = !self.tried.is_empty() && !self.is_at_last_lanes(sessions);
         if next.is_none() && may_time_out && self.time_out(pace, sessions, now) {
-            next = self.choose(None, late, pace, sessions, now);
+            next = self.choose(late, pace, sessions, now);
         }
 
         let guardian = next?;
@@ -275,7 +268,6 @@ impl Submission {
 
     fn choose(
         &self,
-        signers: Option<Set>,
         late: Set,
         pace: &mut Pace,
         sessions: &Sessions,
@@ -302,7 +294,6 @@ impl Submission {
         }
         // Whoever takes a request also verifies and signs it, and its whole lane waits for that.
         candidates = candidates.narrowed(candidates.without(late));
-        let candidates = signers.map_or(candidates, |signers| candidates.narrowed(signers));
         pace.choose(candidates, preferred, now)
     }
 

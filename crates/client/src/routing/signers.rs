@@ -1,8 +1,9 @@
 //! Which guardians are asked for their shares of a request.
 //!
-//! It takes t shares, so only t guardians are asked: the one that is handed the request and the next
-//! in the roster, which verify its lane anyway. The others are *spares*. They are asked when a share is
-//! late or wrong, and from the start in the place of a guardian that is away, convicted or always late.
+//! It takes t shares, and the t guardians that verify a request make theirs in the same job. The lane's
+//! author names them, so the client watches at all guardians, but only for the shares of verifiers. The
+//! others are *spares*. They are asked when a share is late or wrong. Authors are told to avoid the
+//! guardians that are away, convicted or always late.
 //!
 //! A few requests go to all guardians. Those show when a late one has recovered, and only a share
 //! beyond t names two liars whose errors cancel. So a client that is not busy always asks them all.
@@ -22,14 +23,16 @@ pub struct Signers {
     /// For each guardian, a moving average of the time from a request's decision to its shares.
     lags: Vec<Duration>,
     grace: Duration,
-    late: Set,
+    avoided: Set,
+    /// Whether any request has been left to its verifiers. Until then it does not matter who they are.
+    is_busy: bool,
     asked_of_all: TokenBucket,
 }
 
 impl Signers {
     pub fn new(n: usize, t: usize) -> Self {
         let (lags, asked_of_all) = (vec![Duration::ZERO; n], TokenBucket::default());
-        Self { t, lags, grace: GRACE_MIN, late: Set::default(), asked_of_all }
+        Self { t, lags, grace: GRACE_MIN, avoided: Set::default(), is_busy: false, asked_of_all }
     }
 
     /// Whether a request that begins now is one of the few that go to all.
@@ -41,32 +44,18 @@ impl Signers {
         if is_due {
             self.asked_of_all.take(size, ASK_ALL_INTERVAL, now);
         }
+        self.is_busy |= !is_due;
         is_due
     }
 
-    /// `asked`, and as many of those after `first` as it takes to have t that can be counted on.
-    /// `None` if there are too few.
-    pub fn top_up(
-        &self,
-        mut asked: Set,
-        first: GuardianId,
-        connected: Set,
-        banned: Set,
-    ) -> Option<Set> {
-        let prompt = connected.without(banned).without(self.late);
-        // Where one has lied, a second may, and a wrong share would cost its whole batch a round trip.
-        let wanted = self.t + usize::from(!banned.is_empty());
-        let lacking = wanted.saturating_sub(asked.among(prompt).len());
-        let spares = prompt.without(asked);
-        let (after, before) = (|it: &_| *it >= first, |it: &_| *it < first);
-        let in_turn = spares.iter().filter(after).chain(spares.iter().filter(before));
-        in_turn.take(lacking).for_each(|guardian| _ = asked.insert(guardian));
-        (prompt.len() >= self.t).then_some(asked)
+    /// The guardians that are away or convicted, or whose shares usually come after the grace.
+    pub fn avoided(&self) -> Set {
+        self.avoided
     }
 
-    /// The guardians whose shares usually come after the grace. They are far away, or short of cores.
-    pub fn late(&self) -> Set {
-        self.late
+    /// Those that authors are asked not to name.
+    pub fn wish(&self) -> Set {
+        if self.is_busy { self.avoided } else { Set::default() }
     }
 
     /// How long after a request's decision the spares are asked.
@@ -87,10 +76,11 @@ impl Signers {
 
     /// The grace follows the t-th quickest guardian, so f cheats cannot stretch it. When all are slow
     /// it grows, and lateness breeds no work.
-    pub fn review(&mut self) {
+    pub fn review(&mut self, usable: Set) {
         let lag = *self.lags.clone().select_nth_unstable(self.t - 1).1;
         self.grace = GRACE_MAX.min(GRACE_MIN + lag * 2);
         let numbered = (0..).map(GuardianId).zip(&self.lags);
-        self.late = numbered.filter(|(_, lag)| **lag > self.grace).map(|(it, _)| it).collect();
+        let avoided = numbered.filter(|(it, lag)| **lag > self.grace || !usable.contains(*it));
+        self.avoided = avoided.map(|(it, _)| it).collect();
     }
 }

@@ -18,6 +18,8 @@ pub struct Sessions {
     delays: Vec<QueueDelay>,
     connected: Set,
     reachable: Set,
+    /// What each session was last told to avoid.
+    avoided: Vec<Set>,
 }
 
 pub enum State {
@@ -33,11 +35,19 @@ impl Sessions {
         let states = (0..n).map(|_| State::Dialling).collect();
         let reachable = (0..).map(GuardianId).take(n).collect();
         let delays = (0..n).map(|_| QueueDelay::default()).collect();
-        Self { committee, states, delays, connected: Set::default(), reachable }
+        Self {
+            committee,
+            states,
+            delays,
+            connected: Set::default(),
+            reachable,
+            avoided: vec![Set::default(); n],
+        }
     }
 
     pub fn set(&mut self, guardian: GuardianId, state: State) {
         self.states[guardian.index()] = state;
+        self.avoided[guardian.index()] = Set::default();
         self.delays[guardian.index()] = QueueDelay::default();
         self.connected = self.those(|state| matches!(state, State::Connected(_)));
         self.reachable = self.those(|state| !matches!(state, State::Unreachable));
@@ -73,6 +83,15 @@ impl Sessions {
     /// Those that are connected by a link with a long queue.
     pub fn congested(&self, now: SystemTime) -> Set {
         self.connected.iter().filter(|it| self.delays[it.index()].is_too_long(now)).collect()
+    }
+
+    /// Has every guardian know that we cannot use the shares of `guardians`.
+    pub fn avoid(&mut self, guardians: Set) {
+        for author in self.connected.iter() {
+            if std::mem::replace(&mut self.avoided[author.index()], guardians) != guardians {
+                self.send(author, Query::Avoid(guardians.bits()));
+            }
+        }
     }
 
     /// Queues `query` in every session.

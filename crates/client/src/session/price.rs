@@ -39,10 +39,13 @@ pub fn answer(query: &Query) -> Duration {
             bytes(ANSWER_BYTES + RECORD_BYTES * tags.len())
         }
         Query::List { .. } => bytes(ANSWER_BYTES + NOTICE_BYTES * PAGE_NOTICES),
-        Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready | Query::Era(_) => {
-            bytes(ANSWER_BYTES)
-        }
+        Query::Watch { .. }
+        | Query::WatchIfVerifier { .. }
+        | Query::AttestDeposit(_)
+        | Query::Ready
+        | Query::Era(_) => bytes(ANSWER_BYTES),
         Query::Accuse(_)
+        | Query::Avoid(_)
         | Query::Show(_)
         | Query::ExplainPauses
         | Query::DivideShares

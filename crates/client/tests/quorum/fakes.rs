@@ -86,6 +86,9 @@ pub struct State {
     pub stalled: bool,
     /// All but pings, with the guardian that was asked.
     pub queries: Vec<(usize, Query)>,
+    /// Who has had to make the shares of which request.
+    pub signed: Vec<(usize, RequestId)>,
+    verifiers: BTreeMap<RequestId, Vec<usize>>,
     now: SystemTime,
     sessions: [Option<Session>; 7],
     lane: VecDeque<(SystemTime, Arc<Request>)>,
@@ -96,6 +99,9 @@ pub struct State {
 struct Session {
     replies: mpsc::UnboundedSender<(SystemTime, Reply)>,
     watches: BTreeSet<RequestId>,
+    /// Those of them that want only a verifier's shares.
+    if_verifier: BTreeSet<RequestId>,
+    avoided: u32,
     statements: Vec<Statement>,
     notices: Vec<Notice>,
 }
@@ -111,6 +117,8 @@ impl Fakes {
             ordering: Duration::from_millis(190),
             stalled: false,
             queries: Vec::new(),
+            signed: Vec::new(),
+            verifiers: BTreeMap::new(),
             now: context.current(),
             sessions: Default::default(),
             lane: VecDeque::new(),
@@ -171,8 +179,9 @@ impl Fakes {
         let accepted = session::accept(handshake, &namespace, identity, sink, stream, bytes_max);
         let Ok((mut sender, mut receiver)) = accepted.await else { return };
         let (replies, mut outbox) = mpsc::unbounded_channel();
-        let (watches, statements, notices) = Default::default();
-        self.state().sessions[me] = Some(Session { replies, watches, statements, notices });
+        let (watches, if_verifier, avoided, statements, notices) = Default::default();
+        self.state().sessions[me] =
+            Some(Session { replies, watches, if_verifier, avoided, statements, notices });
         let write = async {
             while let Some((due, reply)) = outbox.recv().await {
                 context.sleep_until(due).await;
@@ -220,10 +229,19 @@ impl State {
         match query {
             Query::Submit(request) => self.submit(me, request),
             Query::Inquire(request) => _ = self.decide(me, &request),
-            Query::Watch { id, .. } if self.accepted.contains_key(&id) => {
+            Query::Watch { id, .. } | Query::WatchIfVerifier { id, .. }
+                if self.accepted.contains_key(&id) =>
+            {
                 self.notify(me, Notice::Known(id));
             }
             Query::Watch { id, .. } => self.watch(me, id),
+            Query::WatchIfVerifier { id, .. } => {
+                self.watch(me, id);
+                self.sessions[me].iter_mut().for_each(|it| _ = it.if_verifier.insert(id));
+            }
+            Query::Avoid(avoided) => {
+                self.sessions[me].iter_mut().for_each(|it| it.avoided = avoided)
+            }
             Query::Collect(summary) => _ = self.issue(me, summary.id(FEDERATION.id())),
             Query::Check { nonce, serials } => {
                 let is_spent = |serial| (serial, !is_stale && self.spent.contains(&serial));
@@ -291,7 +309,20 @@ impl State {
             _ if request.witnesses[0] == request.witnesses[1] => {
                 self.notify(me, rejected(Rejection::BadWitness));
             }
-            _ => self.lane.push_back((self.now + self.ordering, request)),
+            _ => {
+                self.verifiers.entry(id).or_insert(self.sessions[me].as_ref().map_or(
+                    Vec::new(),
+                    |it| {
+                        // The author and the next four, with those whom it should not name last.
+                        let mut line = Vec::from_iter((0..7).map(|step| (me + step) % 7));
+                        line[1..].sort_by_key(|g| {
+                            (self.conduct[*g] == Conduct::Dead, it.avoided >> g & 1)
+                        });
+                        line[..5].into()
+                    },
+                ));
+                self.lane.push_back((self.now + self.ordering, request));
+            }
         }
     }
 
@@ -320,6 +351,7 @@ impl State {
             Conduct::TooFewShares => keys::shares(me, terms).split_off(1),
             _ => keys::shares(me, terms),
         };
+        self.signed.push((me, id));
         let withholds = matches!(self.conduct[me], Conduct::WithholdsShares(every) if acceptance.position.0 % every == 0);
         self.say(me, Statement::Accepted(*acceptance));
         if !withholds {
@@ -340,8 +372,15 @@ impl State {
                 self.spent.extend(request.inputs.notes().iter().map(|note| note.serial));
             }
             for me in 0..7 {
-                if self.sessions[me].as_mut().is_some_and(|session| session.watches.remove(&id)) {
-                    self.decide(me, &request);
+                let Some(session) = self.sessions[me].as_mut() else { continue };
+                let is_spare = session.if_verifier.remove(&id)
+                    && self.verifiers.get(&id).is_some_and(|named| !named.contains(&me));
+                match session.watches.remove(&id) {
+                    true if is_spare && self.accepted.contains_key(&id) => {
+                        self.notify(me, Notice::Known(id))
+                    }
+                    true => _ = self.decide(me, &request),
+                    false => {}
                 }
             }
         }
@@ -374,7 +413,10 @@ impl State {
         if self.conduct[me] == Conduct::KeepsNoWatch {
             return self.notify(me, Notice::AskAgain(Topic::Request(id)));
         }
-        self.sessions[me].iter_mut().for_each(|session| _ = session.watches.insert(id));
+        if let Some(session) = &mut self.sessions[me] {
+            session.watches.insert(id);
+            session.if_verifier.remove(&id);
+        }
     }
 
     fn say(&mut self, me: usize, statement: Statement) {

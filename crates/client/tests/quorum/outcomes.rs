@@ -43,7 +43,7 @@ fn requests_share_frames_and_batches_and_take_turns_among_guardians() {
     let frames = frames.lock().unwrap();
     let going = |way| frames.iter().filter(move |(to, _)| *to == way).map(|(_, frame)| frame);
     let queries = going(Direction::Sent).flat_map(|frame| decode::<Vec<Query>>(frame).unwrap());
-    assert_eq!(queries.count(), 2 * 7 + 7 * 16 + 5 * 54, "each session begins with two queries");
+    assert_eq!(queries.count(), 2 * 7 + 7 * 70, "each session begins with two queries");
     assert!(going(Direction::Sent).count() <= 14);
     assert!(going(Direction::Received).filter(|frame| decode::<Reply>(frame).is_ok()).count() >= 5);
 }

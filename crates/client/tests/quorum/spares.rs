@@ -1,4 +1,4 @@
-//! A busy client asks five guardians for their shares, and the other two only when it must.
+//! A busy client has a request's five verifiers make shares, and the other two only when it must.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,19 +8,17 @@ use crate::{Scene, fakes::Conduct, keys::FEDERATION, ms, simulate};
 
 const SPARES_ASKED: &str = "quorum_spares_asked_total";
 
-/// For each request since the last call: who was handed it first, and all who were asked about it.
+/// For each request since the last call: who was handed it first, and all who had to make its shares.
 fn take_asked(scene: &Scene) -> Vec<(usize, BTreeSet<usize>)> {
     let mut asked = BTreeMap::<_, (Option<usize>, BTreeSet<usize>)>::new();
-    for (guardian, query) in std::mem::take(&mut scene.fakes.state().queries) {
-        let id = match &query {
-            Query::Submit(request) => request.id(FEDERATION.id()),
-            Query::Collect(summary) => summary.id(FEDERATION.id()),
-            Query::Watch { id, .. } => *id,
-            _ => continue,
-        };
-        let (holder, all) = asked.entry(id).or_default();
-        *holder = holder.or(matches!(query, Query::Submit(_)).then_some(guardian));
-        all.insert(guardian);
+    let mut state = scene.fakes.state();
+    for (guardian, query) in std::mem::take(&mut state.queries) {
+        if let Query::Submit(request) = query {
+            asked.entry(request.id(FEDERATION.id())).or_default().0.get_or_insert(guardian);
+        }
+    }
+    for (guardian, id) in std::mem::take(&mut state.signed) {
+        asked.entry(id).or_default().1.insert(guardian);
     }
     asked.into_values().filter_map(|(holder, all)| Some((holder?, all))).collect()
 }

@@ -73,16 +73,16 @@ fn announce<E: Runtime>(
                 let reward = accepted.verified().map(|it| price::reward(it.request()));
                 let watchers = watch.accepted(reward.unwrap_or_default());
                 if let Some(first) = watchers.first() {
-                    first.give_weight(&announcer.rewarded, accepted.acceptance());
-                    awaited.push(Awaited::new(accepted, watchers, drafts));
+                    first.outbox.give_weight(&announcer.rewarded, accepted.acceptance());
+                    awaited.extend(Awaited::new(accepted, watchers, drafts));
                 }
             }
             Decision::Deferred { id, .. } => {
-                watch.refused().iter().for_each(|it| it.notify(Notice::NoPayoutRoom(id)));
+                watch.refused().iter().for_each(|it| it.outbox.notify(Notice::NoPayoutRoom(id)));
             }
             Decision::Refused(refusal) => {
                 for watcher in watch.refused() {
-                    watcher.state(vec![Statement::Refused(refusal)]);
+                    watcher.outbox.state(vec![Statement::Refused(refusal)]);
                 }
             }
         }

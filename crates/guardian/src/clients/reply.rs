@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
 
@@ -47,6 +47,8 @@ struct Shared {
     /// Whether the client knows [`Notice::Paused`].
     knows_pauses: AtomicBool,
     divides_shares: AtomicBool,
+    /// See [`Query::Avoid`](harbormint_protocol::Query::Avoid).
+    avoided: AtomicU32,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ impl Outbox {
             knows_only_signs,
             knows_pauses,
             divides_shares,
+            avoided: AtomicU32::new(0),
         });
         (Self(shared.clone()), Replies(shared))
     }
@@ -117,6 +120,15 @@ impl Outbox {
 
     pub fn divide_shares(&self) {
         self.0.divides_shares.store(true, Relaxed);
+    }
+
+    pub fn avoid(&self, guardians: u32) {
+        self.0.avoided.store(guardians, Relaxed);
+    }
+
+    /// The guardians whose shares the client cannot use, with a bit for each.
+    pub fn avoided(&self) -> u32 {
+        self.0.avoided.load(Relaxed)
     }
 
     /// The only form of shares that the client can use.

@@ -4,7 +4,6 @@
 
 pub(crate) mod backpressure;
 pub(crate) mod checked;
-pub(crate) mod demand;
 pub(crate) mod departure;
 pub(crate) mod entries;
 pub(crate) mod payout_room;

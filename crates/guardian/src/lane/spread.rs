@@ -18,7 +18,7 @@ use crate::{
     Error, Runtime,
     lag::Lag,
     lane::checked::{Checked, Waiting},
-    limits::{HINTS_PAUSE, IDLE_TURNAROUND_MAX, LANE_BATCH_BYTES_TARGET, LANE_GAP},
+    limits::{AVOIDING_PARTS, HINTS_PAUSE, IDLE_TURNAROUND_MAX, LANE_BATCH_BYTES_TARGET, LANE_GAP},
     metrics::Metrics,
     sign::Signer,
 };
@@ -31,6 +31,8 @@ pub(crate) struct Admitted {
     place: Option<Waiting>,
     /// Keeps a guardian that is stopping until a client's request is applied.
     awaited: Option<Waiting>,
+    /// The guardians whose shares that client cannot use, with a bit for each.
+    avoided: u32,
 }
 
 impl Admitted {
@@ -42,11 +44,11 @@ impl Admitted {
             [] => Entry::Request(request),
             hints => Entry::Hinted(request, hints.into()),
         };
-        Some(Self { entry, verified, place, awaited: None })
+        Some(Self { entry, verified, place, awaited: None, avoided: 0 })
     }
 
-    pub fn awaited_by(self, departure: Waiting) -> Self {
-        Self { awaited: Some(departure), ..self }
+    pub fn awaited_by(self, departure: Waiting, avoided: u32) -> Self {
+        Self { awaited: Some(departure), avoided, ..self }
     }
 
     fn drop_hints(&mut self) {
@@ -58,13 +60,25 @@ impl Admitted {
     pub fn excerpt(excerpt: Excerpt, federation: &Federation) -> Option<Self> {
         let excerpt = excerpt.verify(federation).then(|| Arc::new(excerpt))?;
         let verified = VerifiedEntry::Excerpt(excerpt.clone()).into();
-        Some(Self { entry: Entry::Excerpt(excerpt), verified, place: None, awaited: None })
+        Some(Self {
+            entry: Entry::Excerpt(excerpt),
+            verified,
+            place: None,
+            awaited: None,
+            avoided: 0,
+        })
     }
 
     pub fn amendment(step: AmendmentStep, federation: &Federation) -> Option<Self> {
         let step = step.verify(federation).then(|| Arc::new(step))?;
         let verified = VerifiedEntry::Amendment(step.clone()).into();
-        Some(Self { entry: Entry::Amendment(step), verified, place: None, awaited: None })
+        Some(Self {
+            entry: Entry::Amendment(step),
+            verified,
+            place: None,
+            awaited: None,
+            avoided: 0,
+        })
     }
 
     pub fn block_keys() -> Self {
@@ -73,13 +87,20 @@ impl Admitted {
             verified: VerifiedEntry::BlockKeys.into(),
             place: None,
             awaited: None,
+            avoided: 0,
         }
     }
 
     pub fn adoption(step: AdoptionStep, federation: &Federation) -> Option<Self> {
         let step = step.verify(federation).then(|| Arc::new(step))?;
         let verified = VerifiedEntry::Adoption(step.clone()).into();
-        Some(Self { entry: Entry::Adoption(step), verified, place: None, awaited: None })
+        Some(Self {
+            entry: Entry::Adoption(step),
+            verified,
+            place: None,
+            awaited: None,
+            avoided: 0,
+        })
     }
 }
 
@@ -119,6 +140,7 @@ pub(crate) async fn run<E: Runtime>(
         let ids = batch.iter().filter_map(|it| Some(it.verified.entry.request()?.id()));
         steps::requests(Step::Batched, ids);
         spreader.metrics.count("admitted", batch.len());
+        let avoided = avoided_by_many(&Vec::from_iter(batch.iter().map(|it| it.avoided)));
         let (entries, verified, places): (Vec<_>, _, Vec<_>) =
             batch.into_iter().map(|a| (a.entry, a.verified, [a.place, a.awaited])).collect();
         let payload = encode(&LaneBatch::new(entries, &spreader.federation));
@@ -127,11 +149,31 @@ pub(crate) async fn run<E: Runtime>(
         let counted = spreader.unapplied.add(payload.len(), now);
         checked.unapplied =
             Some(Arc::new((counted, places.into_iter().flatten().flatten().collect())));
-        match ordering.append(payload.into(), checked).await {
+        match ordering.append(payload.into(), checked, avoided).await {
             Ok(()) => {}
             Err(AppendError::Stopped) => break,
             Err(AppendError::Size(len)) => unreachable!("no batch is as long as {len} bytes"),
         }
     }
     Err(Error::Stopped)
+}
+
+/// The guardians that the sessions of a good part of a batch's requests avoid. If one request were
+/// enough, any client could put all of a busy mint's work on t guardians.
+fn avoided_by_many(wishes: &[u32]) -> u32 {
+    let is_avoided = |bit: &u32| {
+        wishes.iter().filter(|avoided| *avoided & bit != 0).count() * AVOIDING_PARTS >= wishes.len()
+    };
+    (0..u32::BITS).map(|guardian| 1 << guardian).filter(is_avoided).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_requests_do_not_choose_the_verifiers_of_the_rest() {
+        let wishes = [&[0b001; 10][..], &[0b011; 9], &[0b100; 2], &[0; 15]].concat();
+        assert_eq!((avoided_by_many(&wishes), avoided_by_many(&[0b100])), (0b011, 0b100));
+    }
 }

@@ -1,8 +1,8 @@
 //! Finds out whether a batch in another guardian's lane is valid, before this one votes for it.
 //!
-//! The word of t guardians settles that, so each lane is verified by its author and t−1 others:
-//! those that [gateways ask to sign it](crate::lane::demand), or else the next in the roster.
-//! The rest are *spares*. They verify it only if that word is late, and stop as soon as it comes.
+//! The word of t guardians settles that, so each batch is verified by its author and the t−1 others
+//! that it names. The same job signs it, since checking an output is most of signing it. The rest are
+//! *spares*. They verify it only if that word is late, and stop as soon as it comes.
 //!
 //! A cheat can fill its lane with valid requests far faster than anyone can verify them, and that
 //! proves nothing. So no lane gets more than half of the cores, and one that is crowded with
@@ -31,11 +31,8 @@ use crate::{
     Runtime,
     cpu_pool::CpuPool,
     lag::Lag,
-    lane::{
-        checked::{Checked, Waiting},
-        demand::{Demand, Role},
-    },
-    limits::{ATTESTER_TIMEOUT, DEMAND_SAMPLE_STEP, VERDICT_TIME_ALLOWED},
+    lane::checked::{Checked, Waiting},
+    limits::{VERDICT_TIME_ALLOWED, WATCHED_SAMPLE_STEP},
     metrics::{Metrics, Stage},
     sign::Signer,
     status::Shown,
@@ -57,14 +54,13 @@ pub(crate) struct Validation<E> {
     pub lanes: Vec<LaneQuota>,
 }
 
-/// One lane's part of the workers' cores, and whether gateways want it used.
+/// One lane's part of the workers' cores.
 pub(crate) struct LaneQuota {
     /// Bytes that have no verdict yet.
     backlog: Arc<AtomicUsize>,
     /// Locked while one batch takes its permits, so that the oldest is finished first.
     turn: Mutex<()>,
     permits: Semaphore,
-    demand: commonware_utils::sync::Mutex<Demand>,
 }
 
 /// A lane's whole part. Workers come and go, so it is not counted in notes.
@@ -84,7 +80,7 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
         attesters: Attesters,
     ) -> impl Future<Output = Option<Checked>> + Send + 'static {
         let this = self.0.clone();
-        // One that is behind lets the next wave verify in its place, since most of its batches are final.
+        // One that is behind lets the spares verify in its place, since most of its batches are final.
         if this.lag.is_behind() {
             attesters.defer();
         }
@@ -94,7 +90,6 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
             batch.under_its_roster(&this.federation)?;
             let entries = batch.entries;
             this.learn_keysets(&entries).await;
-            let role = this.role(author, &entries);
             let begun = Begun::default();
             // A job that is under way signs the batch too. If we gave it up, a second would have to.
             // A guardian that is short of cores starts nearly every job just before the word comes.
@@ -103,10 +98,11 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
                 if begun.entries() == entries.len().max(1) {
                     pending().await
                 }
+                attesters.skip();
             };
             let batch = select! {
                 () = needless => this.adopt(entries.clone()).await,
-                verdict = this.verify(author, (&entries, payload.len()), role, &attesters, &begun) => verdict,
+                verdict = this.verify(author, (&entries, payload.len()), &attesters, &begun) => verdict,
             }?;
             let drafted = this.signer.draft(author, batch);
             Some(Checked::new(drafted, this.context.current(), &this.metrics))
@@ -145,14 +141,10 @@ impl<E: Runtime> Validation<E> {
         }
     }
 
-    fn role(&self, author: u8, entries: &[Entry]) -> Role {
-        if self.lag.is_behind() {
-            return Role::InLine;
-        }
-        let requests = entries.iter().filter(|entry| entry.request().is_some());
-        let sample = self.signer.wanted(requests.step_by(DEMAND_SAMPLE_STEP));
-        let demand = &self.lanes[usize::from(author)].demand;
-        demand.lock().add(entries.len(), &sample, self.federation.f())
+    /// Whether clients wait for most of the requests among `entries`.
+    fn is_watched(&self, entries: &[Entry]) -> bool {
+        let sample = self.signer.wanted(entries.iter().step_by(WATCHED_SAMPLE_STEP));
+        2 * sample.iter().flatten().count() > sample.len()
     }
 
     /// Takes the attesters' word.
@@ -169,38 +161,21 @@ impl<E: Runtime> Validation<E> {
         &self,
         author: u8,
         (entries, bytes): (&[Entry], usize),
-        role: Role,
         attesters: &Attesters,
         begun: &Begun,
     ) -> Option<Vec<Sound>> {
         let came = self.context.current();
-        let turn = attesters.turn(&self.context, ATTESTER_TIMEOUT);
-        let is_spare = match role {
-            Role::Verifier => false,
-            Role::InLine => turn.await,
-            // One wave, wherever it stands in the line.
-            Role::Spare => {
-                attesters.defer();
-                select! {
-                    _ = turn => true,
-                    () = self.context.sleep(ATTESTER_TIMEOUT) => true,
-                }
-            }
-        };
-        // Where all are short of cores, attesters are late for that very reason, and standing in
-        // would make it worse. Our own verdicts show how long theirs take, and no cheat sets that.
-        if is_spare {
-            let slowness = self.workers.turnaround().saturating_sub(VERDICT_TIME_ALLOWED);
-            attesters.linger(&self.context, slowness.min(2 * ATTESTER_TIMEOUT)).await;
-        }
+        let slowness = self.workers.turnaround().saturating_sub(VERDICT_TIME_ALLOWED);
+        let is_spare = attesters.turn(&self.context, slowness).await;
         let class = if is_spare { Class::Spare } else { Class::Lane };
         let verify = |entries| self.signer.verify(class, entries, begun);
         // An honest lane is crowded at the mint's limit, and with fewer cores it would stay so.
-        let bytes = if role == Role::Verifier { 0 } else { bytes };
+        let bytes = if !is_spare && self.is_watched(entries) { 0 } else { bytes };
         let quota = &self.lanes[usize::from(author)];
         let verdicts = quota.run(entries.to_vec(), bytes, self.workers.cores(), verify).await;
         let batch: Vec<_> = verdicts.into_iter().collect::<Result<_, _>>().ok()?;
         self.metrics.count("verified", batch.len());
+        self.metrics.count("stood_in", if is_spare { batch.len() } else { 0 });
         let took = self.context.current().duration_since(came).unwrap_or_default();
         let ids = batch.iter().filter_map(|it| Some(it.entry.request()?.id()));
         steps::requests(Step::Verified(took), ids);
@@ -210,8 +185,8 @@ impl<E: Runtime> Validation<E> {
 
 impl LaneQuota {
     pub fn new() -> Self {
-        let (backlog, turn, demand) = Default::default();
-        Self { backlog, turn, demand, permits: Semaphore::new(PERMITS) }
+        let (backlog, turn) = Default::default();
+        Self { backlog, turn, permits: Semaphore::new(PERMITS) }
     }
 
     /// Has `verify` take a batch's `entries` piece by piece, as the lane has room among `cores`.

@@ -252,7 +252,7 @@ async fn spread<E: Runtime>(
             no_payout_room(admission, outbox, *id);
             continue;
         };
-        let entry = entry.awaited_by(candidate.awaited);
+        let entry = entry.awaited_by(candidate.awaited, outbox.avoided());
         if let Inputs::Deposit(deposit) = &candidate.request.inputs
             && admission.cursor.is_adopted()
         {

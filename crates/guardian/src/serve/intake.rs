@@ -15,7 +15,7 @@ use super::{admit::Admission, background::Job, session::Session};
 use crate::{
     Runtime,
     metrics::{Metrics, Stage},
-    sign::watches::Watches,
+    sign::watches::{Wanted, Watches},
     state::Ledger,
 };
 
@@ -35,7 +35,7 @@ pub(crate) struct Intake<E: Runtime> {
 pub(crate) enum Question {
     Submit(Arc<Request>),
     Inquire(Arc<Request>),
-    Watch(RequestId, Tag),
+    Watch(RequestId, Tag, Wanted),
     Collect(Summary),
 }
 
@@ -77,7 +77,7 @@ pub(crate) async fn answer<E: Runtime>(
         // Watch first and look second. Applying goes the other way, so no decision falls between.
         let mut watches = intake.watches.lock();
         let expired = watches.age(since);
-        keyed.iter().for_each(|keyed| watches.add(keyed.id, &session.outbox));
+        keyed.iter().for_each(|keyed| watches.add(keyed.id, &session.outbox, keyed.wanted()));
         drop(watches);
         // After a flood this takes long, and applying needs the lock.
         drop(expired);
@@ -217,7 +217,7 @@ impl Keyed {
                     request.check_shape(federation).map_err(rejected)?;
                     (id, tag_key, input_keys)
                 }
-                Question::Watch(id, tag) => (*id, tag.ledger_key(), Vec::new()),
+                Question::Watch(id, tag, _) => (*id, tag.ledger_key(), Vec::new()),
                 Question::Collect(summary) => {
                     (summary.id(federation.id()), summary.terms.tag.ledger_key(), Vec::new())
                 }
@@ -234,6 +234,10 @@ impl Keyed {
             Question::Watch(..) => Ok(0),
         };
         encoded.expect("it was decoded") + size_of_val(&self.inputs[..])
+    }
+
+    fn wanted(&self) -> Wanted {
+        if let Question::Watch(.., wanted) = self.question { wanted } else { Wanted::Always }
     }
 
     fn ledger_keys(&self) -> impl Iterator<Item = LedgerKey> {
@@ -286,7 +290,7 @@ mod tests {
 
     /// The answers to `Submit`, `Inquire`, `Watch` and `Collect`.
     fn ask_each(request: &Arc<Request>) -> [Answer; 4] {
-        let watch = Question::Watch(id(request), request.terms.tag);
+        let watch = Question::Watch(id(request), request.terms.tag, Wanted::Always);
         let [submit, inquire] = [Question::Submit, Question::Inquire].map(|q| q(request.clone()));
         [submit, inquire, watch, Question::Collect(request.summary())].map(ask)
     }
@@ -321,7 +325,8 @@ mod tests {
     /// Promise 7: a refusal and the request's later receipt would convict this guardian.
     #[test]
     fn a_watch_under_a_used_tag_draws_no_refusal_of_an_open_request() {
-        let watch = Question::Watch(id(&reissue(2, 2)), reissue(1, 1).terms.tag);
+        let watch =
+            Question::Watch(id(&reissue(2, 2)), reissue(1, 1).terms.tag, Wanted::IfVerifier);
         assert!(matches!(ask(watch), Wait));
     }
 

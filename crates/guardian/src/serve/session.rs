@@ -46,7 +46,7 @@ use crate::{
     metrics::{Metrics, show},
     recovery_io::{lost_history::LostHistory, reserve_cursor::CursorWatch},
     seat::Seat,
-    sign::Signer,
+    sign::{Signer, watches::Wanted},
 };
 
 /// The stages to which a session hands its queries.
@@ -325,7 +325,10 @@ async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Ve
         match query {
             Query::Submit(request) => questions.push(Question::Submit(request)),
             Query::Inquire(request) => questions.push(Question::Inquire(request)),
-            Query::Watch { id, tag } => questions.push(Question::Watch(id, tag)),
+            Query::Watch { id, tag } => questions.push(Question::Watch(id, tag, Wanted::Always)),
+            Query::WatchIfVerifier { id, tag } => {
+                questions.push(Question::Watch(id, tag, Wanted::IfVerifier))
+            }
             Query::Collect(summary) => questions.push(Question::Collect(summary)),
             Query::Check { nonce, serials } => {
                 read::answer(&server.intake.ledger, session, Read::Check(nonce, serials)).await
@@ -359,6 +362,7 @@ async fn dispatch<E: Runtime>(server: &Server<E>, session: &Session, queries: Ve
             Query::ExplainReadiness => session.outbox.explain_readiness(),
             Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::DivideShares => session.outbox.divide_shares(),
+            Query::Avoid(guardians) => session.outbox.avoid(guardians),
             Query::Show(_) => {}
         }
     }

@@ -1,8 +1,8 @@
 //! Has the workers sign the requests that sessions wait for, and releases the shares once the
 //! ledger has accepted them.
 //!
-//! Shares are *drafted* before the decision: by the job that verifies a request, or else as soon as
-//! others have vouched for it. Nothing is signed that nobody waits for.
+//! Shares are *drafted* before the decision, by the job that verifies a request. A guardian that has not
+//! verified it signs only for a session that asks for its shares in any case.
 
 pub(crate) mod watches;
 
@@ -17,7 +17,7 @@ use harbormint_protocol::{
 use harbormint_worker::{Begun, Class, Pool, Sealed, Sound, pieces};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::sign::watches::{Watchers, share_form};
+use super::sign::watches::{Wanted, Watchers, share_form};
 use crate::{
     Runtime,
     lag::Lag,
@@ -74,7 +74,7 @@ impl<E: Runtime> Signer<E> {
         Self { context, federation, workers, watches, lag, metrics, budget, unsigned, unsigned_max }
     }
 
-    /// Has `entries` verified, and those that someone waits for signed by the same job. A guardian
+    /// Has `entries` verified, and signed by the same job, since their watches may be only late. A guardian
     /// that is behind signs none: by the time that it has applied them, others will have answered.
     ///
     /// The work is ordered at once. Dropping the future cancels it.
@@ -85,7 +85,10 @@ impl<E: Runtime> Signer<E> {
         begun: &Begun,
     ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<'_, E> {
         let wanted = |ids: Vec<_>| {
-            if self.lag.is_behind() { vec![None; ids.len()] } else { self.forms(ids) }
+            if self.lag.is_behind() {
+                return vec![None; ids.len()];
+            }
+            self.forms(ids).into_iter().map(|form| form.or(Some(ShareForm::Divided))).collect()
         };
         let verdicts = self.workers.verify(&self.federation, class, entries, wanted, begun);
         self.metrics.time(class.into(), &self.context, verdicts)
@@ -101,7 +104,7 @@ impl<E: Runtime> Signer<E> {
         ids.into_iter().map(|id| watches.share_form(id?)).collect()
     }
 
-    /// Keeps the shares that came with a valid batch, and starts on those that someone waits for besides.
+    /// Keeps the shares that came with a valid batch, and starts on those that someone wants of a spare.
     ///
     /// The requests may yet be refused, so this is a bet that anyone can make us lose. Few are placed at a time.
     pub fn draft(&self, author: u8, batch: Vec<Sound>) -> (Vec<VerifiedEntry>, Drafts) {
@@ -115,7 +118,8 @@ impl<E: Runtime> Signer<E> {
         }
         if !lacking.is_empty() && !self.lag.is_behind() {
             let watches = self.watches.lock();
-            let watched = |it: Arc<Verified>| watches.share_form(it.id()).map(|form| (it, form));
+            let watched =
+                |it: Arc<Verified>| watches.share_form_of_spare(it.id()).map(|form| (it, form));
             let lacking = lacking.into_iter().filter_map(watched).collect();
             drop(watches);
             let outputs = |(it, _): &(Arc<Verified>, _)| it.request().terms.outputs.len().max(1);
@@ -123,6 +127,7 @@ impl<E: Runtime> Signer<E> {
                 let Some(turn) = self.budget.take(author, outputs, self.workers.cores()) else {
                     break;
                 };
+                self.metrics.count("signed_unverified", requests.len());
                 drafts.extend(
                     self.workers.draft(&requests, turn).into_iter().map(|it| (it.id(), it)),
                 );
@@ -140,6 +145,7 @@ impl<E: Runtime> Signer<E> {
             awaited.into_iter().partition(|it| it.draft.is_some());
         self.metrics.count("drafted", drafted.len());
         drafted.sort_by_key(|it| !it.draft.as_ref().is_some_and(Sealed::is_made));
+        self.metrics.count("signed_late", rest.len());
         if self.lag.is_stale(height) {
             leave_to_collect(&self.metrics, &mem::take(&mut rest));
         }
@@ -204,11 +210,18 @@ impl DraftBudget {
 }
 
 impl Awaited {
-    /// Claims the request's draft, if it has one among `drafts`.
-    pub fn new(accepted: Accepted, watchers: Watchers, drafts: &Drafts) -> Self {
-        let draft = drafts.0.lock().remove(&accepted.acceptance().id);
-        let form = share_form(&watchers).unwrap_or(ShareForm::Divided);
-        Self { accepted, watchers, form, draft: draft.filter(|draft| draft.form() == form) }
+    /// Claims the request's draft, if it has one among `drafts`. Without one, those who want only a
+    /// verifier's shares are told so. Returns `None` if no others are left.
+    pub fn new(accepted: Accepted, mut watchers: Watchers, drafts: &Drafts) -> Option<Self> {
+        let id = accepted.acceptance().id;
+        let draft = drafts.0.lock().remove(&id);
+        if draft.is_none() {
+            let passed = watchers.iter().filter(|it| it.wanted == Wanted::IfVerifier);
+            passed.for_each(|it| it.outbox.notify(Notice::Known(id)));
+            watchers.retain(|it| it.wanted == Wanted::Always);
+        }
+        let form = share_form(&watchers)?;
+        Some(Self { accepted, watchers, form, draft: draft.filter(|draft| draft.form() == form) })
     }
 
     async fn tell(&mut self) {
@@ -217,10 +230,10 @@ impl Awaited {
         let known = Notice::Known(self.accepted.acceptance().id);
         let copies = std::iter::repeat_n(answer, self.watchers.len());
         for (watcher, answer) in self.watchers.iter().zip(copies) {
-            if watcher.share_form() == self.form {
-                watcher.state(answer)
+            if watcher.outbox.share_form() == self.form {
+                watcher.outbox.state(answer)
             } else {
-                watcher.notify(known)
+                watcher.outbox.notify(known)
             }
         }
     }
@@ -229,7 +242,7 @@ impl Awaited {
 fn leave_to_collect(metrics: &Metrics, awaited: &[Awaited]) {
     metrics.count("left_to_collect", awaited.len());
     for Awaited { accepted, watchers, .. } in awaited {
-        watchers.iter().for_each(|watcher| watcher.notify(Notice::Known(accepted.acceptance().id)));
+        watchers.iter().for_each(|it| it.outbox.notify(Notice::Known(accepted.acceptance().id)));
     }
 }
 

@@ -24,7 +24,21 @@ pub(crate) struct Watches {
 }
 
 /// There is nearly always just one.
-pub(crate) type Watchers = SmallVec<[Outbox; 1]>;
+pub(crate) type Watchers = SmallVec<[Watcher; 1]>;
+
+/// A session that waits for a request.
+pub(crate) struct Watcher {
+    pub outbox: Outbox,
+    pub wanted: Wanted,
+}
+
+/// When a session wants this guardian's shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    Always,
+    /// Only if they come from verifying the request. The other verifiers' are enough otherwise.
+    IfVerifier,
+}
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -59,25 +73,24 @@ impl Watches {
         })
     }
 
-    /// A session for which there is no place is told so.
-    pub fn add(&mut self, id: RequestId, watcher: &Outbox) {
+    /// A session for which there is no place is told so. Its latest question counts.
+    pub fn add(&mut self, id: RequestId, outbox: &Outbox, wanted: Wanted) {
         let watch =
             self.young.entry(id).or_insert_with(|| self.old.remove(&id).unwrap_or_default());
-        watch.watchers.retain(|it| it.is_open());
-        if watch.watchers.contains(watcher) {
-            return;
-        }
-        if watch.watchers.len() < WATCHERS_MAX {
-            watch.watchers.push(watcher.clone());
+        watch.watchers.retain(|it| it.outbox.is_open());
+        if let Some(earlier) = watch.watchers.iter_mut().find(|it| it.outbox == *outbox) {
+            earlier.wanted = wanted;
+        } else if watch.watchers.len() < WATCHERS_MAX {
+            watch.watchers.push(Watcher { outbox: outbox.clone(), wanted });
         } else {
-            watcher.ask_again(Topic::Request(id));
+            outbox.ask_again(Topic::Request(id));
         }
     }
 
     /// Ends the watch of a session that has been answered.
     pub fn remove(&mut self, id: RequestId, watcher: &Outbox) {
         let Some(watch) = self.get(id) else { return };
-        watch.watchers.retain(|other| other != watcher);
+        watch.watchers.retain(|other| other.outbox != *watcher);
         if watch.watchers.is_empty() {
             self.take(id);
         }
@@ -90,7 +103,16 @@ impl Watches {
 
     /// The form to sign a request in, if anyone waits for it.
     pub fn share_form(&self, id: RequestId) -> Option<ShareForm> {
-        share_form(&self.young.get(&id).or_else(|| self.old.get(&id))?.watchers)
+        share_form(self.watchers(id))
+    }
+
+    /// The same for a request that we have not verified.
+    pub fn share_form_of_spare(&self, id: RequestId) -> Option<ShareForm> {
+        share_form(self.watchers(id).iter().filter(|it| it.wanted == Wanted::Always))
+    }
+
+    fn watchers(&self, id: RequestId) -> &[Watcher] {
+        self.young.get(&id).or_else(|| self.old.get(&id)).map_or(&[], |it| &it.watchers)
     }
 
     /// Whether the request is on its way through this guardian's lane, so that a copy adds nothing.
@@ -110,8 +132,8 @@ impl Watches {
 }
 
 /// Gateways ask for divided shares, so no stranger's watch makes them wait for a second signing.
-pub(super) fn share_form(watchers: &[Outbox]) -> Option<ShareForm> {
-    watchers.iter().map(Outbox::share_form).max()
+pub(super) fn share_form<'a>(watchers: impl IntoIterator<Item = &'a Watcher>) -> Option<ShareForm> {
+    watchers.into_iter().map(|it| it.outbox.share_form()).max()
 }
 
 impl Watch {
@@ -122,7 +144,7 @@ impl Watch {
             admitted.1.refund();
         }
         if let Some(first) = self.watchers.first() {
-            first.resources().earn(reward);
+            first.outbox.resources().earn(reward);
         }
         self.watchers
     }
@@ -140,7 +162,7 @@ impl Drop for Expired {
         watches.sort_unstable_by_key(|(id, _)| *id);
         if self.is_early {
             for (id, watch) in &watches {
-                watch.watchers.iter().for_each(|it| it.ask_again(Topic::Request(*id)));
+                watch.watchers.iter().for_each(|it| it.outbox.ask_again(Topic::Request(*id)));
             }
         }
     }
@@ -161,8 +183,8 @@ mod tests {
         let [kept, forgotten] = [1, 2].map(|byte| RequestId([byte; 32]));
         let just_before = START + LIFE - Duration::from_millis(1);
         watches.age(just_before);
-        watches.add(kept, &outbox);
-        watches.add(forgotten, &outbox);
+        watches.add(kept, &outbox, Wanted::Always);
+        watches.add(forgotten, &outbox, Wanted::Always);
 
         watches.age(just_before + LIFE);
         assert_eq!(watches.take(kept).watchers.len(), 1);
@@ -176,13 +198,27 @@ mod tests {
             (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
         for _ in 0..2 * WATCHERS_MAX {
             let (gone, _replies) = Outbox::new(Resources::plenty());
-            watches.add(id, &gone);
+            watches.add(id, &gone, Wanted::Always);
         }
         let (outbox, _replies) = Outbox::new(Resources::plenty());
-        watches.add(id, &outbox);
-        watches.add(id, &outbox);
-        assert!(watches.take(id).watchers[..] == [outbox]);
+        watches.add(id, &outbox, Wanted::Always);
+        watches.add(id, &outbox, Wanted::Always);
+        assert!(watches.take(id).watchers.iter().map(|it| &it.outbox).eq([&outbox]));
         assert!(watches.take(id).watchers.is_empty());
+    }
+
+    #[test]
+    fn a_spare_signs_only_while_some_sessions_latest_question_asks_for_that() {
+        let (mut watches, id) =
+            (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
+        let sessions = [(); 2].map(|()| Outbox::new(Resources::plenty()));
+        let mut spare_signs = |session: usize, wanted| {
+            watches.add(id, &sessions[session].0, wanted);
+            assert!(watches.share_form(id).is_some());
+            watches.share_form_of_spare(id).is_some()
+        };
+        assert!(!spare_signs(0, Wanted::IfVerifier) && spare_signs(1, Wanted::Always));
+        assert!(spare_signs(0, Wanted::IfVerifier) && !spare_signs(1, Wanted::IfVerifier));
     }
 
     #[test]
@@ -191,13 +227,17 @@ mod tests {
             (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
         let sessions = [(); WATCHERS_MAX + 1].map(|()| Outbox::new(Resources::plenty()));
         let told = || sessions.iter().filter(|(_, it)| it.holds(Topic::Request(id))).count();
-        sessions.iter().for_each(|(outbox, _)| watches.add(id, outbox));
+        sessions.iter().for_each(|(outbox, _)| watches.add(id, outbox, Wanted::Always));
         assert_eq!(told(), 1);
 
         let (flood, _) = Outbox::new(Resources::plenty());
         for number in 0..=2 * WATCHES_MAX {
             watches.age(START);
-            watches.add(RequestId(harbormint_protocol::hash("id", &number).0), &flood);
+            watches.add(
+                RequestId(harbormint_protocol::hash("id", &number).0),
+                &flood,
+                Wanted::Always,
+            );
         }
         assert_eq!((watches.share_form(id), told()), (None, sessions.len()));
     }
@@ -209,7 +249,11 @@ mod tests {
             let (flood, replies) = Outbox::new(Resources::plenty());
             for number in 0..=2 * WATCHES_MAX {
                 watches.age(START);
-                watches.add(RequestId(harbormint_protocol::hash("id", &number).0), &flood);
+                watches.add(
+                    RequestId(harbormint_protocol::hash("id", &number).0),
+                    &flood,
+                    Wanted::Always,
+                );
             }
             replies.notices()
         };
@@ -225,7 +269,9 @@ mod tests {
         let (mut watches, id) =
             (Watches::new(START, 2 * WATCHES_MAX * WATCH_BYTES), RequestId([1; 32]));
         let mut watch = || {
-            [0, 1, 0].into_iter().for_each(|number| watches.add(id, &sessions[number].0));
+            [0, 1, 0]
+                .into_iter()
+                .for_each(|number| watches.add(id, &sessions[number].0, Wanted::Always));
             let requests = &sessions[1].0.resources().requests;
             requests.earn(reservation);
             watches.mark_admitted(

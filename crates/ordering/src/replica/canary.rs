@@ -40,7 +40,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             && (is_in_doubt || self.lanes.iter().zip(&self.head().tips).any(calls_for_one))
         {
             self.canary_sent = now;
-            self.append(Bytes::new(), None, now);
+            self.append(Bytes::new(), None, 0, now);
         }
     }
 }

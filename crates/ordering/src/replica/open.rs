@@ -112,6 +112,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let mut replica = Self {
             own: OwnLane::open(config.signer.clone(), nonces, ordered, context.current()),
             flow: super::flow::Flow::new(guardians),
+            naming: super::naming::Naming::new(roster.committee(), roster.me),
+            attested: Vec::new(),
             pushed: vec![Tip::default(); guardians],
             lanes: (0..guardians).map(|_| Lane::new(config.lane_window_bytes)).collect(),
             chain: Chain::new(head),

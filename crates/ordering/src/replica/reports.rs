@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Tip, Validator,
     block::Place,
+    limits::ATTESTATIONS_MAX,
     wire::{Ack, Activity, Control, Report},
 };
 
@@ -24,7 +25,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         view_cost: Duration,
         activity: Activity,
     ) {
-        self.has_news = false;
+        let attested = self.attested.drain(..self.attested.len().min(ATTESTATIONS_MAX)).collect();
+        self.has_news = !self.attested.is_empty();
         // The leader is blamed unless it fetches what we report, so no push may crowd that out.
         let tips = self.reach();
         self.lanes.iter_mut().zip(&tips).for_each(|(lane, tip)| lane.pin(*tip, Claim::Asked));
@@ -32,6 +34,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             pruned_height: self.archive.pruned_height(),
             committed_height: self.head().height,
             tips,
+            attested,
             voting,
             ready: self.is_ready,
             is_short_of_disk: self.is_short_of_disk,

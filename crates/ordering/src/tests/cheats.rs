@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Evidence, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Timing, Verdict, Vote, vote_domain,
-    wire::{Bulk, Control, encode},
+    wire::{Bulk, Control, Spares, encode},
 };
 
 fn bulk(packet: &Packet) -> Option<Bulk> {
@@ -55,7 +55,7 @@ fn a_leader_that_censors_a_lane_loses_its_term() {
         assert_eq!(world.leader(0), 1);
         world.network.links().tamper = Box::new(|packet| {
             let author = match bulk(packet) {
-                Some(Bulk::Push(batch)) => Some(batch.signed.header.author),
+                Some(Bulk::Push(batch, _)) => Some(batch.signed.header.author),
                 Some(Bulk::Batches(all)) => all.first().map(|batch| batch.signed.header.author),
                 _ => None,
             };
@@ -180,9 +180,12 @@ fn a_forked_lane_convicts_its_author_and_one_branch_is_ordered() {
         world.warm_up().await;
         let signer = world.signers[3].clone();
         world.network.links().tamper = Box::new(move |packet| {
-            if let (3, 0 | 2, Some(Bulk::Push(batch))) = (packet.from, packet.to, bulk(packet)) {
-                packet.bytes =
-                    encode(&Bulk::Push(sign(batch.signed.header, b"fork", &signer))).into();
+            if let (3, 0 | 2, Some(Bulk::Push(batch, _))) = (packet.from, packet.to, bulk(packet)) {
+                packet.bytes = encode(&Bulk::Push(
+                    sign(batch.signed.header, b"fork", &signer),
+                    Spares::default(),
+                ))
+                .into();
             }
             true
         });
@@ -217,7 +220,11 @@ fn a_flood_of_batches_that_cannot_be_ordered_fills_neither_memory_nor_disk() {
         for number in 0..4000 {
             let header = Header { sequence: 2, ..first_header(3, u64::MAX / 2 + number) };
             let batch = sign(header, b"orphan", &world.signers[3]);
-            port.send(Recipients::One(world.roster[0].clone()), encode(&Bulk::Push(batch)), false);
+            port.send(
+                Recipients::One(world.roster[0].clone()),
+                encode(&Bulk::Push(batch, Spares::default())),
+                false,
+            );
             world.wait(1).await;
             if number % 100 == 0 {
                 let held = world.metric("peer_held_bytes").into_iter().max();

@@ -18,7 +18,7 @@ use crate::{
     Cut, Header, LaneName, SignedBatch, Vote,
     limits::{BATCH_WEIGHT_BYTES_MIN, LOOSE_BLOCKS_MAX},
     vote_domain,
-    wire::{Bulk, Control, encode},
+    wire::{Bulk, Control, Spares, encode},
 };
 
 /// An empty batch of the first leader's.
@@ -47,9 +47,11 @@ async fn hide(world: &World, holders: &[usize], count: u64) -> Vec<SignedBatch> 
         hidden.push(batch);
     }
     // The first comes last, so that no part can be ordered before the whole.
-    hidden[1..].iter().for_each(|it| send(world, BULK, holders, encode(&Bulk::Push(it.clone()))));
+    hidden[1..].iter().for_each(|it| {
+        send(world, BULK, holders, encode(&Bulk::Push(it.clone(), Spares::default())))
+    });
     world.wait(2).await;
-    send(world, BULK, holders, encode(&Bulk::Push(hidden[0].clone())));
+    send(world, BULK, holders, encode(&Bulk::Push(hidden[0].clone(), Spares::default())));
     hidden
 }
 
@@ -59,7 +61,7 @@ async fn split_the_honest(world: &mut World, count: u64) -> (Cut, Vec<SignedBatc
     let head = world.history().blocks.values().next_back().unwrap().0.clone();
     // Reports name only an author's latest lane, so this keeps the holders from showing the other.
     let decoy = empty_batch(world, DECOY_LANE, 1, [0; 32]);
-    send(world, BULK, &[0, 2, 3, 4, 5, 6], encode(&Bulk::Push(decoy)));
+    send(world, BULK, &[0, 2, 3, 4, 5, 6], encode(&Bulk::Push(decoy, Spares::default())));
     world.wait(5).await;
     let hidden = hide(world, &HOLDERS, count).await;
     let mut cut = Cut { height: head.height + 1, parent: head.digest, tips: head.tips };
@@ -115,7 +117,7 @@ fn a_notarized_block_is_fetched_although_its_leader_keeps_crowding_it_out() {
 fn a_notarized_block_is_fetched_although_its_leader_keeps_crowding_out_a_batch() {
     simulate(0, 7, async |world| {
         let orphan = |world: &World, lane, sequence| {
-            encode(&Bulk::Push(empty_batch(world, lane, sequence, [1; 32])))
+            encode(&Bulk::Push(empty_batch(world, lane, sequence, [1; 32]), Spares::default()))
         };
         world.come_to_rest().await;
         // This leaves room for the decoy and a few more.
@@ -132,7 +134,7 @@ fn a_notarized_block_is_fetched_although_its_leader_keeps_crowding_out_a_batch()
             // The lane is full, so this takes the place of all that the last round has brought.
             send(world, BULK, &VICTIMS, orphan(world, HIDDEN_LANE + 1 + round, 2));
             world.wait(100).await;
-            send(world, BULK, &VICTIMS, encode(&Bulk::Push(hidden[1].clone())));
+            send(world, BULK, &VICTIMS, encode(&Bulk::Push(hidden[1].clone(), Spares::default())));
             world.wait(100).await;
             if world.height() >= cut.height {
                 return assert_eq!(world.history().blocks[&cut.height].0.digest, cut.digest());
@@ -151,7 +153,7 @@ fn a_notarized_block_is_fetched_although_its_leader_hands_it_over_batch_by_batch
             let (cut, hidden) = split_the_honest(world, 200).await;
             for batch in hidden.into_iter().rev().take(5000 / gap) {
                 world.wait(gap as u64).await;
-                send(world, BULK, &VICTIMS, encode(&Bulk::Push(batch)));
+                send(world, BULK, &VICTIMS, encode(&Bulk::Push(batch, Spares::default())));
             }
             assert!(world.height() > cut.height + 5, "no block in 5 s");
             assert_eq!(world.history().blocks[&cut.height].0.digest, cut.digest());
@@ -172,7 +174,7 @@ fn a_proposal_is_fetched_although_an_author_hands_it_over_batch_by_batch() {
         let (height, hidden) = (world.height(), hide(world, &[0, 2, 3, 4, 6], 200).await);
         for batch in hidden.into_iter().rev().take(100) {
             world.wait(20).await;
-            send(world, BULK, &[5], encode(&Bulk::Push(batch)));
+            send(world, BULK, &[5], encode(&Bulk::Push(batch, Spares::default())));
         }
         assert!(world.height() > height, "no block in 2 s");
         assert_eq!(world.leader(0), 2);

@@ -23,7 +23,9 @@ fn hold_back(lanes: &'static [usize], pauses: &[u64], age: u64) -> Option<Durati
             if (packet.to, packet.channel) != (1, BULK) {
                 return true;
             }
-            let Bulk::Push(batch) = borsh::from_slice(&packet.bytes).unwrap() else { return false };
+            let Bulk::Push(batch, _) = borsh::from_slice(&packet.bytes).unwrap() else {
+                return false;
+            };
             let key = (packet.from, batch.signed.header.sequence);
             let mut keep = keep.lock();
             if !lanes.contains(&packet.from) || keep.remove(&key).is_some() {

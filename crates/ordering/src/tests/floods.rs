@@ -215,7 +215,7 @@ fn an_answer_that_nobody_asked_for_is_not_read() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
         let push = spoil(&record(world, BULK).await[0]);
-        let Ok(Bulk::Push(forged)) = borsh::from_slice(&push) else { panic!("it pushes") };
+        let Ok(Bulk::Push(forged, _)) = borsh::from_slice(&push) else { panic!("it pushes") };
         (0..100).for_each(|_| send(world, BULK, encode(&Bulk::Batches(vec![forged.clone()]))));
         world.wait(100).await;
         assert_eq!(sum(world, "peer_dropped_total"), 3 * 100);

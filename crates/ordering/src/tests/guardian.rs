@@ -24,7 +24,8 @@ use crate::{
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
 
-const ATTESTER_TIMEOUT: Duration = Duration::from_millis(150);
+/// How much longer verdicts take while cores are short.
+const SLOWNESS: Duration = Duration::from_millis(150);
 
 /// Like the real guardian, it waits for its turn, and skips the work once it has enough attesters.
 #[derive(Clone)]
@@ -53,17 +54,17 @@ impl Validator for Checker {
         }
         async move {
             let own_verdict = async {
-                attesters.turn(&*clock, ATTESTER_TIMEOUT).await;
-                if short_of_cores {
-                    attesters.linger(&*clock, ATTESTER_TIMEOUT).await;
-                }
+                attesters.turn(&*clock, SLOWNESS * short_of_cores.into()).await;
                 clock.sleep(cost + extra_time).await;
                 payload[0] != POISON || guardian.history.lock().credulous.contains(&guardian.node)
             };
             let is_valid = select! {
-                () = attesters.enough() => true,
-                is_valid = own_verdict => is_valid,
-            };
+                           () = attesters.enough() => {
+            attesters.skip();
+            true
+            },
+                           is_valid = own_verdict => is_valid,
+                       };
             is_valid.then_some(payload)
         }
     }
@@ -251,7 +252,7 @@ impl Guardian {
                 history.waiting.insert(payload.clone(), (self.node, machine.current()));
                 payload
             };
-            let _ = handle.append(payload.clone(), payload).await;
+            let _ = handle.append(payload.clone(), payload, 0).await;
         }
     }
 

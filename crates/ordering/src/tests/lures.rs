@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Cut, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote, vote_domain,
-    wire::{Activity, Bulk, Control, Report, encode},
+    wire::{Activity, Bulk, Control, Report, Spares, encode},
 };
 
 /// Who is to be shown which block, in place of the leader's next proposal.
@@ -123,7 +123,11 @@ fn a_censor_loses_its_term_although_it_keeps_showing_each_guardian_a_valid_block
         let lures = Lures::lay(world, |it| (it.to, it.channel) != (1, BULK));
         let request = batch(world, 4, 0, 1, Bytes::from_static(b"request"));
         let lure = block_with(world, &request);
-        world.network.port(4, BULK).send(Recipients::All, encode(&Bulk::Push(request)), false);
+        world.network.port(4, BULK).send(
+            Recipients::All,
+            encode(&Bulk::Push(request, Spares::default())),
+            false,
+        );
         world.wait(150).await;
         for victim in [0, 2, 3, 4, 5, 6].into_iter().cycle().take(40) {
             lures.show(world, victim, lure.clone());
@@ -164,7 +168,11 @@ fn a_censor_that_nobody_mutes_loses_its_term_for_what_it_never_has_committed() {
             };
             passes && !lured.contains(&(packet.to, view))
         });
-        world.network.port(3, BULK).send(Recipients::All, encode(&Bulk::Push(request)), true);
+        world.network.port(3, BULK).send(
+            Recipients::All,
+            encode(&Bulk::Push(request, Spares::default())),
+            true,
+        );
         world.wait(50).await;
         for (turn, victim) in [0, 2, 3].into_iter().cycle().take(24).enumerate() {
             assert!(turn > 15 || world.leader(0) == 1, "another rule has caught it");
@@ -185,7 +193,7 @@ fn a_leader_cannot_fill_a_guardians_memory_with_blocks_that_only_it_is_shown() {
         let mut most = 0;
         for sequence in 0..(LANE_PUSHED_BYTES_MAX / PAYLOAD_BYTES_MAX) as u64 {
             let orphan = batch(world, 1, 100, 2 + sequence, junk.clone());
-            send(world, 1, BULK, 0, encode(&Bulk::Push(orphan)));
+            send(world, 1, BULK, 0, encode(&Bulk::Push(orphan, Spares::default())));
         }
         for round in 0..20 {
             world.context.sleep(MUTE_DURATION + ms(500)).await;
@@ -214,7 +222,7 @@ fn a_leader_cannot_fill_a_guardians_disk_with_valid_blocks_that_only_it_is_shown
         for round in 0..5 {
             let junk = batch(world, 1, round, 1, junk.clone());
             let lure = block_with(world, &junk);
-            send(world, 1, BULK, 0, encode(&Bulk::Push(junk)));
+            send(world, 1, BULK, 0, encode(&Bulk::Push(junk, Spares::default())));
             world.wait(200).await;
             lures.show(world, 0, lure);
             world.context.sleep(MUTE_DURATION + ms(500)).await;

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     BLOCK_LANE_BYTES_MAX, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
     limits::{ANSWER_BATCHES_MAX, BATCH_WEIGHT_BYTES_MIN},
-    wire::{Bulk, Control, Report, encode},
+    wire::{Bulk, Control, Report, Spares, encode},
 };
 
 const LEADER: usize = 1;
@@ -40,7 +40,11 @@ fn batch(
 
 fn push(world: &World, to: &[usize], batch: &SignedBatch) {
     let to = Recipients::Some(to.iter().map(|it| world.roster[*it].clone()).collect());
-    world.network.port(AUTHOR, BULK).send(to, encode(&Bulk::Push(batch.clone())), true);
+    world.network.port(AUTHOR, BULK).send(
+        to,
+        encode(&Bulk::Push(batch.clone(), Spares::default())),
+        true,
+    );
 }
 
 /// Pushes a new lane to the holders, and returns it in the same order: the last batch first.

@@ -139,11 +139,12 @@ fn lie(packet: &mut Packet, alter: impl FnOnce(&mut Report)) {
 /// Claims to hold nothing of a lane.
 fn deny(report: &mut Report, lane: usize, origin: &Frontier) {
     report.tips[lane] = origin.tips[lane];
+    report.attested.retain(|(author, _)| usize::from(*author) != lane);
 }
 
 fn author(packet: &Packet) -> Option<u8> {
     match (packet.channel == BULK).then(|| borsh::from_slice(&packet.bytes).unwrap())? {
-        Bulk::Push(batch) => Some(batch.signed.header.author),
+        Bulk::Push(batch, _) => Some(batch.signed.header.author),
         Bulk::Batches(all) => all.first().map(|batch| batch.signed.header.author),
         Bulk::Blocks(_) => None,
     }

@@ -1,6 +1,6 @@
 //! Most guardians wait for the word of others that a batch is valid. Here that word goes astray.
 //!
-//! Guardian 1 leads. It and guardian 2 are last in line to check the lane of guardian 3.
+//! Guardian 1 leads.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Tip,
-    wire::{Bulk, Control, encode},
+    wire::{Bulk, Control, Spares, encode},
 };
 
 /// Has `tamper` edit what the cheats send. They do not vote, so each block needs every honest
@@ -41,7 +41,7 @@ fn slowest_under_attack(
 fn pushed(packet: &Packet) -> Option<u64> {
     let is_bulk = (packet.from, packet.channel) == (3, BULK);
     match is_bulk.then(|| borsh::from_slice(&packet.bytes).unwrap())? {
-        Bulk::Push(batch) => Some(batch.signed.header.sequence),
+        Bulk::Push(batch, _) => Some(batch.signed.header.sequence),
         _ => None,
     }
 }
@@ -85,6 +85,7 @@ fn cheats_that_vouch_to_the_leader_alone_cost_one_wave() {
                 && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
             {
                 report.tips.fill(Default::default());
+                report.attested.clear();
                 packet.bytes = encode(&Control::Report(report)).into();
             }
             true
@@ -103,12 +104,53 @@ fn cheats_that_vouch_to_all_but_the_leader_cannot_unseat_it() {
                 && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
             {
                 report.tips.fill(Default::default());
+                report.attested.clear();
                 packet.bytes = encode(&Control::Report(report)).into();
             }
             true
         });
         assert!(slowest < ms(5 * 40 + 50 + 150), "{slowest:?}");
     }
+}
+
+#[test]
+fn an_author_that_tells_each_peer_to_leave_its_batches_to_others_stalls_no_lane() {
+    // The leader is named alone, or is a spare like the rest.
+    for named in [1, 3] {
+        let slowest = slowest_under_attack([3, 4], move |packet| {
+            if pushed(packet).is_some()
+                && let Ok(Bulk::Push(batch, _)) = borsh::from_slice(&packet.bytes)
+            {
+                let spares = if packet.to == named { vec![] } else { vec![4, packet.to as u8] };
+                packet.bytes = encode(&Bulk::Push(batch, Spares(spares))).into();
+            }
+            true
+        });
+        assert!(slowest < ms(700), "{slowest:?}");
+    }
+}
+
+#[test]
+fn guardians_that_withhold_attestations_soon_delay_no_batch() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        let before = slowest_of_the_others(world, 1000).await;
+        world.network.links().tamper = Box::new(|packet| {
+            if packet.channel == CONTROL
+                && [0, 4].contains(&packet.from)
+                && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
+            {
+                report.tips.fill(Default::default());
+                report.attested.clear();
+                packet.bytes = encode(&Control::Report(report)).into();
+            }
+            true
+        });
+        let at_first = slowest_of_the_others(world, 2000).await;
+        let later = slowest_of_the_others(world, 3000).await;
+        assert!(at_first < before + ms(300), "{at_first:?} against {before:?}");
+        assert!(later < before + ms(50), "{later:?} against {before:?}");
+    });
 }
 
 /// A quorum has vouched as soon as the leader may propose, and the proposal has yet to travel.
@@ -203,15 +245,16 @@ fn no_lane_waits_for_a_returning_guardian_that_is_busy_with_old_blocks() {
     return_of_guardian_0(true);
 }
 
-/// It is in line before the leader to check the lanes of guardians 5 and 6.
+/// The longest that a batch takes to be ordered in the next `milliseconds`, but for those of guardian 0.
+async fn slowest_of_the_others(world: &World, milliseconds: u64) -> Duration {
+    world.history().slowest_of.clear();
+    world.wait(milliseconds).await;
+    world.history().slowest_of.remove(&0);
+    *world.history().slowest_of.values().max().unwrap()
+}
+
 fn return_of_guardian_0(is_replaying: bool) {
     simulate(0, 7, async |world| {
-        let slowest_of_the_others = async |world: &World, milliseconds| {
-            world.history().slowest_of.clear();
-            world.wait(milliseconds).await;
-            world.history().slowest_of.remove(&0);
-            *world.history().slowest_of.values().max().unwrap()
-        };
         world.warm_up().await;
         let before = slowest_of_the_others(world, 1000).await;
         world.cut_power(0);

@@ -23,7 +23,7 @@ impl Attacker for Censor {
     /// The honest code cannot propose what it has never seen.
     fn receiving(&mut self, cheat: &mut Cheat, letter: &Letter) -> bool {
         let author = match cheat.is_leading.then(|| letter.read(Channel::Bulk)).flatten() {
-            Some(Bulk::Push(batch)) => batch.signed.header.author,
+            Some(Bulk::Push(batch, _)) => batch.signed.header.author,
             Some(Bulk::Batches(all)) if !all.is_empty() => all[0].signed.header.author,
             _ => return true,
         };

@@ -4,7 +4,7 @@ use commonware_consensus::{Viewable, simplex::types::Nullify};
 use commonware_cryptography::blake3;
 use harbormint_ordering::{
     Cut, Header, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote,
-    wire::{Bulk, Control},
+    wire::{Bulk, Control, Spares},
 };
 use harbormint_protocol::{LaneBatch, decode, encode};
 
@@ -20,7 +20,7 @@ pub struct Equivocate {
 
 impl Attacker for Equivocate {
     fn sending(&mut self, cheat: &mut Cheat, letter: &mut Letter) {
-        if let Some(Bulk::Push(batch)) = letter.read(Channel::Bulk) {
+        if let Some(Bulk::Push(batch, _)) = letter.read(Channel::Bulk) {
             self.fork_lane(cheat, letter, batch);
         } else if let Some(Control::Proposal(cut)) = letter.read(Channel::Control) {
             self.propose_twice(cheat, letter, cut);
@@ -48,7 +48,7 @@ impl Equivocate {
         self.branch = Some(fork.signed.header.tip());
 
         let misled = cheat.divide(header.lane, &mut letter.peers);
-        cheat.post(Letter::new(Channel::Bulk, misled, &Bulk::Push(fork)));
+        cheat.post(Letter::new(Channel::Bulk, misled, &Bulk::Push(fork, Spares::default())));
         cheat.did("forked_batch");
     }
 

@@ -14,7 +14,7 @@ impl Attacker for FalseOutcomes {
         for query in queries {
             let id = match query {
                 Query::Submit(request) => request.id(cheat.federation.id()),
-                Query::Watch { id, .. } => *id,
+                Query::Watch { id, .. } | Query::WatchIfVerifier { id, .. } => *id,
                 _ => continue,
             };
             if cheat.strikes(id) && refuses(cheat, id) {

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use harbormint_ordering::{
     BLOCK_LANE_BYTES_MAX, Digest, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
-    wire::{Bulk, Control},
+    wire::{Bulk, Control, Spares},
 };
 use harbormint_protocol::{Entry, encode};
 
@@ -52,7 +52,7 @@ impl Attacker for FloodRedemptions {
     fn sending(&mut self, cheat: &mut Cheat, letter: &mut Letter) {
         let is_own = |batch: &SignedBatch| batch.signed.header.author == cheat.me.0;
         match letter.read(Channel::Bulk) {
-            Some(Bulk::Push(batch)) => {
+            Some(Bulk::Push(batch, _)) => {
                 if self.seen.insert(batch.signed.header.payload) {
                     let is_request = |entry: &Entry| entry.request().is_some();
                     self.carried.extend(letter.entries().into_iter().filter(is_request));
@@ -155,5 +155,9 @@ impl FloodRedemptions {
 }
 
 fn post(cheat: &mut Cheat, batch: &SignedBatch) {
-    cheat.post(Letter::new(Channel::Bulk, cheat.others(), &Bulk::Push(batch.clone())));
+    cheat.post(Letter::new(
+        Channel::Bulk,
+        cheat.others(),
+        &Bulk::Push(batch.clone(), Spares::default()),
+    ));
 }

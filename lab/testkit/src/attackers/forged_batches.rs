@@ -37,7 +37,7 @@ impl Attacker for ForgedBatches {
     }
 
     fn receiving(&mut self, _: &mut Cheat, letter: &Letter) -> bool {
-        if let Some(Bulk::Push(batch)) = letter.read(Channel::Bulk)
+        if let Some(Bulk::Push(batch, _)) = letter.read(Channel::Bulk)
             && batch.signed.header.sequence == 1
         {
             self.unseen.insert(batch.signed.header.author, batch.signed.header.tip());

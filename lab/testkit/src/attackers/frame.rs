@@ -8,7 +8,10 @@ use std::{collections::VecDeque, sync::Arc};
 use commonware_consensus::Viewable;
 use commonware_utils::Participant;
 use harbormint_guardian::checkpoint::wire as checkpoints;
-use harbormint_ordering::{Vote, wire::Bulk};
+use harbormint_ordering::{
+    Vote,
+    wire::{Bulk, Spares},
+};
 use harbormint_protocol::{
     Acceptance, Attested, Bulletin, Certificate, Conflict, Entry, Header, Nonce, Outcome, Position,
     Proof, Query, Receipt, Refusal, Request, RequestId, Statement,
@@ -34,7 +37,7 @@ pub struct Frame {
 impl Attacker for Frame {
     fn receiving(&mut self, cheat: &mut Cheat, letter: &Letter) -> bool {
         if self.case.is_none()
-            && let Some(Bulk::Push(batch)) = letter.read(Channel::Bulk)
+            && let Some(Bulk::Push(batch, _)) = letter.read(Channel::Bulk)
             && let Some(request) = letter.entries().last().and_then(Entry::request).cloned()
             && cheat.strikes(request.terms.tag)
         {
@@ -43,7 +46,11 @@ impl Attacker for Frame {
             // A second batch for the same place in the victim's lane, and an invalid one at that.
 
             let forged = cheat.sign_batch(batch.signed.header, b"framed"[..].into());
-            cheat.post(Letter::new(Channel::Bulk, cheat.others(), &Bulk::Push(forged.clone())));
+            cheat.post(Letter::new(
+                Channel::Bulk,
+                cheat.others(),
+                &Bulk::Push(forged.clone(), Spares::default()),
+            ));
             cheat.post(Letter::new(Channel::Bulk, cheat.others(), &Bulk::Batches(vec![forged])));
             cheat.did("batch_in_false_name");
         }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use harbormint_ordering::{
     Cut, Header, LaneName, SignedBatch, Vote,
-    wire::{Bulk, Control},
+    wire::{Bulk, Control, Spares},
 };
 use harbormint_transport::keys;
 
@@ -51,8 +51,8 @@ impl Attacker for Juggle {
         let Some(vote) = cheat.recast(&vote, swap) else { return };
 
         let (all, holders) = (cheat.others(), cheat.others().split_off(cheat.federation.f()));
-        cheat.post(Letter::new(Channel::Bulk, all.clone(), &Bulk::Push(decoy)));
-        cheat.post(Letter::new(Channel::Bulk, holders, &Bulk::Push(hidden)));
+        cheat.post(Letter::new(Channel::Bulk, all.clone(), &Bulk::Push(decoy, Spares::default())));
+        cheat.post(Letter::new(Channel::Bulk, holders, &Bulk::Push(hidden, Spares::default())));
         cheat.post(Letter::new(Channel::Control, all.clone(), &Control::Proposal(cut.clone())));
         cheat.post(Letter::of_vote(all, &vote));
         letter.peers.clear();

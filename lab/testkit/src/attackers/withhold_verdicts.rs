@@ -33,6 +33,8 @@ impl Attacker for WithholdVerdicts {
                 cheat.did("withheld_verdict");
             }
         }
+        let withheld = report.attested.extract_if(.., |(_, tip)| cheat.strikes(*tip)).count();
+        (0..withheld).for_each(|_| cheat.did("withheld_verdict"));
         letter.rewrite(&Control::Report(report));
     }
 

@@ -15,7 +15,10 @@ use futures::future::join_all;
 use harbormint_client::{Answer, Config, Error as ClientError, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::Phase;
-use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
+use harbormint_ordering::{
+    Header, LaneName, SignedBatch,
+    wire::{Bulk, Spares},
+};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
     Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
@@ -265,7 +268,8 @@ fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
             let header = Header { author: CHEAT, lane, sequence, parent, payload: digest };
             parent = header.tip().digest;
             let signed = header.sign(&setup.federation.id().0, &signer);
-            let push = Bulk::Push(SignedBatch { signed, payload: payload.into() });
+            let push =
+                Bulk::Push(SignedBatch { signed, payload: payload.into() }, Spares::default());
             channels.ordering[3].0.send(Recipients::All, encode(&push), false);
             context.sleep(Duration::from_millis(100)).await;
         }

@@ -22,7 +22,7 @@ use harbormint_guardian::{
 use harbormint_ledger::Books;
 use harbormint_ordering::{
     Cut, Evidence, Header, LaneName, Milestone, SignedBatch, Vote, vote_domain,
-    wire::{Bulk, Control, Report},
+    wire::{Bulk, Control, Report, Spares},
 };
 use harbormint_protocol::{
     Adoption, AdoptionStep, Amount, Carried, Entry, Excerpt, Finding, GuardianId, JournalHead,
@@ -68,14 +68,17 @@ fn batch_entries() {
 #[test]
 fn bulk_messages() {
     let (signed, roster) = ([batch(b"one"), batch(b"two")], roster());
-    let seeds =
-        [Bulk::Push(batch(b"one")), Bulk::Batches(signed.to_vec()), Bulk::Blocks(vec![cut()])];
+    let seeds = [
+        Bulk::Push(batch(b"one"), Spares::default()),
+        Bulk::Batches(signed.to_vec()),
+        Bulk::Blocks(vec![cut()]),
+    ];
     let check = |batch: &SignedBatch| {
         assert!(!batch.is_authentic(&federation().id().0, &roster) || signed.contains(batch));
     };
     let target = target("ordering, bulk", seeds).with_byte_strings().check_every(50);
     target.run(canonical, |message| match message {
-        Bulk::Push(batch) => check(&batch),
+        Bulk::Push(batch, _) => check(&batch),
         Bulk::Batches(all) => all.iter().for_each(check),
         Bulk::Blocks(all) => all.iter().for_each(|cut| _ = cut.digest()),
     });
@@ -102,6 +105,7 @@ fn control_messages() {
         Control::Report(Report {
             pruned_height: 1,
             committed_height: 2,
+            attested: vec![(1, tips[0])],
             tips,
             voting: true,
             ready: true,

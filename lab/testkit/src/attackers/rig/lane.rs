@@ -8,7 +8,7 @@ use bytes::Bytes;
 use commonware_cryptography::ed25519::PrivateKey;
 use harbormint_ordering::{
     Header, LaneName, SignedBatch, Tip,
-    wire::{Bulk, Control},
+    wire::{Bulk, Control, Spares},
 };
 use rand::Rng;
 
@@ -94,13 +94,13 @@ impl Cheat {
         let Some(spoiled) = self.lanes.spoiled.filter(|it| *it >= self.lanes.real) else { return };
         let start = Tip { lane: LaneName { number: spoiled + 1, nonce: 0 }, ..Tip::default() };
         let batch = self.seal(self.header_after(start), Bytes::new());
-        self.post(Letter::new(Channel::Bulk, self.others(), &Bulk::Push(batch)));
+        self.post(Letter::new(Channel::Bulk, self.others(), &Bulk::Push(batch, Spares::default())));
     }
 
     fn push_after(&mut self, parent: Tip, payload: Bytes) -> Tip {
         let batch = self.sign_after(parent, payload);
         self.lanes.side = batch.signed.header.tip();
-        self.post(Letter::new(Channel::Bulk, self.others(), &Bulk::Push(batch)));
+        self.post(Letter::new(Channel::Bulk, self.others(), &Bulk::Push(batch, Spares::default())));
         self.lanes.side
     }
 

@@ -75,7 +75,7 @@ impl Letter {
     /// What the letter adds to a lane.
     pub fn entries(&self) -> Vec<Entry> {
         match self.read(Channel::Bulk) {
-            Some(Bulk::Push(batch)) => {
+            Some(Bulk::Push(batch, _)) => {
                 decode::<LaneBatch>(&batch.payload).unwrap_or_default().entries
             }
             _ => Vec::new(),

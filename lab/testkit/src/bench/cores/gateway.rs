@@ -104,7 +104,7 @@ impl Gateway {
         std::mem::take(&mut this.state.lock().tally)
     }
 
-    /// Hands a new request to one guardian, and watches it at the next t−1.
+    /// Hands a new request to one guardian, and watches it at the others.
     fn submit(&self, due_s: f64, rng: &mut impl rand::Rng) {
         let (workload, federation) = (&self.setup.workload, &self.federation);
         let shape = workload.shapes.choose_weighted(rng, |it| it.weight).expect("it was checked");
@@ -118,10 +118,9 @@ impl Gateway {
         drop(state);
 
         let up = Vec::from_iter(self.sessions.iter().filter(|it| it.is_up.load(Relaxed)));
-        let mut line =
-            up.iter().cycle().skip(rng.random_range(0..up.len().max(1))).take(federation.t());
+        let mut line = up.iter().cycle().skip(rng.random_range(0..up.len().max(1))).take(up.len());
         line.next().inspect(|author| author.unsent.lock().push(Query::Submit(request)));
-        line.for_each(|it| it.unsent.lock().push(Query::Watch { id, tag }));
+        line.for_each(|it| it.unsent.lock().push(Query::WatchIfVerifier { id, tag }));
     }
 
     async fn converse(
