@@ -7,8 +7,8 @@ use harbormint_protocol::{Digest, JournalHead};
 pub(crate) struct Chain(Vec<Digest>);
 
 impl Chain {
-    pub fn push(&mut self, movement: &impl borsh::BorshSerialize) {
-        self.0.push(self.head().then(movement).hash);
+    pub fn push(&mut self, hash: Digest) {
+        self.0.push(hash);
     }
 
     pub fn head(&self) -> JournalHead {

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_ledger::{Credit, Settled};
-use harbormint_protocol::{
-    Acceptance, Amount, Federation, Payout, Position, RequestId, TransferId,
-};
-use harbormint_reserve::{Accounts, HttpReserve, Movement};
+use harbormint_protocol::{Acceptance, Amount, Payout, Position, RequestId, TransferId};
 
-use crate::{Error, chain::Chain};
+use crate::{
+    Error,
+    chain::Chain,
+    entry::{Entry, Inflow, Outflow},
+};
 
 /// All that has gone in and out. Each amount is below 2^64, so no sum of them overflows.
 #[derive(Default)]
@@ -38,30 +39,38 @@ pub struct Journal {
     pub(crate) traced: BTreeSet<RequestId>,
 }
 
-/// Every deposit into the mint's account, credited or not, in the order of their ids.
-pub async fn deposits(
-    federation: &Federation,
-    reserve: &HttpReserve,
-) -> Result<Vec<Credit>, Error> {
-    let mut journal = Journal::default();
-    journal.read_on(federation, reserve).await?;
-    Ok(Vec::from_iter(journal.deposited))
-}
-
 impl Journal {
-    /// Reads on to the moment of a fresh balance, and holds that against the movements.
-    pub async fn read_on(
-        &mut self,
-        federation: &Federation,
-        reserve: &HttpReserve,
-    ) -> Result<(), Error> {
-        // A page carries no nonce, so it may be a recording. These lengths cannot be. The first
-        // has a long journal read before the balance is taken.
-        self.read_to(reserve.status().await?.length, federation, reserve).await?;
-        let (balance, end) = reserve.current_balance(federation.account()).await?;
-        self.read_to(end, federation, reserve).await?;
-        self.vanished += self.balance().saturating_sub(balance.0.into());
+    /// Adds the next movement, or says why it cannot be that.
+    pub fn enter(&mut self, Entry { hash, outflow, inflow }: Entry) -> Result<(), &'static str> {
+        match outflow {
+            Some(Outflow::Paid(fact, _)) if !self.paid.contains_key(&fact.id) => self.pay(fact),
+            Some(Outflow::Paid(_, amount) | Outflow::Unordered(amount)) => {
+                self.unordered += u128::from(amount.0);
+            }
+            None => {}
+        }
+        match inflow {
+            Some(Inflow::Deposit(id, amount)) => {
+                if self.deposited.insert(id, amount).is_some() {
+                    return Err("a deposit comes twice");
+                }
+                self.deposits += u128::from(amount.0);
+                self.numbers.insert(id, self.length + 1);
+            }
+            Some(Inflow::Stray(amount)) => {
+                self.strays += u128::from(amount.0);
+                self.top_ups.push((self.length + 1, amount.0.into()));
+            }
+            None => {}
+        }
+        self.length += 1;
+        self.chain.push(hash);
         Ok(())
+    }
+
+    /// The error for a next movement that has this `flaw`.
+    pub fn unsound(&self, flaw: &'static str) -> Error {
+        Error::Unsound { number: self.length + 1, flaw }
     }
 
     /// Counts as unordered what has been paid for positions that the ledger has not reached.
@@ -135,67 +144,6 @@ impl Journal {
         let payouts = self.payouts.iter().take_while(move |((position, _), _)| *position <= end);
         payouts.map(|(&(position, id), &payout)| Acceptance { id, position, payout: Some(payout) })
     }
-
-    async fn read_to(
-        &mut self,
-        end: u64,
-        federation: &Federation,
-        reserve: &HttpReserve,
-    ) -> Result<(), Error> {
-        if end < self.length {
-            return Err(self.unsound("it has become shorter"));
-        }
-        while self.length < end {
-            let movements = reserve.journal(self.length).await?.movements;
-            if movements.is_empty() {
-                return Err(self.unsound("it ends too soon"));
-            }
-            for (movement, _) in movements.iter().zip(self.length..end) {
-                self.post(federation, movement).map_err(|flaw| self.unsound(flaw))?;
-                self.length += 1;
-                self.chain.push(movement);
-            }
-        }
-        Ok(())
-    }
-
-    fn post(&mut self, federation: &Federation, movement: &Movement) -> Result<(), &'static str> {
-        let (from, to, moved) = movement.flow().ok_or("a payout names no amount")?;
-        let (mint, amount) = (federation.account(), u128::from(moved.0));
-        if from == Some(mint) {
-            match movement {
-                Movement::Payout { receipt, .. }
-                    if federation.under_each_roster().any(|it| receipt.verify(&it))
-                        && !self.paid.contains_key(&receipt.fact.id) =>
-                {
-                    self.pay(receipt.fact);
-                }
-                _ => self.unordered += amount,
-            }
-        }
-        if to == Some(mint) {
-            match movement {
-                Movement::Transfer(signed) if signed.transfer.claim.is_some() => {
-                    let id = signed.verify(&federation.reserve_identity());
-                    let id = id.ok_or("a deposit is not signed by its payer")?;
-                    if self.deposited.insert(id, moved).is_some() {
-                        return Err("a deposit comes twice");
-                    }
-                    self.deposits += amount;
-                    self.numbers.insert(id, self.length + 1);
-                }
-                _ => {
-                    self.strays += amount;
-                    self.top_ups.push((self.length + 1, amount));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn unsound(&self, flaw: &'static str) -> Error {
-        Error::Unsound { number: self.length + 1, flaw }
-    }
 }
 
 #[cfg(test)]
@@ -207,7 +155,7 @@ mod fuzz {
         Account, Bulletin, Dealt, Digest, Fact, GuardianId, Header, LedgerHead, Receipt, decode,
         encode,
     };
-    use harbormint_reserve::Transfer;
+    use harbormint_reserve::{Movement, Transfer};
     use rand::{SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -249,7 +197,11 @@ mod fuzz {
 
         let audit = |(totals, movements): (Totals, Vec<Movement>)| {
             let mut journal = Journal::default();
-            if movements.iter().all(|movement| journal.post(&federation, movement).is_ok()) {
+            let enter = |movement| {
+                Entry::of(&federation, journal.chain.head(), movement)
+                    .and_then(|it| journal.enter(it))
+            };
+            if movements.iter().try_for_each(enter).is_ok() {
                 assert!(
                     journal.deposits <= 9
                         && journal.payouts_to(journal.paid_to()).all(|it| it == fact)

@@ -6,6 +6,7 @@
 mod chain;
 mod credits;
 mod divergence;
+mod entry;
 mod guardians;
 mod hearing;
 mod journal;
@@ -15,9 +16,11 @@ mod model;
 mod pages;
 mod payouts;
 mod precision;
+mod reader;
 mod reckoning;
+mod saved;
 
-use std::{ops::Range, time::Duration};
+use std::{io, ops::Range, path::Path, time::Duration};
 
 use futures::Stream;
 use harbormint_checkpoint::Totals;
@@ -33,12 +36,13 @@ use crate::{
     journal::Journal,
     limits::{ROUND_INTERVAL, ROUNDS_MAX, SIZING_TIMEOUT},
     precision::Moment,
+    reader::{Reader, insist},
 };
 pub use divergence::{Divergence, Objection};
 pub use guardians::{eras, has_left_generation, inventories, inventory};
 pub use hearing::hear_enough;
-pub use journal::deposits;
 pub use precision::Precision;
+pub use reader::deposits;
 pub use reckoning::Reckoning;
 
 /// What an audit found.
@@ -110,20 +114,26 @@ pub enum Error {
     Reserve(#[from] harbormint_reserve::Error),
     #[error("the reserve's journal is unsound at movement {number}: {flaw}")]
     Unsound { number: u64, flaw: &'static str },
+    #[error("cannot use the file for the audit's state: {0}")]
+    State(io::Error),
     #[error("cannot set up TLS: {0}")]
     Tls(#[from] reqwest::Error),
 }
 
 /// Audits a mint, on a Tokio runtime. `timeout` is for each call to a guardian, and for payouts that
 /// are under way.
+///
+/// With a `state` file, it carries on from the movements that earlier audits have verified.
 pub async fn audit(
     federation: &Federation,
     reserve: &HttpReserve,
     timeout: Duration,
+    state: Option<&Path>,
 ) -> Result<Findings, Error> {
-    let http = guardians::client(federation, timeout)?;
-    let findings = decide(&mut Network { federation, reserve, http }, federation, timeout).await?;
-    Ok(Findings { is_copy: reserve.is_copy().await?, ..findings })
+    let (http, reader) =
+        (guardians::client(federation, timeout)?, Reader::new(federation, reserve, state));
+    let findings = decide(&mut Network { federation, reader, http }, federation, timeout).await?;
+    Ok(Findings { is_copy: insist(|| reserve.is_copy()).await?, ..findings })
 }
 
 /// Those whom an audit hears. Each answer is verified, and no older than the call.
@@ -143,13 +153,13 @@ trait Sources {
 
 struct Network<'a> {
     federation: &'a Federation,
-    reserve: &'a HttpReserve,
+    reader: Reader<'a>,
     http: Client,
 }
 
 impl Sources for Network<'_> {
     async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error> {
-        journal.read_on(self.federation, self.reserve).await
+        self.reader.read_on(journal).await
     }
 
     async fn ask(&mut self) -> Result<Vec<Answer>, Error> {

@@ -8,6 +8,12 @@ pub const STRAGGLERS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a guardian is waited for whose inventory is not needed.
 pub const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// For how long a call to the reserve is repeated, from its first failure.
+pub const RESERVE_OUTAGE_MAX: Duration = Duration::from_secs(15);
+
+/// Pages of the journal that are asked for at once. One takes about a long round trip to verify.
+pub const PAGES_AHEAD: usize = 4;
+
 /// A guardian's report. It has at most 282 bytes.
 pub const REPORT_BYTES_MAX: usize = 1 << 10;
 

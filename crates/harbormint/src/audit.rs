@@ -1,6 +1,6 @@
 //! `harbormint audit`.
 
-use std::{collections::BTreeMap, process::ExitCode, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -24,6 +24,10 @@ pub struct Command {
     /// How long to wait for the federation file, for each guardian, and for payouts under way.
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
     timeout: u32,
+
+    /// Keep the verified part of the reserve's journal in this file, and carry on from there.
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
 
     /// Print JSON.
     #[arg(long)]
@@ -63,8 +67,8 @@ impl Command {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let federation = fetch_federation(&invite, &Proxy::default(), timeout).await?;
             follow_invite(&federation, &invite, timeout).await;
-            let findings =
-                audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
+            let reserve = HttpReserve::new(&federation, None);
+            let findings = audit(&federation, &reserve, timeout, self.state.as_deref()).await?;
             ensure!(
                 findings.has_verdict(),
                 "the reserve runs from a copy of its folder, which may lack movements that no \

@@ -25,7 +25,7 @@ pub async fn adopt(operator: &Signatory) -> Result<()> {
         Reverse(motions().filter(|motion| **motion == Motion::Adopt(*it)).count())
     });
 
-    let findings = audit(federation, reserve, TIMEOUT).await?;
+    let findings = audit(federation, reserve, TIMEOUT, None).await?;
     let adoption = match findings.adoption(&proposed) {
         Ok(adoption) => adoption,
         Err(Objection::NotNeeded) if findings.is_copy => bail!(

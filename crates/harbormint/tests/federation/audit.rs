@@ -178,6 +178,62 @@ fn a_deposit_that_is_not_claimed_does_not_stand_in_for_one_that_the_reserve_lost
 }
 
 #[test]
+fn an_audit_outlasts_failed_calls_and_the_next_carries_on_unless_the_reserve_has_gone_back() {
+    with_federation(4, async |local, member| {
+        let (reserve, listener) =
+            (local.url(Node::Reserve), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let http = harbormint_transport::http::tls::client_for([]).build().unwrap();
+        let pages = watch::Sender::new(Vec::<u64>::new());
+        let asked = pages.clone();
+        // Each page is refused when it is first asked for.
+        let pass = async move |method: Method, uri: Uri, body: Bytes| {
+            if let Some(after) = uri.to_string().strip_prefix("/journal?after=") {
+                let after = after.parse().unwrap();
+                let is_first = !asked.borrow().contains(&after);
+                asked.send_modify(|it| it.push(after));
+                (!is_first).then_some(()).ok_or(StatusCode::BAD_GATEWAY)?;
+            }
+            let call = http.request(method, format!("{reserve}{uri}")).body(body);
+            let answer = call.header("content-type", "application/json").send().await;
+            let answer = answer.or(Err(StatusCode::BAD_GATEWAY))?;
+            Ok::<_, StatusCode>((answer.status(), answer.bytes().await.unwrap_or_default()))
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(pass)).into_future());
+        let (reserve, state) =
+            (HttpReserve::new(&member.federation, Some(&url)), local.layout().root().join("state"));
+        let audit = async || {
+            let timeout = Duration::from_secs(180);
+            let audit =
+                harbormint_audit::audit(&member.federation, &reserve, timeout, Some(&state));
+            (audit.await.unwrap(), pages.send_replace(Vec::new())[0])
+        };
+
+        redeem(&member, &member.deposit(&[3, 4]).await, 24).await;
+        let (first, began_after) = audit().await;
+        assert!(first.is_backed() && began_after == 0);
+
+        let (data, backup) =
+            (local.layout().data(Node::Reserve), local.layout().root().join("old"));
+        local.kill(Node::Reserve).unwrap();
+        copy_folder(&data, &backup);
+        local.start_all().unwrap();
+        member.deposit(&[6]).await;
+        let (second, began_after) = audit().await;
+        assert!(second.is_backed() && began_after == first.movements);
+        assert_eq!(second.current.held, 64);
+
+        local.kill(Node::Reserve).unwrap();
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(backup, &data).unwrap();
+        harbormint_reserve_server::confirm(&data).unwrap();
+        local.start_all().unwrap();
+        let (third, began_after) = audit().await;
+        assert_eq!((third.shortfall(), began_after), (64, 0));
+    });
+}
+
+#[test]
 fn a_young_mint_is_audited_and_a_deposit_that_the_reserve_lost_is_found() {
     with_federation(4, async |local, member| {
         let invite = invite(local);
