@@ -61,8 +61,12 @@ pub const FRAME_NOTICES_MAX: usize = 4096;
 pub const BACKGROUND_JOBS_QUEUED_MAX: usize = 2 * FRAME_QUERIES_MAX;
 /// Slow jobs that run for one session.
 pub const BACKGROUND_JOBS_RUNNING_MAX: usize = 16;
-/// Deposits that are looked up at once, each over a connection to the reserve.
+/// Calls about deposits that are under way at once, each over a connection to the reserve,
 pub const RESERVE_CALLS_MAX: usize = 32;
+/// and those about one session's new questions. Later questions gather meanwhile.
+pub const DEPOSIT_CALLS_MAX: usize = 4;
+/// What such a call costs a session, besides the price of each deposit in it.
+pub const RESERVE_CALL_PRICE: Duration = Duration::from_millis(2);
 /// A question about a deposit is dropped when it has waited this long. Its client has asked again.
 pub const DEPOSIT_WAIT_MAX: Duration = Duration::from_secs(10);
 /// How long the reserve has to answer.

@@ -25,8 +25,8 @@ pub const SEARCH: Duration = Duration::from_millis(5);
 /// Checking a proof against a guardian or a receipt, apart from its bytes.
 pub const PROOF: Duration = Duration::from_millis(5);
 
-/// Asking the reserve about a deposit.
-pub const DEPOSIT: Duration = Duration::from_millis(2);
+/// Asking the reserve about a deposit, among others.
+pub const DEPOSIT: Duration = Duration::from_micros(100);
 
 /// What a request costs if it is not accepted in the end, and so what is reserved for it.
 ///

@@ -8,8 +8,8 @@ use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Carried, Digest, Federation, FederationId, GuardianId, LedgerKey, Motion, Nonce, RequestId,
-    TransferId, hash,
+    Carried, Deposit, Digest, Federation, FederationId, GuardianId, LedgerKey, Motion, Nonce,
+    RequestId, TransferId, hash,
 };
 
 /// A point in the reserve's journal.
@@ -68,6 +68,8 @@ pub enum Finding {
     Paid(Vec<RequestId>),
     /// Of the redemptions that were asked about, the reserve cursor covers no payout for these.
     Unpaid(Vec<RequestId>),
+    /// For each transfer that was asked about, its deposit and the length of a reserve cursor that covers it.
+    Deposits(Vec<Option<(Deposit, u64)>>),
 }
 
 /// The operators' decision to go on with a journal that does not extend the reserve cursor.

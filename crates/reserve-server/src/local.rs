@@ -15,6 +15,7 @@ use rusqlite::{Connection, backup::Backup};
 use crate::{
     book::{Book, Genuine},
     endorsements::Delivery,
+    excerpts::shows_deposit,
 };
 
 /// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
@@ -47,6 +48,11 @@ impl LocalReserve {
         *self.book.lock().expect("no call panics") = backup.copy(run);
     }
 
+    /// The deposit that `transfer` made into the federation's account, if it has made one.
+    pub async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
+        Ok(self.call(|book| book.deposit(self.mint.id(), transfer)))
+    }
+
     fn copy(&self, run: u32) -> Book {
         let book = self.book.lock().expect("no call panics");
         let mut copy = Connection::open_in_memory().expect(IN_MEMORY);
@@ -64,14 +70,12 @@ const IN_MEMORY: &str = "a database in memory does not fail";
 impl Reserve for LocalReserve {
     async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         let question = Question { salt: Nonce([0; 32]), pin, subject };
-        Ok(self.call(|book| book.excerpt(self.mint.id(), &question))?)
-    }
-
-    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        let mint = self.mint.id();
-        let deposit = self.call(|book| book.deposit(mint, transfer));
+        let excerpt = self.call(|book| book.excerpt(self.mint.id(), &question))?;
         // There are no passes here, so one caller stands for all guardians.
-        Ok(deposit.inspect(|_| self.call(|book| book.note_opened(mint))))
+        if shows_deposit(&excerpt) {
+            self.call(|book| book.note_opened(self.mint.id()));
+        }
+        Ok(excerpt)
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {

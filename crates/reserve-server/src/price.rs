@@ -8,7 +8,7 @@ use std::time::Duration;
 use harbormint_protocol::{Bulletin, limits::GUARDIANS_MAX};
 use harbormint_reserve::{
     Subject,
-    limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
+    limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, INQUIRY_TRANSFERS_MAX},
 };
 
 /// Finding one row, and signing the answer.
@@ -45,6 +45,8 @@ pub fn excerpt(subject: &Subject) -> Duration {
     let items = match subject {
         Subject::Extension { hashes } => *hashes as usize,
         Subject::Deposit(_) => 1,
+        // Each takes its movement too.
+        Subject::Deposits(ids) => 5 * ids.len().min(INQUIRY_TRANSFERS_MAX),
         Subject::Paid(paid) => paid.requests.len(),
         Subject::Redemptions(ids) => ids.len(),
     };

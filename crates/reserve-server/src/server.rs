@@ -135,6 +135,7 @@ async fn run(
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
+        .route("/mints/{mint}/deposits/excerpts", post(excerpt))
         .route("/mints/{mint}/endorsements", post(endorse))
         .route("/mints/{mint}/excerpts", post(excerpt))
         .route("/mints/{mint}/holdings", post(holdings))

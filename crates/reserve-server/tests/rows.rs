@@ -8,12 +8,12 @@ use axum::Router;
 use common::{Cast, listen, run};
 use harbormint_ordering::{Cut, FinalBlock, FinalizeVote};
 use harbormint_protocol::{
-    Approval, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position, Restart, decode,
-    encode,
+    Approval, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position, Restart,
+    TransferId, decode, encode,
 };
 use harbormint_reserve::{
     Accounts, Board, Error, HttpReserve, RecordedTip, RecordedTips, Refusal, Rejection, Reserve,
-    Terms, TipKeeper, wire::Hex,
+    Subject, Terms, TipKeeper, wire::Hex,
 };
 use harbormint_reserve_server::serve_on;
 use rusqlite::Connection;
@@ -267,7 +267,10 @@ fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
         run(&cast, folder.path(), async |reserve, _| {
             let reserve = as_guardian(&cast, &reserve, 2);
             if !is_upgraded {
-                reserve.deposit(deposit).await.unwrap();
+                let ask = |id| reserve.excerpt(Default::default(), Subject::Deposits(vec![id]));
+                ask(TransferId([0; 32])).await.unwrap();
+                assert_eq!(reserve.rows().await, Ok(NO_ROWS), "no deposit was shown");
+                ask(deposit).await.unwrap();
             }
             assert_eq!(reserve.rows().await, Ok(RecordedTips { has_opened: true, ..NO_ROWS }));
         });

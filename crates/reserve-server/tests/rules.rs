@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 
 use common::{Cast, PAYEE, redemption};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Acceptance, Account, Amount, GuardianId, Nonce, Payout, TransferId};
+use harbormint_protocol::{
+    Acceptance, Account, Amount, Finding, GuardianId, Nonce, Payout, ReserveCursor, TransferId,
+};
 use harbormint_reserve::{
-    Accounts, Error, Movement, Refusal, Rejection, Reserve, Transfer,
+    Accounts, Error, Movement, Refusal, Rejection, Reserve, Subject, Transfer, limits,
     limits::{
         DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX,
         FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX,
@@ -36,6 +38,26 @@ async fn endorse(cast: &Cast, reserve: &LocalReserve, guardian: u8, facts: &[Acc
     assert!(paid.verify(&cast.dealt.federation));
     assert!(paid.requests.iter().zip(facts).all(|(id, fact)| *id == fact.id));
     paid.requests.len()
+}
+
+#[tokio::test]
+async fn one_excerpt_places_many_deposits_unless_the_journal_has_gone_back() {
+    let (cast, reserve) = empty();
+    let faucet = reserve.transfer(cast.faucet(100, 0)).await.unwrap();
+    let first = reserve.transfer(cast.deposit(30, 0)).await.unwrap();
+    let backup = reserve.backup();
+    let second = reserve.transfer(cast.deposit(40, 1)).await.unwrap();
+    let asked = Subject::Deposits(vec![second, faucet, first, TransferId([0; 32])]);
+    let excerpt = reserve.excerpt(ReserveCursor::default(), asked.clone()).await.unwrap();
+    let placed = async |id, number| Some((reserve.deposit(id).await.unwrap().unwrap(), number));
+    let expected = vec![placed(second, 3).await, None, placed(first, 2).await, None];
+    assert_eq!(excerpt.finding, Finding::Deposits(expected));
+
+    let pin = ReserveCursor { generation: None, head: excerpt.head };
+    let too_many = Subject::Deposits(vec![first; limits::INQUIRY_TRANSFERS_MAX + 1]);
+    assert_eq!(reserve.excerpt(pin, too_many).await, Err(Rejection::Malformed.into()));
+    reserve.restore(&backup);
+    assert_eq!(reserve.excerpt(pin, asked).await.unwrap().finding, Finding::Diverged);
 }
 
 #[tokio::test]

@@ -94,6 +94,17 @@ impl HttpReserve {
         })
     }
 
+    /// The deposit that `transfer` made into this federation's account, if it has made one.
+    ///
+    /// `Some` is the reserve's own word, which holds unless it goes back. `None` proves nothing.
+    pub async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
+        let mint = self.federation.id();
+        let found: Option<_> = self.get(format!("/mints/{mint}/deposits/{transfer}")).await?;
+        // Promise 4: nobody between here and the reserve can invent or alter a deposit.
+        let fits = |said: &Deposited| said.mint == mint && said.deposit.transfer == transfer;
+        found.map(|signed| Ok(self.open(signed, fits)?.deposit)).transpose()
+    }
+
     /// Whether it now runs from a copy of its folder that nobody has vouched for.
     pub async fn is_copy(&self) -> Result<bool, Error> {
         let nonce = Nonce(rand::random());
@@ -170,20 +181,13 @@ impl HttpReserve {
 
 impl Reserve for HttpReserve {
     async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
+        let kind = if let Subject::Deposits(_) = subject { "deposits/" } else { "" };
+        let path = format!("/mints/{}/{kind}excerpts", self.federation.id());
         let question = Hex(Question { salt: Nonce(rand::random()), pin, subject });
-        let path = format!("/mints/{}/excerpts", self.federation.id());
         let Hex::<Excerpt>(excerpt) = self.post(&path, &question).await?;
         let is_true = excerpt.nonce == question.0.nonce()
             && excerpt.is_signed(self.federation.id(), &self.identity());
         is_true.then_some(excerpt).ok_or_else(forged)
-    }
-
-    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        let mint = self.federation.id();
-        let found: Option<_> = self.get(format!("/mints/{mint}/deposits/{transfer}")).await?;
-        // Promise 4: nobody between here and the reserve can invent or alter a deposit.
-        let fits = |said: &Deposited| said.mint == mint && said.deposit.transfer == transfer;
-        found.map(|signed| Ok(self.open(signed, fits)?.deposit)).transpose()
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {

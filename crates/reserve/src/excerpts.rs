@@ -17,6 +17,8 @@ pub enum Subject {
     Paid(Paid),
     /// For which of these redemptions it covers no payout.
     Redemptions(Vec<RequestId>),
+    /// Which of these transfers are deposits, and where each is in the journal.
+    Deposits(Vec<TransferId>),
 }
 
 /// Asks for an excerpt.

@@ -25,7 +25,7 @@ mod transfer;
 pub mod wire;
 
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Excerpt, Paid, Receipt, ReserveCursor, TransferId,
+    Account, Amount, Bulletin, Excerpt, Paid, Receipt, ReserveCursor, TransferId,
 };
 
 pub use board::{Board, FreshMinutes, LinkReport, Minutes};
@@ -45,14 +45,6 @@ pub use transfer::{SignedTransfer, Transfer};
 
 /// What one federation's guardians need from the reserve. Every call is safe to repeat or to drop.
 pub trait Reserve: Clone + Send + Sync + 'static {
-    /// The deposit that `transfer` made into this federation's account, if it has made one.
-    ///
-    /// `Some` is the reserve's own word, which holds unless it goes back. `None` proves nothing.
-    fn deposit(
-        &self,
-        transfer: TransferId,
-    ) -> impl Future<Output = Result<Option<Deposit>, Error>> + Send;
-
     /// The reserve's own word on `subject`, and on whether its journal extends `pin`. It is no older
     /// than this call.
     fn excerpt(

@@ -34,7 +34,7 @@ pub const ENDORSEMENTS_PER_GUARDIAN_MAX: usize = DELIVERY_PAYOUTS_MAX;
 /// Movements in a page of the journal, or of one account's transfers.
 pub const PAGE_MOVEMENTS_MAX: usize = 256;
 
-/// Transfers that one call for a mint's holdings may ask about.
+/// Transfers that one call for a mint's holdings or deposits may ask about.
 pub const INQUIRY_TRANSFERS_MAX: usize = 256;
 
 /// Hashes in one excerpt. To void an honest guardian's move, a cheat must move the reserve cursor further.

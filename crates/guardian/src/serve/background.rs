@@ -81,18 +81,29 @@ impl Queue<Asked> {
 }
 
 impl<T> Queued<T> {
-    pub async fn for_each<F: Future<Output = ()>>(
+    pub async fn for_each<F: Future<Output = ()>>(self, outbox: &Outbox, work: impl Fn(T) -> F) {
+        let one = |mut lot: Vec<T>| work(lot.pop().expect("no lot is empty"));
+        self.for_each_lot(outbox, (1, BACKGROUND_JOBS_RUNNING_MAX), one).await;
+    }
+
+    /// Works on all items that have gathered, up to `items_max` in a lot and `lots_max` lots at once.
+    pub async fn for_each_lot<F: Future<Output = ()>>(
         mut self,
         outbox: &Outbox,
-        work: impl Fn(T) -> F,
+        (items_max, lots_max): (usize, usize),
+        work: impl Fn(Vec<T>) -> F,
     ) {
-        let each = async |(item, place): (T, Permit)| {
-            outbox.resources().grow(&place, size_of::<F>());
+        let each = async |lot: Vec<(T, Permit)>| {
+            let (items, places): (_, Vec<_>) = lot.into_iter().unzip();
+            outbox.resources().grow(&places[0], size_of::<F>());
             outbox.room().await;
-            work(item).await;
+            work(items).await;
         };
-        let items = stream::poll_fn(|cx| self.0.poll_recv(cx));
-        items.for_each_concurrent(BACKGROUND_JOBS_RUNNING_MAX, each).await;
+        let lots = stream::poll_fn(|cx| {
+            let mut lot = Vec::new();
+            self.0.poll_recv_many(cx, &mut lot, items_max).map(|count| (count > 0).then_some(lot))
+        });
+        lots.for_each_concurrent(lots_max, each).await;
     }
 }
 

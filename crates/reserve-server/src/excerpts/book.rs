@@ -1,9 +1,11 @@
 //! Finds the answer to a question about a reserve cursor.
 
-use harbormint_protocol::{Account, Excerpt, FederationId, Finding, JournalHead, RequestId};
+use harbormint_protocol::{
+    Account, Excerpt, FederationId, Finding, JournalHead, RequestId, TransferId,
+};
 use harbormint_reserve::{
     Question, Rejection, Subject,
-    limits::{DELIVERY_PAYOUTS_MAX, EXCERPT_HASHES_MAX},
+    limits::{DELIVERY_PAYOUTS_MAX, EXCERPT_HASHES_MAX, INQUIRY_TRANSFERS_MAX},
     payout_id,
 };
 use rusqlite::Result;
@@ -26,6 +28,11 @@ impl Book {
                 Some(number) => Finding::Unpinned(number),
                 None => Finding::NoDeposit,
             },
+            Subject::Deposits(ids) if ids.len() <= INQUIRY_TRANSFERS_MAX => {
+                let find =
+                    |id: &TransferId| Ok(self.deposit(mint, *id)?.zip(self.tables.number(id.0)?));
+                Finding::Deposits(ids.iter().map(find).collect::<Result<_>>()?)
+            }
             Subject::Paid(paid) if paid.requests.len() <= DELIVERY_PAYOUTS_MAX => {
                 if !paid.is_signed(mint, &self.identity.public()) {
                     return Ok(Err(Rejection::BadSignature));
@@ -62,4 +69,9 @@ impl Book {
     fn payout_numbers(&self, mint: FederationId, ids: &[RequestId]) -> Result<Vec<Option<u64>>> {
         ids.iter().map(|id| self.tables.number(payout_id(mint, *id))).collect()
     }
+}
+
+/// Whether a guardian could attest a deposit on the strength of `excerpt`.
+pub(crate) fn shows_deposit(excerpt: &Excerpt) -> bool {
+    matches!(&excerpt.finding, Finding::Deposits(found) if found.iter().any(Option::is_some))
 }

@@ -3,4 +3,5 @@
 mod book;
 mod server;
 
+pub(crate) use book::shows_deposit;
 pub(crate) use server::excerpt;

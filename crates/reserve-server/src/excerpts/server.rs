@@ -8,11 +8,14 @@ use axum::{
         Path, State,
         rejection::{JsonRejection, PathRejection},
     },
+    http::HeaderMap,
 };
 use harbormint_protocol::{Excerpt, FederationId};
-use harbormint_reserve::{Question, wire::Hex};
+use harbormint_reserve::{Pass, Question, wire::Hex};
 
+use super::shows_deposit;
 use crate::{
+    book::Book,
     price,
     server::{Caller, Desk, Reply, malformed},
 };
@@ -20,10 +23,19 @@ use crate::{
 pub(crate) async fn excerpt(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
     path: Result<Path<FederationId>, PathRejection>,
     body: Result<Json<Hex<Question>>, JsonRejection>,
 ) -> Reply<Hex<Excerpt>> {
     let (Path(mint), Json(Hex(question))) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let payment = caller.book.pay(price::excerpt(&question.subject)).await;
-    Ok(Json(Hex(desk.call(payment, move |book| book.excerpt(mint, &question)).await??)))
+    let pass = Pass::shown(&headers);
+    let answer = move |book: &mut Book| {
+        let excerpt = book.excerpt(mint, &question)?;
+        if excerpt.as_ref().is_ok_and(shows_deposit) {
+            book.note_attester(mint, pass)?;
+        }
+        Ok(excerpt)
+    };
+    Ok(Json(Hex(desk.call(payment, answer).await??)))
 }

@@ -68,9 +68,14 @@ impl Book {
         pass: Option<Pass>,
     ) -> Result<Option<Deposit>> {
         let deposit = self.deposit(mint, id)?;
+        self.note_attester(mint, deposit.and(pass)).map(|()| deposit)
+    }
+
+    /// Notes that the holder of `pass` has been shown a deposit.
+    pub fn note_attester(&self, mint: FederationId, pass: Option<Pass>) -> Result<()> {
         let query = "SELECT count(*) FROM attesters WHERE mint = ?";
         let count = || self.tables.read(query, [mint.0], |row| row.get::<_, usize>(0));
-        if let Some(pass) = deposit.and(pass).filter(|it| it.holder.0 == mint)
+        if let Some(pass) = pass.filter(|it| it.holder.0 == mint)
             && let Some(federation) = self.federations().find(|it| it.id() == mint)
             && count()? <= Some(federation.f())
             && pass.verify(federation)
@@ -81,7 +86,7 @@ impl Book {
                 self.note_opened(mint)?;
             }
         }
-        Ok(deposit)
+        Ok(())
     }
 
     pub fn note_opened(&self, mint: FederationId) -> Result<()> {

@@ -544,10 +544,6 @@ impl Reserve for Route {
         unreachable!("only guardians ask")
     }
 
-    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, reserve::Error> {
-        self.call(self.0.reserve.deposit(transfer)).await
-    }
-
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, reserve::Error> {
         self.call(self.0.reserve.endorse(bulletins)).await
     }

@@ -9,9 +9,7 @@ use std::{
 };
 
 use commonware_runtime::{Clock, deterministic};
-use harbormint_protocol::{
-    Approval, Bulletin, Deposit, Eras, Excerpt, Link, Paid, Receipt, ReserveCursor, TransferId,
-};
+use harbormint_protocol::{Approval, Bulletin, Eras, Excerpt, Link, Paid, Receipt, ReserveCursor};
 use harbormint_reserve::{
     Board, Error, LinkReport, Minutes, RecordedTip, RecordedTips, Reserve, Subject, TipKeeper,
 };
@@ -52,10 +50,6 @@ impl RemoteReserve {
 impl Reserve for RemoteReserve {
     async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         self.call(self.local.excerpt(pin, subject)).await
-    }
-
-    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        self.call(self.local.deposit(transfer)).await
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {

@@ -20,10 +20,9 @@ use harbormint_ordering::{
     wire::{Bulk, Spares},
 };
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
-    Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
-    OwnedNote, Paid, Payout, Position, Receipt, Request, RequestId, ReserveCursor, Serial, Tag,
-    Terms, TransferId, encode,
+    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Digest, Entry, Eras, Excerpt,
+    Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid,
+    Payout, Position, Receipt, Request, RequestId, ReserveCursor, Serial, Tag, Terms, encode,
 };
 use harbormint_reserve::{
     Accounts, Board, Error, LinkReport, Minutes, RecordedTip, RecordedTips, Reserve, Subject,
@@ -292,10 +291,6 @@ impl SwitchedReserve {
 impl Reserve for SwitchedReserve {
     async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         self.reach()?.excerpt(pin, subject).await
-    }
-
-    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        self.reach()?.deposit(transfer).await
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {

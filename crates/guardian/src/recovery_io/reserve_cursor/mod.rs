@@ -185,7 +185,12 @@ impl<E: Runtime> CursorWatch<E> {
     pub async fn excerpt(&self, reserve: &impl Reserve, subject: Subject) -> Option<Excerpt> {
         let pin = self.monitor.read(|status| status.pin);
         let excerpt = ask_reserve(&self.context, reserve.excerpt(pin, subject)).await.ok()?;
-        if let Finding::Unpinned(length) = excerpt.finding {
+        let needed = match &excerpt.finding {
+            Finding::Unpinned(length) => Some(*length),
+            Finding::Deposits(found) => found.iter().flatten().map(|(_, number)| *number).max(),
+            _ => None,
+        };
+        if let Some(length) = needed.filter(|length| *length > pin.head.length) {
             self.signals.want(length);
         }
         self.note_pause(&excerpt);
