@@ -51,6 +51,10 @@ export const TOKEN_EXTRA_NOTES_MAX = 20;
 // This wallet's own.
 export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
 export const NEXT_GATEWAY_AFTER_MS = 2000;
+/** A gateway that has been silent for so long is probed. A mint that is well answers sooner. */
+export const PROBE_AFTER_MS = 700;
+/** The next gateway is probed this much later, and gets the call too if it answers first. */
+export const PROBE_HEAD_START_MS = 100;
 export const RETRY_MS_MIN = 250;
 export const RETRY_MS_MAX = 5000;
 export const TIMEOUT_MS = 30_000;

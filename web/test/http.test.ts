@@ -48,6 +48,37 @@ test("lies that are slow to see through do not use up the honest gateway's time"
   });
 });
 
+/** How long a call takes that the mint works on for `workMs`, and how many gateways get it. */
+async function farCall(world: Simulation, roundTripMs: number, workMs: number, livesMs: number) {
+  const began = Date.now();
+  let tries = 0;
+  const fetch = async (url: unknown) => {
+    const isProbe = String(url).endsWith("/ready");
+    if (!isProbe) tries++;
+    await new Promise((resolve) => setTimeout(resolve, roundTripMs + (isProbe ? 0 : workMs)));
+    if (String(url).startsWith("first") && Date.now() - began >= livesMs) await LIARS["silent"]!();
+    return new Response();
+  };
+  const connection = { fetch, patienceMs: TIMEOUT_MS, isOffline: () => false };
+  const verify = () => Date.now() - began;
+  const tookMs = await world.run(ask(connection, ["first", "second"], { path: "/submit", verify }));
+  return { tookMs, tries };
+}
+
+test("a gateway that vanishes at any moment costs under a second", async (t) => {
+  const world = new Simulation(t);
+  for (let livesMs = 0; livesMs < 1100; livesMs += 100) {
+    const { tookMs, tries } = await farCall(world, 80, 1100, livesMs);
+    assert(tries === 2 && tookMs - livesMs - 1180 < 1000, `${livesMs}: ${tookMs}`);
+  }
+});
+
+test("neither a slow mint nor a slow link has a call sent twice", async (t) => {
+  const world = new Simulation(t);
+  for (const roundTripMs of [10, 600, 1500])
+    assert.equal((await farCall(world, roundTripMs, 1800 - roundTripMs, Infinity)).tries, 1);
+});
+
 test("a redemption is told of a backlog of payouts once no gateway is left to ask", async () => {
   const backlog = () => new Response('{"code": 303, "retry_after_ms": 1}', { status: 503 });
   const fetch = async (url: unknown) => (url === "full" ? backlog() : new Response("paid"));

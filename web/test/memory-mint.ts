@@ -174,6 +174,7 @@ export class MemoryMint {
     }
     const bytes = body as Uint8Array;
     if (path === "federation") return json(this.federation.file);
+    if (path === "ready") return json("ready");
     if (path === "amendments") return this.links[Number(account) - 1] ?? new Uint8Array();
     if (path === "head") return this.headReports(account!);
     if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));

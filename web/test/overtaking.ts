@@ -25,7 +25,10 @@ export async function overtakenInFlight(world: Simulation): Promise<[Device, Dev
   const [phone, payer] = [await world.member(), await world.member(1000n)];
   const { token } = await world.run(payer.wallet.send(100n));
   let lost = "";
-  phone.network = (call) => ((lost = (call.body as Uint8Array).join()), UNANSWERED(call));
+  phone.network = (call) => {
+    if (call.body) lost = (call.body as Uint8Array).join();
+    return UNANSWERED(call);
+  };
   assert.equal((await world.run(phone.wallet.receive(token!))).status, "pending");
   const laptop = await world.device(await phone.wallet.words());
   await world.run(laptop.wallet.resume());

@@ -125,6 +125,12 @@ pub const ROUTE_TIMEOUT_MS: u64 = 2_000;
 /// The same for requests that the wallet sends by the dozen, and that so wait for each other.
 pub const BULK_TIMEOUT_MS: u64 = 10_000;
 
+/// A gateway that has been silent for so long is probed. A mint that is well answers sooner.
+pub const PROBE_AFTER_MS: u64 = 700;
+
+/// The next gateway is probed this much later, and gets the question too if it answers first.
+pub const PROBE_HEAD_START_MS: u64 = 100;
+
 /// How long a route that has failed is left alone.
 pub const RETRY_DELAY_MS: u64 = 500;
 

@@ -3,6 +3,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
 import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
+import { PROBE_AFTER_MS, PROBE_HEAD_START_MS } from "../limits.ts";
 import { whyBlocked } from "./routes.ts";
 
 export interface Connection {
@@ -59,6 +60,8 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   let tries = 0;
   let quietUntil = 0;
   const answered = new Set<string>();
+  /** Those that have not answered, and whose turn it still is. */
+  const silent = new Set<string>();
   const delayed = new Map<string, DelayCode>();
   // However many gateways stall or claim to be busy, the last gets its turn in good time.
   const turnMs = Math.min(
@@ -77,6 +80,7 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
           call.before && (await fetchOnce(connection, url, call.before, isRetry, signal));
         const bytes = await fetchOnce(connection, url, call, isRetry, signal);
         answered.add(url);
+        silent.delete(url);
         const start = performance.now();
         const answer = await (async () => call.verify(bytes, first))().catch((error) => {
           owedMs += heldMs = performance.now() - start;
@@ -109,13 +113,36 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
     throw signal.reason;
   };
 
+  // No fixed wait could tell a gateway that is gone from a slow link, or from a slow mint.
+  const hasVanished = async (slow: string, next: string): Promise<boolean> => {
+    await sleep(PROBE_AFTER_MS, signal);
+    let isThere = false;
+    const probe = async (url: string, delayMs: number) => {
+      await sleep(delayMs, signal);
+      if (isThere || signal.aborted || !silent.has(slow)) throw new Error("no probe is needed");
+      await fetchOnce(connection, url, { path: "/ready" }, false, signal).catch((error) => {
+        if (!(error instanceof Rejected)) throw error;
+      });
+      isThere = true;
+      return url;
+    };
+    const first = await Promise.any([probe(slow, 0), probe(next, PROBE_HEAD_START_MS)]).catch(
+      () => {},
+    );
+    return first === slow ? hasVanished(slow, next) : first === next;
+  };
+
   let turn = Promise.resolve();
-  const pursuits = urls.map((url) => {
+  const pursuits = urls.map((url, i) => {
+    const next = urls[i + 1];
     const mine = turn;
     let pass = () => {};
-    turn = new Promise((resolve) => (pass = resolve));
+    const theirs = (turn = new Promise((resolve) => (pass = resolve)));
     return mine.then(async () => {
       await sleep(Math.min(quietUntil - performance.now(), turnMs), signal);
+      silent.add(url);
+      void theirs.then(() => silent.delete(url));
+      if (next) void hasVanished(url, next).then((isGone) => isGone && silent.has(url) && pass());
       // A gateway is not silent just because we are slow to verify its answer.
       void sleep(turnMs, signal).then(() => answered.has(url) || pass());
       return pursue(url, pass);

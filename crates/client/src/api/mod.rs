@@ -77,6 +77,11 @@ pub trait Mint: Send + Sync {
         async { true }
     }
 
+    /// Whether this is a gateway, and it answers anything at all. It need not hear from the guardians for that.
+    fn is_there(&self) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
     /// Passes `proof` on to the guardians, who do not answer.
     fn accuse(&self, proof: Proof) -> impl Future<Output = Result<(), Error>> + Send;
 }

@@ -175,6 +175,10 @@ impl<H: Http> Mint for Gateway<H> {
         self.call(Endpoint::AttestDeposit, transfer).await
     }
 
+    async fn is_there(&self) -> bool {
+        self.get("/ready").await.is_ok()
+    }
+
     async fn accuse(&self, proof: Proof) -> Result<(), Error> {
         self.call(Endpoint::Accuse, proof).await
     }

@@ -80,14 +80,14 @@ impl<M> Network<M, HttpReserve> {
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// `routes` to the mint are tried in the order given.
     pub fn new(federation: Arc<Federation>, routes: Vec<M>, reserve: R, timeout: Duration) -> Self {
-        let (mint, reserve) =
-            (Routes::new(Party::Mint, routes), Routes::new(Party::Reserve, vec![reserve]));
+        let mint = Routes::new(Party::Mint, routes).with_probe(|route| Box::pin(route.is_there()));
+        let reserve = Routes::new(Party::Reserve, vec![reserve]);
         Self { federation, question_routes: mint.all().len(), mint, reserve, timeout }
     }
 
     /// Keeps all but the first `count` routes to the mint for payments that get no answer otherwise.
     pub fn with_fallbacks_after(self, count: usize) -> Self {
-        Self { question_routes: count, ..self }
+        Self { question_routes: count, mint: self.mint.with_gateways(count), ..self }
     }
 
     /// What the reserve says that it charges the sender of each transfer.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -9,14 +10,20 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Fuse, pending},
+    stream::FuturesUnordered,
+};
 use harbormint_client::Attempt;
 use harbormint_protocol::Request;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Error, Party,
-    limits::{BUSY_PAUSE_MS_MAX, RETRY_DELAY_MS, ROUTE_TIMEOUT_MS},
+    limits::{
+        BUSY_PAUSE_MS_MAX, PROBE_AFTER_MS, PROBE_HEAD_START_MS, RETRY_DELAY_MS, ROUTE_TIMEOUT_MS,
+    },
 };
 
 /// Ways to one party, and the rules for trying them.
@@ -29,7 +36,11 @@ pub struct Routes<T> {
     patience: Duration,
     /// The route that answered last, which is tried first.
     best: Arc<AtomicUsize>,
+    probe: Option<Probe<T>>,
 }
+
+/// Whether a route's first hop answers at all, however slow the party behind it is.
+type Probe<T> = for<'a> fn(&'a T) -> BoxFuture<'a, bool>;
 
 /// Why one try failed.
 pub struct Miss {
@@ -52,7 +63,18 @@ impl<T> Routes<T> {
             patience: ROUTE_TIMEOUT,
             routes: routes.into(),
             best: Arc::default(),
+            probe: None,
         }
+    }
+
+    /// Has a slow route probed, so that one whose machine has vanished is passed over sooner.
+    pub fn with_probe(self, probe: Probe<T>) -> Self {
+        Self { probe: Some(probe), ..self }
+    }
+
+    /// The same routes, of which only the first `gateways` can answer a probe. It takes two to compare.
+    pub(crate) fn with_gateways(self, gateways: usize) -> Self {
+        Self { probe: self.probe.filter(|_| gateways > 1), ..self }
     }
 
     /// The first `count` of these routes. Both remember which answered last.
@@ -61,9 +83,9 @@ impl<T> Routes<T> {
         Self { usable: count.min(self.usable), routes, best, ..*self }
     }
 
-    /// The same routes, of which each may be silent for so long.
+    /// The same routes, of which each may be silent for so long, and is not probed meanwhile.
     pub(crate) fn with_patience(&self, patience: Duration) -> Self {
-        Self { patience, ..self.first(self.usable) }
+        Self { patience, probe: None, ..self.first(self.usable) }
     }
 
     /// Asks by one route, and by the next as well whenever one fails or is slow, until `timeout`.
@@ -98,6 +120,7 @@ impl<T> Routes<T> {
         let mut untried = self.usable;
         // One route's word for a holdup at the reserve may be a lie, so it takes all to end the wait.
         let mut holdups: Vec<Option<Error>> = (0..self.usable).map(|_| None).collect();
+        let mut vanishing = pin!(Fuse::terminated());
         loop {
             let now = Instant::now();
             if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
@@ -107,6 +130,8 @@ impl<T> Routes<T> {
                 asking.push(async move { (index, answer.await) });
                 untried = untried.saturating_sub(1);
                 next_at = now + self.patience.min(turn(now, untried));
+                let next = idle.front().filter(|_| untried > 0);
+                vanishing.set(self.vanishes(index, next.map(|(next, _)| *next)).fuse());
             }
             let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
             tokio::select! {
@@ -125,6 +150,7 @@ impl<T> Routes<T> {
                                     let now = Instant::now();
                                     idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
                                     next_at = now;
+                                    vanishing.set(Fuse::terminated());
                                     if let Some(hint) = retry_after.filter(|_| holdups[index].is_none()) {
                                         let pause = pause(hint, was_busy, untried, deadline - now);
                                         next_at += pause.min(turn(now, untried));
@@ -133,6 +159,7 @@ impl<T> Routes<T> {
                                     cause = Some(why);
                                 }
                             },
+                            () = &mut vanishing => next_at = Instant::now(),
                             () = sleep_until(wake_at) => {
                                 if wake_at == deadline && let Some(holdup) = holdups.iter_mut().find_map(Option::take) {
             return Err(holdup);
@@ -142,6 +169,26 @@ impl<T> Routes<T> {
                                 }
                             }
                         }
+        }
+    }
+
+    /// Returns once the `next` route has answered a probe before the `slow` one, which had a head start.
+    ///
+    /// No fixed wait could tell a gateway that is gone from a member's slow link, or from a slow mint.
+    async fn vanishes(&self, slow: usize, next: Option<usize>) {
+        let (Some(probe), Some(next)) = (self.probe, next) else { return pending().await };
+        let answers = async |index: usize, delay_ms| {
+            sleep(Duration::from_millis(delay_ms)).await;
+            if !probe(&self.routes[index]).await {
+                pending().await
+            }
+        };
+        loop {
+            tokio::select! {
+                biased;
+                () = answers(slow, PROBE_AFTER_MS) => {}
+                () = answers(next, PROBE_AFTER_MS + PROBE_HEAD_START_MS) => return,
+            }
         }
     }
 
@@ -271,6 +318,45 @@ mod tests {
             };
             let routes = Routes::new(Party::Mint, (0..=GATEWAYS).collect());
             assert!(routes.ask(Duration::from_secs(5), ask).await.is_ok(), "{stall_ms}");
+        }
+    }
+
+    /// A gateway so many milliseconds away, whose machine vanishes at that time.
+    struct Far(u64, Instant);
+
+    impl Far {
+        async fn answer(&self, work_ms: u64) -> bool {
+            sleep(Duration::from_millis(self.0 + work_ms)).await;
+            Instant::now() < self.1 || pending().await
+        }
+    }
+
+    /// How long a call takes that the mint works on for `work_ms`, and how many gateways get it.
+    async fn call(round_trip_ms: u64, work_ms: u64, first_lives_ms: u64) -> (u64, usize) {
+        let (began, tries) = (Instant::now(), RefCell::new(0));
+        let far = |lives_ms| Far(round_trip_ms, began + Duration::from_millis(lives_ms));
+        let routes = Routes::new(Party::Mint, vec![far(first_lives_ms), far(60_000)]);
+        let routes = routes.with_probe(|far| Box::pin(far.answer(0)));
+        let ask = |far| {
+            *tries.borrow_mut() += 1;
+            Far::answer(far, work_ms).map(Ok)
+        };
+        routes.ask(Duration::from_secs(30), ask).await.unwrap();
+        (began.elapsed().as_millis() as u64, tries.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_vanishes_at_any_moment_costs_under_a_second() {
+        for lives_ms in (0..1_100).step_by(20) {
+            let (took_ms, tries) = call(80, 1_100, lives_ms).await;
+            assert!(tries == 2 && took_ms - lives_ms - 1_180 < 1_000, "{lives_ms}: {took_ms}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_a_slow_mint_nor_a_slow_link_has_a_call_sent_twice() {
+        for (round_trip_ms, work_ms) in [(10, 1_900), (600, 1_300), (1_500, 400)] {
+            assert_eq!(call(round_trip_ms, work_ms, 60_000).await, (round_trip_ms + work_ms, 1));
         }
     }
 

@@ -2,12 +2,20 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock, mpsc},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{pending, ready},
+    stream::FuturesUnordered,
+};
 use harbormint_client::{
     Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings,
     amendments::{follow_gateway, follow_guardians},
@@ -23,7 +31,7 @@ use harbormint_transport::{address::check_gateway_via, http::proxy::Proxy};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
-    Network,
+    Miss, Network,
     limits::{AMENDMENTS_TIMEOUT_MS, FAREWELL_MS, ROUTE_TIMEOUT_MS},
 };
 
@@ -77,17 +85,24 @@ impl Network<Route, HttpReserve> {
     /// It asks the first gateway that answers. It asks the guardians only if there is no gateway, or
     /// they have seen the member's address already. Without an answer the wallet goes on as it was.
     pub async fn follow_amendments(&self, patience: Duration) {
-        let (federation, routes) = (self.federation(), self.routes());
+        let federation = self.federation();
         if self.calls_guardians() {
             follow_guardians(federation, &Proxy::default(), patience).await;
             return;
         }
-        let each = patience / routes.len().saturating_sub(1).max(1) as u32;
-        for route in routes {
-            if route.follow_gateway(federation, each).await {
-                return;
+        // Each is asked once, so that gateways which refuse calls do not use up the patience.
+        let routes = self.for_questions().mint;
+        let (tries, failures) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
+        let follow = |route| async move {
+            // No route has a second try before all have had their first.
+            if tries.fetch_add(1, Relaxed) >= self.question_routes {
+                pending().await
             }
-        }
+            let is_over = Route::follow_gateway(route, federation, patience).await
+                || failures.fetch_add(1, Relaxed) + 1 == self.question_routes;
+            is_over.then_some(()).ok_or_else(|| Miss::new("it gave no amendments"))
+        };
+        let _ = routes.ask(patience, follow).await;
     }
 
     /// [`Self::follow_amendments`] at all gateways at once, since nobody signs that there is no further link.
@@ -204,6 +219,10 @@ impl Mint for Route {
             }
             Way::Barred(_) => false,
         }
+    }
+
+    async fn is_there(&self) -> bool {
+        matches!(&self.0, Way::Gateway(gateway, ..) if gateway.is_there().await)
     }
 
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {

@@ -6,8 +6,10 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
-use harbormint_client::{Attempt, Error};
+use futures::future::BoxFuture;
+use harbormint_client::{Attempt, Error, Mint, Quorum};
 use harbormint_protocol::Rejection;
+use harbormint_reserve::HttpReserve;
 use harbormint_wallet::{Party, Routes};
 use tokio::{
     sync::{Semaphore, watch},
@@ -17,6 +19,7 @@ use tokio::{
 use super::{
     Ending, Surroundings,
     scores::{Scores, Ticket},
+    wire::Wire,
 };
 use crate::bench::{
     clock::Clock,
@@ -47,6 +50,24 @@ pub enum Miss {
     Wrong(String),
 }
 
+/// Whom a member asks.
+pub trait Way {
+    /// As [`Mint::is_there`].
+    fn is_there(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
+}
+
+impl Way for Quorum {}
+
+impl Way for HttpReserve {}
+
+impl Way for Wire {
+    fn is_there(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.gateway.is_there())
+    }
+}
+
 impl Patience {
     pub fn new(around: &Surroundings, clock: Clock, scores: Arc<Scores>) -> Self {
         let Surroundings { setup, watch, .. } = around;
@@ -64,7 +85,7 @@ impl Patience {
 
     /// Asks by `routes`, first to last, as a wallet does. If that times out the request counts as
     /// lost, but it is asked again after healing, since the record needs an end to every request.
-    pub async fn insist<'a, R, A, F: Future<Output = Result<A, Error>>>(
+    pub async fn insist<'a, R: Way, A, F: Future<Output = Result<A, Error>>>(
         &self,
         ticket: &Ticket,
         routes: &[&'a R],
@@ -74,13 +95,13 @@ impl Patience {
     }
 
     /// [`Self::insist`], for a question that says which try it is.
-    pub async fn insist_counting<'a, R, A, F: Future<Output = Result<A, Error>>>(
+    pub async fn insist_counting<'a, R: Way, A, F: Future<Output = Result<A, Error>>>(
         &self,
         ticket: &Ticket,
         routes: &[&'a R],
         question: impl Fn(&'a R, Attempt) -> F,
     ) -> Result<A, Miss> {
-        let routes = Routes::new(Party::Mint, routes.to_vec());
+        let routes = Routes::new(Party::Mint, routes.to_vec()).with_probe(|it| it.is_there());
         let ask = |route: &&'a R, attempt| {
             let (asked_at, answer) = (SystemTime::now(), question(route, attempt));
             async move {

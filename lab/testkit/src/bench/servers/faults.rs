@@ -152,7 +152,7 @@ impl Servers<'_> {
             FaultKind::RotateKeys if self.joined_s <= fault.at_s => self.order_rotation(number),
             FaultKind::RotateKeys | FaultKind::FloodReads | FaultKind::FloodCollects => {}
             FaultKind::KillWorker | FaultKind::PauseWorker => {}
-            FaultKind::KillGateway | FaultKind::PauseReserve => {}
+            FaultKind::KillGateway | FaultKind::PauseGateway | FaultKind::PauseReserve => {}
             FaultKind::SlowCpu | FaultKind::SlowDisk => {}
             FaultKind::Pause | FaultKind::ClockStep | FaultKind::Cheat(_) => {}
         }

@@ -6,13 +6,18 @@ use super::Servers;
 use crate::{bench::workload::FaultKind, local::Node};
 
 impl Servers<'_> {
-    /// Kills and starts this machine's gateways, as the faults that last now say.
+    /// Kills, pauses and starts this machine's gateways, as the faults that last now say.
     pub(super) fn reconcile_gateways(&mut self) -> Result<()> {
         let (workload, gateways) = (&self.setup.workload, self.gateways);
         for number in 0..gateways {
             let node = Node::Gateway(number);
             let hits = |fault| workload.gateway_hit_by(fault, gateways) == Some(number as u8);
-            match self.note_hits(node, hits) {
+            let [is_killed, is_paused] =
+                [FaultKind::KillGateway, FaultKind::PauseGateway].map(|kind| {
+                    self.note_hits(node, |it| hits(it) && workload.faults[it].kind == kind)
+                });
+            self.processes.set_node_paused(node, is_paused)?;
+            match is_killed {
                 true => self.processes.kill_node(node)?,
                 false => _ = self.processes.start(node)?,
             }

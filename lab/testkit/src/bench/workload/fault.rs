@@ -57,6 +57,7 @@ pub enum FaultKind {
     Restart,
     Pause,
     KillGateway,
+    PauseGateway,
     PauseReserve,
     KillWorker,
     PauseWorker,
@@ -142,7 +143,7 @@ impl Fault {
             FaultKind::Replace => {
                 ensure!(self.rotations() > 0, "`replace` needs a list of `guardians`")
             }
-            FaultKind::KillGateway | FaultKind::PauseReserve => {
+            FaultKind::KillGateway | FaultKind::PauseGateway | FaultKind::PauseReserve => {
                 ensure!(self.guardians == nobody(), "`{kind}` takes no `guardians`");
             }
             _ => ensure!(self.guardians != nobody(), "it needs `guardians`"),
@@ -170,6 +171,7 @@ impl Fault {
             }
             FaultKind::Restart
             | FaultKind::KillGateway
+            | FaultKind::PauseGateway
             | FaultKind::PauseReserve
             | FaultKind::SlowCpu => {
                 ensure!(self.delay_ms.is_none(), "`{kind}` takes no `delay_ms`");
@@ -232,7 +234,10 @@ impl FaultKind {
     pub fn must_act(self) -> bool {
         self.hits_workers()
             || self.slows_machines()
-            || matches!(self, Self::Restart | Self::KillGateway | Self::PauseReserve)
+            || matches!(
+                self,
+                Self::Restart | Self::KillGateway | Self::PauseGateway | Self::PauseReserve
+            )
             || matches!(self, Self::Lossy | Self::Cheat(Attack::WithholdVerdicts))
     }
 

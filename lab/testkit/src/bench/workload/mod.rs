@@ -121,9 +121,11 @@ impl Workload {
         self.faults.iter().any(|it| it.kind == FaultKind::SlowDisk && it.may_hit(guardian))
     }
 
-    /// Which of so many `gateways` a fault kills. `None` if it is of another kind or none is left.
+    /// Which of so many `gateways` a fault kills or pauses. `None` if it is of another kind or none is left.
     pub(super) fn gateway_hit_by(&self, fault: usize, gateways: usize) -> Option<u8> {
-        self.first_free(fault, gateways as u8, |it| it.kind == FaultKind::KillGateway)
+        self.first_free(fault, gateways as u8, |it| {
+            matches!(it.kind, FaultKind::KillGateway | FaultKind::PauseGateway)
+        })
     }
 
     /// Of `count` like processes, each fault that `hits` them takes the first which no overlapping
