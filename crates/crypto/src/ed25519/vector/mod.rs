@@ -29,6 +29,9 @@ use super::{Signed, plain_batch, prefixed};
 const SHORT_BITS: u32 = 127;
 const LONG_BITS: u32 = 253;
 
+/// That of the group. A signature's s must be below it.
+const ORDER: Words = [0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60];
+
 /// # Panics
 ///
 /// If the processor lacks the instructions.
@@ -37,21 +40,26 @@ pub fn all_valid<F: Field>(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
         return plain_batch(items, rng);
     }
     let curve = Curve::<F>::detect().expect("the caller has chosen the back end");
-    let (mut short, mut long, mut total) = (Vec::new(), Vec::new(), Scalar::ZERO);
+    let (mut short, mut long, mut total) = (Vec::new(), Vec::new(), [0; 8]);
     for Signed { key, message, signature } in items {
         let ([r, s], _) = signature.0.as_chunks() else {
             unreachable!("a signature has two halves")
         };
-        let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };
+        let s = words(s);
+        if s.iter().rev().ge(ORDER.iter().rev()) {
+            return false;
+        }
         let hash =
             Sha512::new().chain_update(r).chain_update(key.0).chain_update(prefixed(message));
         let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        let random = u128::from(rng.next_u64()) << 64 | u128::from(rng.next_u64());
-        let z = Scalar::from(random >> (128 - SHORT_BITS));
-        short.push((words(r), words(z.as_bytes())));
-        long.push((words(&key.0), words((z * k).as_bytes())));
-        total -= z * s;
+        let z = [rng.next_u64(), rng.next_u64() >> (128 - SHORT_BITS)];
+        short.push((words(r), [z[0], z[1], 0, 0]));
+        let mut zk = [0; 8];
+        add_product(&mut zk, z, words(k.as_bytes()));
+        long.push((words(&key.0), words(reduce(zk).as_bytes())));
+        add_product(&mut total, z, s);
     }
+    let total = -reduce(total);
     long.push((words(&ED25519_BASEPOINT_COMPRESSED.0), words(total.as_bytes())));
     let (encoded, scalars): (Vec<_>, Vec<_>) = long.into_iter().chain(short).unzip();
     is_small(&curve, &encoded, &scalars, items.len() + 1)
@@ -130,6 +138,21 @@ fn digit(scalar: &Words, window: u32, width: u32) -> i64 {
     let own = bits(scalar, window * width, width) as i64;
     let below = (window * width).checked_sub(1).map_or(0, |start| bits(scalar, start, 1) as i64);
     own + below - (own >> (width - 1) << width)
+}
+
+/// Adds `a · b` as integers. There is room for 2¹²⁸ of them.
+fn add_product(sum: &mut [u64; 8], a: [u64; 2], b: Words) {
+    for (at, a) in a.into_iter().enumerate() {
+        let mut carry = 0;
+        for (word, b) in sum[at..].iter_mut().zip(b.into_iter().chain([0; 4])) {
+            (*word, carry) = a.carrying_mul_add(b, *word, carry);
+        }
+    }
+}
+
+fn reduce(integer: [u64; 8]) -> Scalar {
+    let bytes = integer.map(u64::to_le_bytes);
+    Scalar::from_bytes_mod_order_wide(bytes.as_flattened().try_into().expect("it has 64 bytes"))
 }
 
 fn words(bytes: &[u8; 32]) -> Words {
