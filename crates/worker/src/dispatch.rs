@@ -141,7 +141,7 @@ impl Dispatcher {
     }
 
     /// The first report on a job is the one that counts.
-    fn answer(&mut self, Report { number, outcomes, cost }: Report, now: SystemTime) {
+    fn answer(&mut self, Report { number, outcomes, cost, preempted }: Report, now: SystemTime) {
         let Some(Packed { orders, lane_since }) = self.running.remove(&number) else { return };
         if let Some(took) = lane_since.and_then(|since| now.duration_since(since).ok()) {
             self.turnaround = (self.turnaround * 7 + took) / 8;
@@ -150,7 +150,7 @@ impl Dispatcher {
         self.verified.inc_by(outcomes.iter().filter(|it| it.verdict.is_some()).count() as u64);
         self.signed.inc_by(outcomes.iter().filter(|it| it.shares.is_some()).count() as u64);
         let total: usize = orders.iter().map(|order| order.weight).sum();
-        self.fleet.measure(total, cost.verify + cost.sign);
+        self.fleet.measure(total, cost.verify + cost.sign, preempted);
         let mut outcomes = outcomes.into_iter();
         for Order { class, tasks, weight, answer, .. } in orders {
             let part = weight as f64 / total as f64;

@@ -20,8 +20,9 @@ use tokio::sync::mpsc;
 use crate::{
     job::Job,
     limits::{
-        JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE, JOB_TIME_TARGET, JOB_TIMEOUT_MAX, JOB_TIMEOUT_MIN,
-        JOB_TIMEOUT_TIMES, WORKER_CORES_PER_GUARDIAN_CORE,
+        CROWDED_WAIT_PARTS, JOB_CROWDED_TIMES, JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE,
+        JOB_TIME_TARGET, JOB_TIMEOUT_MAX, JOB_TIMEOUT_MIN, JOB_TIMEOUT_TIMES,
+        WORKER_CORES_PER_GUARDIAN_CORE,
     },
 };
 
@@ -62,8 +63,15 @@ pub(crate) struct Fleet {
     orphans: BTreeSet<u64>,
     /// How long a job has lately taken, from its sending to the report of a worker that is relied on.
     usual: Duration,
-    /// The processor time and the notes of recent jobs. Each counts less with every later one.
-    recent: (Duration, usize),
+    recent: Recent,
+}
+
+/// Sums over recent jobs. Each counts less with every later one.
+#[derive(Default)]
+struct Recent {
+    notes: usize,
+    busy: Duration,
+    preempted: Duration,
 }
 
 impl WorkerId {
@@ -160,9 +168,13 @@ impl Fleet {
         }
     }
 
-    /// Takes note that a job of so many `notes` took `busy` of a core.
-    pub fn measure(&mut self, notes: usize, busy: Duration) {
-        self.recent = (self.recent.0 * 7 / 8 + busy, self.recent.1 * 7 / 8 + notes);
+    /// Takes note that a job of so many `notes` took `busy` of a core, and was `preempted` besides.
+    pub fn measure(&mut self, notes: usize, busy: Duration, preempted: Duration) {
+        self.recent = Recent {
+            notes: self.recent.notes * 7 / 8 + notes,
+            busy: self.recent.busy * 7 / 8 + busy,
+            preempted: self.recent.preempted * 7 / 8 + preempted,
+        };
     }
 
     /// Gives the jobs of late and lost workers to others, as far as there is room. Returns how many
@@ -206,14 +218,24 @@ impl Fleet {
     ///
     /// A request waits for two jobs to fill and to run, one at its lane's author and one at the others.
     /// Small jobs shorten that, and large ones cost less for each request. So idle cores buy time.
+    ///
+    /// Cores only seem idle if other programs take them, which shows when our threads are preempted.
+    /// With workers, no job is of the largest size: it would make the one that got it seem late.
     pub fn job_notes(&self) -> usize {
-        let relied_on = self.workers.values().filter(|it| !it.status.is_on_trial);
-        let cores: usize = relied_on.map(|it| it.status.cores).sum();
-        let notes = JOB_NOTES_TARGET * (self.open.len() + 1) / cores;
-        let (time, done) = self.recent;
-        let in_time = (done as u128 * JOB_TIME_TARGET.as_micros()).checked_div(time.as_micros());
-        let notes = in_time.map_or(notes, |in_time| notes.min(in_time as usize));
-        notes.clamp(JOB_NOTES_TARGET_IDLE, JOB_NOTES_TARGET)
+        let relied_on = || self.workers.values().filter(|it| !it.status.is_on_trial);
+        let cores: usize = relied_on().map(|it| it.status.cores).sum();
+        let Recent { notes, busy, preempted } = self.recent;
+        let in_time = (notes as u128 * JOB_TIME_TARGET.as_micros()).checked_div(busy.as_micros());
+        let full = in_time.map_or(JOB_NOTES_TARGET, |it| JOB_NOTES_TARGET.min(it as usize));
+        let taken = self.open.len() + 1;
+        let notes = if taken >= cores && !relied_on().any(Worker::is_remote) {
+            full * JOB_CROWDED_TIMES
+        } else if preempted > busy / CROWDED_WAIT_PARTS {
+            full
+        } else {
+            full.min(JOB_NOTES_TARGET * taken / cores)
+        };
+        notes.max(JOB_NOTES_TARGET_IDLE)
     }
 
     /// How many of its own cores the guardian needs to keep the workers that it relies on busy.
@@ -337,9 +359,26 @@ mod tests {
         assert_eq!(sizes[2..], [3, 4, 5, 6, 7, 8].map(|eighths| full / 8 * eighths));
 
         for (times, notes) in [(1, full), (2, full / 2), (9, JOB_NOTES_TARGET_IDLE)] {
-            (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * times));
+            (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * times, Duration::ZERO));
             assert!(three.0.job_notes().abs_diff(notes) < 3);
         }
+    }
+
+    #[test]
+    fn jobs_are_full_while_threads_are_preempted_and_larger_still_on_the_last_core() {
+        let mut three = Three::with_cores([8, 1, 1]);
+        [1, 2].into_iter().for_each(|id| three.0.leave(WorkerId(id)));
+        let (full, busy) = (JOB_NOTES_TARGET, JOB_TIME_TARGET / 2);
+        for (preempted, notes) in [(busy / 4, full), (busy / 16, JOB_NOTES_TARGET_IDLE)] {
+            (0..20).for_each(|_| three.0.measure(full, busy, preempted));
+            assert_eq!(three.0.job_notes(), notes);
+        }
+        three.start(0..6, START);
+        assert_eq!(three.0.job_notes(), full / 8 * 7);
+        three.start([6], START);
+        assert_eq!(three.0.job_notes(), full * JOB_CROWDED_TIMES);
+        (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * 4, Duration::ZERO));
+        assert!(three.0.job_notes().abs_diff(full / 4 * JOB_CROWDED_TIMES) < 5);
     }
 
     #[test]

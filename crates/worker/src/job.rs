@@ -41,6 +41,8 @@ pub(crate) struct Report {
     /// One for each task.
     pub outcomes: Vec<Outcome>,
     pub cost: Cost,
+    /// For how long other threads had its core. Only the guardian's own threads say.
+    pub preempted: Duration,
 }
 
 pub(crate) struct Outcome {
@@ -94,7 +96,7 @@ impl Job {
         };
         let outcomes = self.tasks.iter().zip(&outputs).zip(hints).map(outcome).collect();
         let cost = Cost { verify: verified - start, sign: thread_time() - verified };
-        Report { number: self.number, outcomes, cost }
+        Report { number: self.number, outcomes, cost, preempted: Duration::ZERO }
     }
 }
 

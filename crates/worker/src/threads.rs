@@ -29,6 +29,7 @@ pub(crate) fn start(
                 let took = context.current().duration_since(start).unwrap_or_default();
                 let Cost { verify, sign } = report.cost;
                 report.cost = Cost { verify: verify.min(took), sign: sign.min(took) };
+                report.preempted = took.saturating_sub(verify + sign);
                 done(report);
             }
         });

@@ -126,7 +126,7 @@ impl Secret {
 }
 
 impl From<Report> for WireReport {
-    fn from(Report { number, outcomes, cost }: Report) -> Self {
+    fn from(Report { number, outcomes, cost, .. }: Report) -> Self {
         let outcome = |it: Outcome| (it.verdict.and_then(Result::err), it.shares, it.hints);
         let us = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
         let outcomes = outcomes.into_iter().map(outcome).collect();
@@ -148,7 +148,8 @@ impl WireReport {
         let [verify, sign] =
             [self.verify_us, self.sign_us].map(|us| Duration::from_micros(us.into()));
         let outcomes = job.tasks.iter().zip(self.outcomes).map(outcome).collect();
-        Ok(Report { number: self.number, outcomes, cost: Cost { verify, sign } })
+        let cost = Cost { verify, sign };
+        Ok(Report { number: self.number, outcomes, cost, preempted: Duration::ZERO })
     }
 }
 
