@@ -237,6 +237,20 @@ impl Operation {
         }
     }
 
+    /// What has come in before fees, what has gone out, and the fees. A restore only moves the member's own money.
+    pub fn flows(&self) -> [Amount; 3] {
+        let came = match (self.kind, self.net()) {
+            (Kind::Restore(_), _) | (_, None) => Amount::ZERO,
+            (_, Some(net)) => net.try_add(self.fee).unwrap_or(self.amount),
+        };
+        let went = match (self.kind, self.status) {
+            (Kind::Send | Kind::Overtaken | Kind::Gone | Kind::Void, _) => self.amount,
+            (Kind::Lock(_), Status::Unclaimed | Status::Done) => self.amount,
+            _ => self.paid_out(),
+        };
+        [came, went, self.fee]
+    }
+
     pub(crate) fn new(number: u64, began_at_s: u64, kind: Kind, amount: Amount) -> Self {
         Self {
             number,

@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Address, Amount, BadAmount, Unit, parse_amount};
+use harbormint_sheet::date;
 use harbormint_shop::wallet_url;
 use harbormint_wallet::{Destination, Error, Recipient};
 use jiff::civil::Date;
 use reqwest::Url;
 
-use super::{history::date, wages::Headings};
+use super::wages::Headings;
 
 #[derive(Subcommand)]
 pub enum Action {

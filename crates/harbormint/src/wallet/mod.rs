@@ -9,7 +9,6 @@ mod output;
 mod payroll;
 mod report;
 mod requests;
-mod sheet;
 mod terminal;
 mod updates;
 mod visit;

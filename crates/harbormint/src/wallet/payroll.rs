@@ -1,6 +1,7 @@
 //! The commands whose payments have keys: `pay-many`, and `send`, `lock` and `redeem` with `--key`.
 
 use harbormint_protocol::Amount;
+use harbormint_sheet::{self as sheet, text_cell};
 use harbormint_wallet::{
     AnyToken, Error, Label, Operation, Payment, Progress, Quote, Recipient, Status, Wallet, now_s,
 };
@@ -10,7 +11,6 @@ use super::{
     action::Payroll,
     consent::Proposal,
     report::{self, Ending, Report},
-    sheet::{self, text_cell},
     visit::Visit,
     wages::{self, WageFile},
     wording::ago,

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use clap::Args;
 use harbormint_protocol::Unit;
+use harbormint_sheet::Row;
 
 use super::{
     currencies::{self, words},
     has_address, recipient,
-    sheet::Row,
 };
 
 /// A heading with one of these words may be the payee's,

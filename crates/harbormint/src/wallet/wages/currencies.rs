@@ -1,9 +1,8 @@
 //! Noticing that a wage file counts in another currency than the mint, or in cents or thousands.
 
 use harbormint_protocol::Unit;
+use harbormint_sheet::Row;
 use iso_currency::Currency;
-
-use super::sheet::Row;
 
 /// Words that say what an amount counts, each with its currency's code if it names only one.
 const NAMES: [(&str, &str); 16] = [

@@ -9,9 +9,8 @@ mod tests;
 use columns::Columns;
 pub use columns::Headings;
 use harbormint_protocol::{Amount, Pasted, Unit, parse_amount};
+use harbormint_sheet::{self as sheet, Row};
 use harbormint_wallet::{Error, Label, Payment, Recipient};
-
-use super::sheet::{self, Row};
 
 /// The largest file, which has room for 100,000 rows.
 pub const FILE_BYTES_MAX: u64 = 32 << 20;

@@ -1,13 +1,17 @@
-//! CSV, as spreadsheets save it and as they open it.
+//! CSV, as spreadsheets save it and as they open it, and the dates of a statement.
+
+mod period;
 
 use csv::{ReaderBuilder, Trim, WriterBuilder};
 use encoding_rs::{UTF_8, WINDOWS_1252};
 use harbormint_protocol::Amount;
+pub use period::{date, period, time_cell};
 
 /// The cells of one row, without the space around them.
 pub struct Row {
     /// Where it begins in the file, from 1.
     pub line: u64,
+    /// From left to right.
     pub cells: Vec<String>,
 }
 
