@@ -26,7 +26,7 @@ export function particulars({ id, memo }: Terms, author = "The payee"): Question
     { name: `${author} wrote`, value: memo, isQuoted: true },
     isRestId(id)
       ? { name: "For", value: "The rest of a payment that was too little" }
-      : { name: "Order", value: id, isQuoted: true },
+      : { name: "Order", value: /^code_\w{24}\./.test(id) ? "" : id, isQuoted: true },
   ];
   return facts.filter(({ value }) => value !== "");
 }

@@ -45,7 +45,7 @@ test("a till's code is paid in a browser, and the shop's program hears of it", a
   const listening = () => /shop listening.*(http:[^"\s]+\/).*\n/.exec(log)?.[1];
   await until(() => (assert.equal(shop.exitCode, null), listening()));
   const screen = { viewport: { width: 390, height: 760 } };
-  const till = new Phone(await browser.newPage(screen));
+  const till = new Phone(await browser.newPage({ ...screen, timezoneId: zoneNearNoon() }));
   till.page.setDefaultTimeout(TIMEOUT_MS);
   await till.page.goto(`${listening()}#${key}`);
   const charge = async (price: string) => {
@@ -99,5 +99,41 @@ test("a till's code is paid in a browser, and the shop's program hears of it", a
   await ada.setOffline(false);
   await ada.sees("The shop has confirmed it.");
   await ada.holds("84.50 EUR");
+
+  // A printed code is paid twice, and the day's takings show each payment as it comes.
+  await till.press("New sale");
+  await till.press("Printed codes");
+  await till.type("What it is for", "Stall 4");
+  await till.press("Make the code");
+  await till.sees(/Scan this/);
+  await photograph(till.page, "till-poster");
+  const printed = (await till.page.locator("#poster-link").getAttribute("href"))!;
+  await ada.go("Send", "Pay a request");
+  await ada.scan(till, till.page.locator("#poster-code"));
+  await till.press("Takings");
+  await ada.page.getByRole("link", { name: /^Go on at/ }).click();
+  for (const price of ["2,5", "1 €"]) {
+    await ada.type("Amount", price);
+    await photograph(ada.page, "printed-code");
+    await ada.press("Go to my wallet");
+    await ada.press(/^Pay \d/);
+    await ada.sees("The shop has confirmed it.");
+    await ada.page.goto(printed);
+  }
+  await till.sees("19.00 EUR");
+  await photograph(till.page, "till-takings");
+  await till.page.getByLabel("Search").fill("CAFÉ");
+  await till.sees("15.50 EUR");
+  const [file] = await Promise.all([
+    till.page.waitForEvent("download"),
+    till.press("Save as a file"),
+  ]);
+  assert.equal((await text(await file.createReadStream())).split(MEMO).length, 3);
   assert.deepEqual(Phone.errors, []);
 });
+
+/** So that the till's day does not end during the test. The sign of these names is the reverse of the offset's. */
+function zoneNearNoon(): string {
+  const hoursBehind = new Date().getUTCHours() - 12;
+  return `Etc/GMT${hoursBehind < 0 ? "" : "+"}${hoursBehind}`;
+}

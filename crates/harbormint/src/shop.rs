@@ -41,7 +41,7 @@ enum KeyTask {
     Add {
         /// Who will use it.
         name: String,
-        /// Let it only make, read and cancel orders. Any other key can take all the money.
+        /// Let it only do what the till does. Any other key can take all the money.
         #[arg(long)]
         till: bool,
     },

@@ -18,7 +18,7 @@ use crate::{
 pub enum Role {
     /// Everything, and so taking all the money.
     Owner,
-    /// Making, reading and cancelling single orders.
+    /// Making, reading and cancelling single orders, printed codes, and the latest sales.
     Till,
 }
 

@@ -1,6 +1,6 @@
 //! Answering a payer who posts a cheque or a token. `docs/payments.md` has the table that this follows.
 
-use std::{slice, sync::Arc};
+use std::{cmp::Ordering, slice, sync::Arc};
 
 use futures::FutureExt;
 use harbormint_protocol::{Cheque, PaymentRequest};
@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    codes,
     error::Error,
     limits::{PATIENCE, RETRY_DELAY},
     orders::{self, Payment, Status},
@@ -142,11 +143,27 @@ impl Delivery {
         Ok(Self { tender: shop.wallet.read_tender(&request, text)?, request, text: text.into() })
     }
 
+    fn misfit(&self) -> Option<ShopRefusal> {
+        match self.tender.amount().cmp(&self.request.terms().amount) {
+            Ordering::Less => Some(ShopRefusal::TooLittle),
+            Ordering::Equal => None,
+            Ordering::Greater => Some(ShopRefusal::TooMuch),
+        }
+    }
+
     fn judge(&self, shop: &Shop, books: &Connection) -> Result<Judgement, Error> {
         let refused = |why| Judgement::Final(Verdict::Refused(why));
         let (terms, token_id) = (self.request.terms(), self.tender.token_id());
         let order = match orders::get(shop, books, &terms.id) {
             Ok(order) if order.request == self.request.to_string() => order,
+            Err(Error::NotFound(_)) if codes::takes(books, &self.request)? => {
+                if let Some(why) = self.misfit() {
+                    return Ok(refused(why));
+                }
+                orders::insert(books, &self.request)?;
+                orders::begin_payment(books, &terms.id, token_id, &self.text)?;
+                return Ok(Judgement::Begun);
+            }
             Ok(_) | Err(Error::NotFound(_)) => return Ok(Judgement::Late),
             Err(error) => return Err(error),
         };
@@ -156,12 +173,13 @@ impl Delivery {
             Status::Paid if order.token_id.is_some() => refused(ShopRefusal::Late),
             Status::Pending => Judgement::Final(Verdict::Pending),
             Status::Paid | Status::Expired | Status::Cancelled => Judgement::Late,
-            Status::Open if self.tender.amount() < order.amount => refused(ShopRefusal::TooLittle),
-            Status::Open if self.tender.amount() > order.amount => refused(ShopRefusal::TooMuch),
-            Status::Open => {
-                orders::begin_payment(books, &order.id, token_id, &self.text)?;
-                Judgement::Begun
-            }
+            Status::Open => match self.misfit() {
+                Some(why) => refused(why),
+                None => {
+                    orders::begin_payment(books, &order.id, token_id, &self.text)?;
+                    Judgement::Begun
+                }
+            },
         })
     }
 }

@@ -16,7 +16,9 @@ pub enum Error {
         "this needs the header `Authorization: Bearer KEY`, with a key from `harbormint shop key add`"
     )]
     NoKey,
-    #[error("a till's key can only make, read and cancel orders")]
+    #[error(
+        "a till's key can only make, read and cancel orders, print codes, and see the sales of today and yesterday"
+    )]
     TillKey,
     #[error("there is no such {0}")]
     NotFound(&'static str),

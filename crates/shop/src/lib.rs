@@ -16,6 +16,7 @@
 mod api_keys;
 mod books;
 mod cashier;
+mod codes;
 mod config;
 mod database;
 mod delivery;
@@ -27,6 +28,7 @@ mod metrics;
 mod orders;
 mod page;
 mod routes;
+mod sales;
 mod server;
 mod shop;
 mod till;

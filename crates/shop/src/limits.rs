@@ -56,6 +56,12 @@ pub const PAGE_ROWS: u32 = 100;
 /// and at most.
 pub const PAGE_ROWS_MAX: u32 = 1_000;
 
+/// Printed codes that are in use.
+pub const CODES_MAX: usize = 1_000;
+
+/// How far back a till's key sees the sales: through yesterday, however long the clocks have made it.
+pub const TILL_MEMORY_S: u64 = 49 * 3_600;
+
 /// An idempotency key.
 pub const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 

@@ -98,11 +98,14 @@ impl NewOrder {
         if ["", ".", ".."].contains(&id.as_str()) {
             return Err(Error::BadCall("an `id` must be fit to stand in a URL's path".into()));
         }
+        if code_of(&id).is_some() {
+            return Err(Error::BadCall("that `id` has the form of a printed code's order".into()));
+        }
         let expires = Some(now_s().saturating_add(self.expires_in.unwrap_or(ORDER_LIFE_S)));
         let terms = wallet::Order { amount, id, memo: self.memo.unwrap_or_default(), expires };
         Ok(Draft {
             call: json!(["order", amount, self.id, terms.memo, self.expires_in]),
-            request: shop.wallet.request_at(terms.clone(), &shop.deliver_to),
+            request: shop.request(terms.clone()),
             terms,
         })
     }
@@ -118,6 +121,11 @@ impl Status {
             Self::Cancelled => "cancelled",
         }
     }
+}
+
+/// The printed code that an order with this id was made by. Such an id is the code's, a dot and a nonce.
+pub fn code_of(id: &str) -> Option<&str> {
+    id.split_once('.').map(|it| it.0).filter(|it| it.starts_with("code_") && it.len() == 29)
 }
 
 /// The same `id` or `key` gives the same order.
@@ -177,9 +185,14 @@ pub fn end_payment(
     request: &PaymentRequest,
     token_id: Digest,
 ) -> Result<(), Error> {
-    let query = "UPDATE orders SET state = 'open', token_id = NULL, token = NULL
-        WHERE id = ? AND request = ? AND token_id = ? AND state = 'pending'";
-    write(books, query, (&request.terms().id, request.to_string(), token_id.0))?;
+    // Anybody can make a printed code's orders, so those take room only once they are paid.
+    let change = match code_of(&request.terms().id) {
+        Some(_) => "DELETE FROM orders",
+        None => "UPDATE orders SET state = 'open', token_id = NULL, token = NULL",
+    };
+    let query =
+        format!("{change} WHERE id = ? AND request = ? AND token_id = ? AND state = 'pending'");
+    write(books, &query, (&request.terms().id, request.to_string(), token_id.0))?;
     shop.changes.announce(&request.terms().id);
     Ok(())
 }
@@ -232,7 +245,7 @@ pub fn pending(books: &Connection) -> Result<Vec<(String, String)>, Error> {
     read(books, query, (), |row| Ok((row.get(0)?, row.get(1)?)))
 }
 
-fn insert(books: &Connection, request: &PaymentRequest) -> Result<(), Error> {
+pub fn insert(books: &Connection, request: &PaymentRequest) -> Result<(), Error> {
     let PaymentTerms { id, amount, memo, expires, .. } = request.terms();
     let query = "INSERT INTO orders (id, amount, memo, created, expires, request)
         VALUES (?, ?, ?, ?, ?, ?)";

@@ -3,7 +3,7 @@
 use std::{fmt::Display, sync::Arc, time::Duration};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::{Body, Bytes, to_bytes},
     extract::{Path, Query, Request, State},
     http::{
@@ -15,6 +15,7 @@ use axum::{
     routing::{get, post},
 };
 use harbormint_wallet::{now_s, quote_large_numbers};
+use jiff::tz::TimeZone;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Deserializer, Map, Value, json};
 use tokio::{
@@ -24,13 +25,16 @@ use tokio::{
 use tower_http::cors::{Any, CorsLayer};
 
 use crate::{
-    Role, api_keys, delivery,
+    Role, api_keys,
+    codes::{self, Code},
+    delivery,
     error::Error,
     events,
     idempotency::IdempotencyKey,
-    limits::{BODY_BYTES_MAX, PATIENCE, WAIT_S_MAX},
+    limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
     orders::{self, NewOrder, Order, Status},
     page::Page,
+    sales::{self, Days, Sale},
     shop::Shop,
     till,
     transfers::{self, Transfer},
@@ -71,6 +75,11 @@ pub fn router(shop: Arc<Shop>) -> Router {
         .route("/v1/orders/{order}", get(read_order))
         .route("/v1/orders/{order}/cancel", post(cancel_order))
         .route("/v1/orders/{order}/qr.svg", get(qr_code))
+        .route("/v1/sales", get(sum_up_sales))
+        .route("/v1/sales.csv", get(export_sales))
+        .route("/v1/codes", post(create_code).get(list_codes))
+        .route("/v1/codes/{code}/qr.svg", get(draw_code))
+        .route("/v1/codes/{code}/remove", post(remove_code))
         .route_layer(needing(Role::Till));
     let for_owners = Router::new()
         .route("/v1/balance", get(balance))
@@ -88,6 +97,7 @@ pub fn router(shop: Arc<Shop>) -> Router {
     let openapi = ([(CONTENT_TYPE, "application/json")], include_str!("../openapi.json"));
     (till::router().merge(for_tills).merge(for_owners))
         .route("/pay", post(pay).layer(cors))
+        .route("/pay/{code}", get(read_code).post(request_for_code))
         .route("/ready", get("ready"))
         .route("/openapi.json", get(openapi))
         .fallback(async || Error::NotFound("page"))
@@ -101,7 +111,7 @@ async fn authorize(
 ) -> Result<Response, Error> {
     // A refusal that left the body unread would close a connection that its caller means to use again.
     let (head, body) = call.into_parts();
-    let call = Request::from_parts(head, read_body(body).await?.into());
+    let mut call = Request::from_parts(head, read_body(body).await?.into());
     let header = call.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
     let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let key = bearer.ok_or(Error::NoKey)?.1.trim().to_owned();
@@ -114,6 +124,7 @@ async fn authorize(
             "a POST takes its fields as JSON in the body, and no query".into(),
         ));
     }
+    call.extensions_mut().insert(role);
     let mut response = next.run(call).await;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
@@ -170,8 +181,71 @@ async fn cancel_order(State(shop): Shared, Path(id): Path<String>) -> Answer<Ord
 
 async fn qr_code(State(shop): Shared, Path(id): Path<String>) -> Result<Response, Error> {
     let order = shop.with_books(move |shop, books| orders::get(shop, books, &id)).await?;
-    let svg = spawn_blocking(move || till::qr_svg(&order.link.unwrap_or(order.request)));
+    draw(order.link.unwrap_or(order.request)).await
+}
+
+async fn draw(text: String) -> Result<Response, Error> {
+    let svg = spawn_blocking(move || till::qr_svg(&text));
     Ok(([(CONTENT_TYPE, "image/svg+xml")], svg.await.or(Err(Error::Stopping))?).into_response())
+}
+
+async fn create_code(State(shop): Shared, body: Body) -> Answer<Code> {
+    let asked = read_json(body).await?;
+    shop.with_books(|shop, books| codes::create(shop, books, asked)).await.map(Json)
+}
+
+async fn list_codes(State(shop): Shared) -> Answer {
+    Ok(Json(json!({ "data": shop.with_books(codes::list).await? })))
+}
+
+async fn read_code(State(shop): Shared, Path(id): Path<String>) -> Answer<Code> {
+    shop.with_books(move |shop, books| codes::get(shop, books, &id)).await.map(Json)
+}
+
+async fn draw_code(shop: Shared, id: Path<String>) -> Result<Response, Error> {
+    draw(read_code(shop, id).await?.0.link).await
+}
+
+async fn remove_code(State(shop): Shared, Path(id): Path<String>) -> Answer {
+    shop.books.run(move |books| codes::remove(books, &id)).await.map(|()| Json(json!({})))
+}
+
+async fn request_for_code(shop: Shared, id: Path<String>, body: Body) -> Answer {
+    let purchase = read_json(body).await?;
+    read_code(shop.clone(), id).await?.request(&shop, purchase).map(Json)
+}
+
+async fn sum_up_sales(State(shop): Shared, Extension(role): Extension<Role>, uri: Uri) -> Answer {
+    with_sales(&shop, role, &uri, |sales, _| sales::summary(sales)).await?.map(Json)
+}
+
+async fn export_sales(
+    State(shop): Shared,
+    Extension(role): Extension<Role>,
+    uri: Uri,
+) -> Result<Response, Error> {
+    with_sales(&shop, role, &uri, sales::csv).await.map(as_csv)
+}
+
+/// The books' one thread only reads them. Searching and writing many would hold payments up.
+async fn with_sales<T: Send + 'static>(
+    shop: &Shop,
+    role: Role,
+    uri: &Uri,
+    work: fn(&[Sale], &TimeZone) -> T,
+) -> Result<T, Error> {
+    let days: Days = read_query(uri)?;
+    let (period, zone) = days.period()?;
+    if role == Role::Till && period.start < now_s().saturating_sub(TILL_MEMORY_S).cast_signed() {
+        return Err(Error::TillKey);
+    }
+    let all = shop.books.run(move |books| sales::during(books, &period)).await?;
+    let done = spawn_blocking(move || work(&sales::matching(all, &days.search), &zone));
+    done.await.or(Err(Error::Stopping))
+}
+
+fn as_csv(text: String) -> Response {
+    ([(CONTENT_TYPE, "text/csv; charset=utf-8")], text).into_response()
 }
 
 async fn list_orders(State(shop): Shared, uri: Uri) -> Answer {

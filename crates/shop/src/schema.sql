@@ -36,6 +36,10 @@ CREATE TABLE orders (
 ) STRICT;
 CREATE INDEX orders_by_state ON orders (state);
 CREATE INDEX open_orders ON orders (expires) WHERE state = 'open';
+CREATE INDEX paid_orders ON orders (paid) WHERE paid IS NOT NULL;
+
+-- Printed codes. One with no amount lets the payer type it.
+CREATE TABLE codes (id TEXT PRIMARY KEY, memo TEXT NOT NULL, amount INTEGER) STRICT;
 
 -- Refunds, and payouts, which have no order.
 CREATE TABLE transfers (

@@ -82,7 +82,7 @@ async fn run(
         wallet,
         network,
         cashier,
-        deliver_to: format!("{url}/pay"),
+        url: url.clone(),
         wallet_url: config.wallet_url.map(String::from),
         has_webhook: config.webhook.is_some(),
         verifiers: Arc::new(Semaphore::new(cores)),

@@ -5,8 +5,9 @@ use std::{
     sync::Arc,
 };
 
+use harbormint_protocol::PaymentRequest;
 use harbormint_reserve::HttpReserve;
-use harbormint_wallet::{Network, Route, Takings, Wallet};
+use harbormint_wallet::{Network, Order, Route, Takings, Wallet};
 use rusqlite::Connection;
 use tokio::{
     runtime::Handle,
@@ -20,8 +21,8 @@ pub struct Shop {
     pub wallet: Wallet,
     pub network: Network<Route, HttpReserve>,
     pub cashier: Cashier,
-    /// Where payers post their tokens.
-    pub deliver_to: String,
+    /// Where payers reach the shop.
+    pub url: String,
     pub wallet_url: Option<String>,
     pub has_webhook: bool,
     /// One permit for each token that may be verified at a time.
@@ -67,6 +68,11 @@ impl Shop {
     ) -> Result<T, Error> {
         let shop = self.clone();
         self.books.run(move |books| work(&shop, books)).await
+    }
+
+    /// A request whose payer posts the payment to this shop.
+    pub fn request(&self, order: Order) -> Result<PaymentRequest, harbormint_wallet::Error> {
+        self.wallet.request_at(order, &format!("{}/pay", self.url))
     }
 
     /// Opens a request or a token in the web wallet.

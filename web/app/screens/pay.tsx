@@ -13,7 +13,9 @@ import { costs, figure, particulars } from "../wording.ts";
 export function FindRequest(): VNode {
   const [text, setText] = useState("");
   const task = useTask();
-  const open = async (found: string) => go(RequestText.format(RequestText.parse(found)), "replace");
+  const open = async (found: string) =>
+    printedCodeIn(found) ?? go(RequestText.format(RequestText.parse(found)), "replace");
+  const printed = printedCodeIn(text);
   return (
     <Screen title="Pay a request">
       <Form task={task} action="Look at it" onSubmit={() => open(text)}>
@@ -25,8 +27,19 @@ export function FindRequest(): VNode {
           onScan={(found) => task.run(() => open(found))}
         />
       </Form>
+      {printed && (
+        <a class="button primary" href={printed.href} rel="noreferrer">
+          Go on at {printed.host}
+        </a>
+      )}
     </Screen>
   );
+}
+
+/** A shop's printed code is a link to its page, which makes a request for each customer. */
+function printedCodeIn(text: string): URL | undefined {
+  const link = /https?:\/\/[^\s@]+\/code#code_[0-9a-f]{24}/.exec(text)?.[0];
+  return link && URL.canParse(link) ? new URL(link) : undefined;
 }
 
 export function Pay({ request, ...props }: Props & { request: string }): VNode {

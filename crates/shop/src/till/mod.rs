@@ -1,4 +1,4 @@
-//! The till: a page on which to type a price, show its code, and see it paid.
+//! The shop's two pages: the till, and the one that a printed code opens on a customer's phone.
 
 use axum::{
     Router,
@@ -18,6 +18,8 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     };
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("index.html")))
+        .route("/code", file("text/html; charset=utf-8", include_str!("code.html")))
+        .route("/code.js", file("text/javascript; charset=utf-8", include_str!("code.js")))
         .route("/till.css", file("text/css", include_str!("till.css")))
         .route("/till.js", file("text/javascript; charset=utf-8", include_str!("till.js")))
 }

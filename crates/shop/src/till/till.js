@@ -4,7 +4,12 @@
 /**
  * @typedef {keyof typeof STATUSES} Status
  * @typedef {{ id: string, status: Status, price: string, memo: string, request: string, link: string | null }} Order
+ * @typedef {{ paid_at: number, price: string, memo: string, refunded: number }} Sale
+ * @typedef {{ id: string, memo: string, price: string | null, link: string }} Code
  */
+
+const SCREENS = ["sign-in", "new-sale", "sale", "sales", "codes", "poster"];
+const SALES_PAUSE_MS = 2000;
 
 const STATUSES = {
   open: "Waiting for the payment…",
@@ -43,9 +48,20 @@ function complain(text) {
   element("problem").textContent = text;
 }
 
-/** @param {"sign-in" | "new-sale" | "sale"} screen */
+/** @param {string} screen */
 function show(screen) {
-  for (const id of ["sign-in", "new-sale", "sale"]) element(id).hidden = id !== screen;
+  for (const id of SCREENS) element(id).hidden = id !== screen;
+  element("menu").hidden = screen === "sign-in" || screen === "sale";
+}
+
+/**
+ * @param {string} tag
+ * @param {...(string | Node)} children
+ */
+function make(tag, ...children) {
+  const made = document.createElement(tag);
+  made.append(...children);
+  return made;
 }
 
 /**
@@ -114,6 +130,69 @@ function newSale() {
   element("price").focus();
 }
 
+/** The day and the search that are on the screen, by this device's clock. */
+function salesQuery() {
+  const [day, search] = [input("day").value || today(), input("search").value];
+  const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  return new URLSearchParams({ from: day, to: day, zone, search }).toString();
+}
+
+function today() {
+  return new Date(Date.now() - new Date().getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+}
+
+async function countSales() {
+  const query = salesQuery();
+  // A sum that may be of another day, or out of date, must not stay on the screen.
+  const sales = await call(`v1/sales?${query}`).then(
+    (it) => it.json(),
+    (error) => {
+      for (const id of ["takings", "count", "sold"]) element(id).replaceChildren();
+      throw error;
+    },
+  );
+  if (query !== salesQuery()) return;
+  const refunded = sales.refunded ? `, of which ${sales.refunded_price} is refunded` : "";
+  const cut = sales.count > sales.newest.length ? " The file has those that are not listed." : "";
+  element("takings").textContent = sales.price;
+  element("count").textContent =
+    `${sales.count} ${sales.count === 1 ? "sale" : "sales"}${refunded}.${cut}`;
+  const rows = sales.newest.map((/** @type {Sale} */ sale) => {
+    const time = new Date(sale.paid_at * 1000).toLocaleTimeString([], { timeStyle: "short" });
+    const price = sale.refunded ? `${sale.price} ↩` : sale.price;
+    return make("li", make("time", time), make("bdi", sale.memo), make("b", price));
+  });
+  element("sold").replaceChildren(...rows);
+}
+
+async function saveSales() {
+  const href = URL.createObjectURL(await (await call(`v1/sales.csv?${salesQuery()}`)).blob());
+  Object.assign(make("a"), { href, download: `sales-${input("day").value}.csv` }).click();
+}
+
+async function showCodes() {
+  /** @type {{ data: Code[] }} */
+  const { data } = await (await call("v1/codes")).json();
+  const rows = data.map((code) => {
+    const button = make("button", [code.memo, code.price].filter(Boolean).join(", "));
+    Object.assign(button, { className: "plain", onclick: () => attempt(() => showPoster(code)) });
+    return make("li", button);
+  });
+  element("made").replaceChildren(...rows);
+  show("codes");
+}
+
+/** @param {Code} code */
+async function showPoster({ id, memo, price, link }) {
+  const svg = await (await call(`v1/codes/${id}/qr.svg`)).text();
+  element("poster").dataset["code"] = id;
+  element("poster-memo").textContent = memo;
+  element("poster-price").textContent = price ?? "";
+  element("poster-code").setAttribute("src", `data:image/svg+xml,${encodeURIComponent(svg)}`);
+  element("poster-link").setAttribute("href", link);
+  show("poster");
+}
+
 /** @param {string} text The key, perhaps with what was pasted around it. */
 async function signIn(text) {
   if (text) localStorage.setItem("key", text.match(/hmkey_[0-9a-f]+/)?.[0] ?? "none");
@@ -138,7 +217,7 @@ async function attempt(work) {
 
 /**
  * @param {string} id
- * @param {"submit" | "click"} type
+ * @param {"submit" | "click" | "input"} type
  * @param {() => unknown} work
  */
 function on(id, type, work) {
@@ -174,6 +253,30 @@ on("by-token", "submit", async () => {
   });
   const refusal = REFUSALS[(await answer.json()).status];
   if (refusal) throw new Refused(`${refusal} Nothing was taken.`);
+});
+on("to-sale", "click", newSale);
+on("to-sales", "click", () => {
+  [input("day").value, input("search").value] = [today(), ""];
+  show("sales");
+  return countSales();
+});
+on("day", "input", countSales);
+on("search", "input", countSales);
+on("save", "click", saveSales);
+// A customer who pays a printed code is seen here.
+setInterval(() => {
+  if (element("sales").hidden || document.hidden || input("day").value !== today()) return;
+  void attempt(countSales);
+}, SALES_PAUSE_MS);
+on("to-codes", "click", showCodes);
+on("new-code", "submit", async () => {
+  const [memo, price] = [input("code-memo").value, input("code-price").value.trim()];
+  await showPoster(await (await call("v1/codes", price ? { memo, price } : { memo })).json());
+});
+on("print", "click", () => print());
+on("remove", "click", async () => {
+  await call(`v1/codes/${element("poster").dataset["code"]}/remove`, {});
+  await showCodes();
 });
 addEventListener("hashchange", start);
 start();

@@ -2,6 +2,7 @@
 
 mod books;
 pub mod copies;
+mod stall;
 mod webhooks;
 
 use std::{
