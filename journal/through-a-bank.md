@@ -40,6 +40,11 @@ The reserve checks the IBAN and signs what the bank will be told, and the wallet
 
 The keeper has the reserve's key and its disk, so this stops mistakes and makes theft visible. It does not prevent theft. `--from-records` must stay open for a restore.
 
+## Statements
+
+A time in each line of the journal lost: it changes the hashes that guardians have pinned, and tells the public when each member deposits. A table beside it has one row for each second in which the journal grew, with the sum of all accounts then.
+That costs a commit one small write, gives the opening balance with no replay, and lets a statement check its own rows against the closing one.
+
 ## Wrong guesses
 
 - That banks always write `AcctSvcrRef`. Of 21 public samples with entries (genkgo/camt and OCA/bank-statement-import, read and not copied), 12 have none on their entries. Those are listed and not credited, which is safe, but is work for the keeper.

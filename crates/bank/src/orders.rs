@@ -53,6 +53,16 @@ pub enum Order {
     Review {
         date: String,
     },
+    /// Tells the text of an adjustment's reference, of which the journal has only a hash.
+    Name(String),
+    /// Asks how the journal stood before a Unix time.
+    StandingBefore {
+        time_s: i64,
+    },
+    /// Asks for a page of the journal, as a statement shows it.
+    Lines {
+        after: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -79,6 +89,24 @@ pub enum Outcome {
     /// The name had this batch already.
     ExportedBefore(Batch),
     Books(Books),
+    Standing {
+        length: u64,
+        supply: Amount,
+    },
+    Lines(Vec<Line>),
+}
+
+/// One movement. An account that is `None` is the world outside the reserve.
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+pub struct Line {
+    pub number: u64,
+    /// `None` if an earlier release has made it.
+    pub time_s: Option<u64>,
+    pub kind: String,
+    pub from: Option<Account>,
+    pub to: Option<Account>,
+    pub amount: Amount,
+    pub details: String,
 }
 
 /// How many transfers of an import went which way.

@@ -1,6 +1,6 @@
 //! `harbormint audit`.
 
-use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, time::Duration};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -10,6 +10,7 @@ use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::http::proxy::Proxy;
 use harbormint_wallet::fetch_federation;
+use quick_xml::escape::escape;
 use serde::Serialize;
 use serde_json::json;
 
@@ -32,6 +33,10 @@ pub struct Command {
     /// Print JSON.
     #[arg(long)]
     json: bool,
+
+    /// Also write a page that a members' meeting can read, or print.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 const NO_VERDICT: u8 = 3;
@@ -43,7 +48,15 @@ Taken on the reserve's word: that this is its whole journal, and that the money 
 
 impl Command {
     pub fn run(self) -> ExitCode {
-        match self.investigate() {
+        let outcome = self.investigate();
+        // Also without a verdict, or an older page would pass for this one.
+        if let Some(file) = &self.html
+            && let Err(error) = fs::write(file, page(&outcome))
+        {
+            eprintln!("No verdict: cannot write {}: {error}", file.display());
+            return ExitCode::from(NO_VERDICT);
+        }
+        match outcome {
             Ok((federation, findings)) => {
                 match self.json {
                     true => println!("{}", as_json(&federation, &findings)),
@@ -78,6 +91,61 @@ impl Command {
             Ok((federation, findings))
         })
     }
+}
+
+/// One file, with no script and nothing that it loads.
+fn page(outcome: &Result<(Federation, Findings)>) -> String {
+    let (name, tone, verdict, figures) = match outcome {
+        Err(error) => {
+            ("The mint", "unknown", vec![format!("There is no verdict: {error}.")], String::new())
+        }
+        Ok((federation, findings)) => {
+            let tone = if findings.is_backed() { "good" } else { "bad" };
+            let (name, verdict) = (&federation.charter().name, conclusions(federation, findings));
+            (&name[..], tone, verdict, figures(federation, findings))
+        }
+    };
+    let verdict: String = verdict.iter().map(|it| format!("<p>{}</p>", escape(it))).collect();
+    let (name, time) = (escape(name), jiff::Zoned::now().strftime("%F at %H:%M %Z").to_string());
+    format!(
+        include_str!("audit.html"),
+        name = name,
+        time = time,
+        tone = tone,
+        verdict = verdict,
+        figures = figures
+    )
+}
+
+fn figures(federation: &Federation, findings: &Findings) -> String {
+    let it = &findings.current;
+    let row = |(label, sum): (&str, u128)| {
+        format!("<tr><th>{label}</th><td>{}</td></tr>", escape(in_unit(federation, sum)))
+    };
+    let owed = [
+        ("Cash in members' wallets", it.totals.outstanding),
+        ("plus money that is paid in, and not yet cash", it.uncredited),
+        ("plus money that is on its way out", it.unpaid),
+        ("less money that has gone out during this audit", it.paid_since),
+        ("<b>What the mint owes its members</b>", it.owed()),
+        ("<b>What its account at the reserve holds</b>", it.held),
+    ];
+    let history = [
+        ("Turned into cash", it.totals.deposited),
+        ("Paid out again", it.totals.redeemed),
+        ("Fees that the mint has kept, and not paid out", it.totals.fees),
+    ];
+    format!(
+        "<h2>What is owed, and what is there</h2><table>{}</table><h2>Since the mint began</h2>\
+         <table>{}</table><h2>How this was checked</h2><p>{} of the {} guardians signed their totals. \
+         Those were held against all {} lines of the reserve's journal.</p><p>The mint's id is {}.</p>",
+        owed.map(row).concat(),
+        history.map(row).concat(),
+        findings.reports,
+        federation.n(),
+        findings.movements,
+        federation.id(),
+    )
 }
 
 /// `docs/audit.md` describes it. A `serde_json::Value` could not hold the largest amounts.
@@ -140,55 +208,82 @@ fn describe(federation: &Federation, findings: &Findings) {
     );
     tabulate(federation, &findings.current);
     println!("{TAKEN_ON_TRUST}\n");
+    conclusions(federation, findings).iter().for_each(|line| println!("{line}"));
+}
+
+/// What is amiss, and then the verdict.
+fn conclusions(federation: &Federation, findings: &Findings) -> Vec<String> {
+    let mut lines = Vec::new();
     if findings.is_overdrawn {
-        println!("A keyset is closed, because more was spent of it than was issued.");
+        lines.push("A keyset is closed, because more was spent of it than was issued.".into());
     }
     if findings.is_halted {
-        println!("Guardians have halted, because there is a receipt that their ledger lacks.");
+        lines.push(
+            "Guardians have halted, because there is a receipt that their ledger lacks.".into(),
+        );
     }
     if findings.is_unmatched {
-        println!(
+        lines.push(
             "The reserve's payouts are not the ledger's: one is forged, or either has lost some."
+                .into(),
         );
     }
     if findings.divergence.is_some() {
-        println!(
+        lines.push(
             "The reserve has gone back behind the ledger's pin. Deposits and redemptions wait."
+                .into(),
         );
     }
     if findings.is_copy {
-        println!("The reserve runs from a copy of its folder, which its keeper has not confirmed.");
+        lines.push(
+            "The reserve runs from a copy of its folder, which its keeper has not confirmed."
+                .into(),
+        );
     }
     if findings.is_lower_bound {
-        println!("Too few guardians agree on single deposits or payouts, so more may be missing.");
+        lines.push(
+            "Too few guardians agree on single deposits or payouts, so more may be missing.".into(),
+        );
     }
     match findings.shortfall() {
-        0 if findings.is_halted => println!("The mint is NOT backed: its books are not whole."),
+        0 if findings.is_halted => {
+            lines.push("The mint is NOT backed: its books are not whole.".into())
+        }
         0 if findings.is_overdrawn => {
-            println!("The mint is NOT backed: more notes exist than its books show.");
+            lines.push("The mint is NOT backed: more notes exist than its books show.".into());
         }
         0 if findings.is_unmatched => {
-            println!("The mint is NOT backed: its books do not account for the reserve's payouts.");
+            lines.push(
+                "The mint is NOT backed: its books do not account for the reserve's payouts."
+                    .into(),
+            );
         }
         0 if findings.divergence.is_some() => {
-            println!("The mint is NOT backed: it relies on movements that the reserve has lost.");
+            lines.push(
+                "The mint is NOT backed: it relies on movements that the reserve has lost.".into(),
+            );
         }
         0 if findings.is_drained => {
-            println!("The mint is NOT backed: money has left its account with no movement.");
+            lines.push(
+                "The mint is NOT backed: money has left its account with no movement.".into(),
+            );
         }
-        0 => println!("The mint is fully backed."),
+        0 => lines.push("The mint is fully backed.".into()),
         shortfall => {
             let shortfall = in_unit(federation, shortfall);
-            println!("The mint is NOT backed: it has a shortfall of {shortfall}.");
+            lines.push(format!("The mint is NOT backed: it has a shortfall of {shortfall}."));
             match findings.precision {
                 Precision::Exact => {}
-                Precision::AtLeast => println!("That sum is a lower bound: more may be missing."),
+                Precision::AtLeast => {
+                    lines.push("That sum is a lower bound: more may be missing.".into())
+                }
                 Precision::Estimate => {
-                    println!("That sum is an estimate: more or less may be missing.")
+                    lines.push("That sum is an estimate: more or less may be missing.".into())
                 }
             }
         }
     }
+    lines
 }
 
 /// A sum as the mint's members write it.

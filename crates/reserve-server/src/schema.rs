@@ -25,6 +25,7 @@ const PARTS: &[&str] = &[
     arrears::SCHEMA,
     bank::SCHEMA,
     bank::members::SCHEMA,
+    bank::statement::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
@@ -131,6 +132,7 @@ pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
         copies::add_checksum(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
+    connection.execute_batch(bank::statement::UNDATED)?;
     transaction.commit()
 }
 

@@ -222,7 +222,14 @@ fn keep(
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
         let began = Instant::now();
-        let work = |book: &mut Book| calls.drain(..).map(|call| call(book)).collect();
+        let work = |book: &mut Book| {
+            let length = book.tables.length();
+            let tells = calls.drain(..).map(|call| call(book)).collect::<rusqlite::Result<_>>()?;
+            if book.tables.length() > length {
+                book.tables.date_new_lines()?;
+            }
+            Ok(tells)
+        };
         let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
         watermark.raise(anchorage.anchored_commits())?;
         metrics.count_commit(began.elapsed());

@@ -48,6 +48,11 @@ impl Terms {
 }
 
 impl Adjustment {
+    /// The reference of an entry that the keeper calls `name`.
+    pub fn reference_of(name: &str) -> Nonce {
+        Nonce(hash("harbormint/1/reserve/reference", &name).0)
+    }
+
     /// Its name at the reserve with this identity.
     pub fn id(&self, reserve: &PublicKey) -> TransferId {
         TransferId(hash("harbormint/1/reserve/adjusted", &(reserve, self)).0)

@@ -2,6 +2,8 @@
 
 mod period;
 
+use std::io;
+
 use csv::{ReaderBuilder, Trim, WriterBuilder};
 use encoding_rs::{UTF_8, WINDOWS_1252};
 use harbormint_protocol::Amount;
@@ -59,6 +61,29 @@ pub fn write(rows: impl IntoIterator<Item = Vec<String>>, delimiter: u8) -> Stri
     // Without the mark, Excel reads UTF-8 in Windows' own encoding.
     let mark = if bytes.is_ascii() { "" } else { "\u{feff}" };
     format!("{mark}{}", String::from_utf8_lossy(&bytes).trim_end_matches('\n'))
+}
+
+/// A file of `N` columns that may be too long for memory.
+pub struct Writer<W: io::Write, const N: usize>(csv::Writer<W>);
+
+impl<W: io::Write, const N: usize> Writer<W, N> {
+    /// Begins with a byte-order mark, since later rows may need it, and the `columns`.
+    pub fn new(mut output: W, columns: [&str; N]) -> io::Result<Self> {
+        output.write_all("\u{feff}".as_bytes())?;
+        let mut writer = csv::Writer::from_writer(output);
+        writer.write_record(columns)?;
+        Ok(Self(writer))
+    }
+
+    /// Adds a row.
+    pub fn add(&mut self, row: [String; N]) -> io::Result<()> {
+        Ok(self.0.write_record(row)?)
+    }
+
+    /// Fails unless all of it is written.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 /// Somebody's words, in a form that no spreadsheet takes for a formula or a number.

@@ -23,6 +23,7 @@ mod delivery;
 mod error;
 mod events;
 mod idempotency;
+mod ledger;
 mod limits;
 mod metrics;
 mod orders;

@@ -31,6 +31,7 @@ use crate::{
     error::Error,
     events,
     idempotency::IdempotencyKey,
+    ledger::Entries,
     limits::{BODY_BYTES_MAX, PATIENCE, TILL_MEMORY_S, WAIT_S_MAX},
     orders::{self, NewOrder, Order, Status},
     page::Page,
@@ -88,6 +89,7 @@ pub fn router(shop: Arc<Shop>) -> Router {
         .route("/v1/orders/{order}/refunds/{id}", get(read_transfer))
         .route("/v1/payouts", post(create_transfer).get(list_transfers))
         .route("/v1/payouts/{id}", get(read_transfer))
+        .route("/v1/ledger.csv", get(export_ledger))
         .route("/v1/events", get(list_events))
         .route_layer(needing(Role::Owner));
     let cors = CorsLayer::new()
@@ -239,9 +241,21 @@ async fn with_sales<T: Send + 'static>(
     if role == Role::Till && period.start < now_s().saturating_sub(TILL_MEMORY_S).cast_signed() {
         return Err(Error::TillKey);
     }
-    let all = shop.books.run(move |books| sales::during(books, &period)).await?;
+    let all = sales::during(&shop.books, &period).await?;
     let done = spawn_blocking(move || work(&sales::matching(all, &days.search), &zone));
     done.await.or(Err(Error::Stopping))
+}
+
+async fn export_ledger(State(shop): Shared, uri: Uri) -> Result<Response, Error> {
+    let days: Days = read_query(&uri)?;
+    if !days.search.is_empty() {
+        return Err(Error::BadCall("a statement takes no `search`".into()));
+    }
+    let (period, zone) = days.period()?;
+    let (during, sales) = (period.clone(), sales::during(&shop.books, &period).await?);
+    let entries = shop.books.run(move |books| Entries::during(books, &during, sales)).await?;
+    let written = spawn_blocking(move || entries.csv(&shop.wallet, period, &zone));
+    written.await.or(Err(Error::Stopping))?.map(as_csv)
 }
 
 fn as_csv(text: String) -> Response {

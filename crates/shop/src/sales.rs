@@ -6,11 +6,15 @@ use harbormint_protocol::{Amount, TrySum};
 use harbormint_sheet::{self as sheet, amount_cell, text_cell, time_cell};
 use harbormint_wallet::{self as wallet, quote_large_numbers};
 use jiff::tz::TimeZone;
-use rusqlite::Connection;
+use rusqlite::Row;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::{books::read, error::Error, limits::PAGE_ROWS};
+use crate::{
+    books::{Books, read},
+    error::Error,
+    limits::{PAGE_ROWS, PAGE_ROWS_MAX},
+};
 
 /// Days, as a query names them.
 #[derive(Deserialize)]
@@ -26,6 +30,7 @@ pub struct Days {
 
 pub struct Sale {
     pub id: String,
+    number: u64,
     pub paid_at: u64,
     pub amount: Amount,
     pub memo: String,
@@ -47,15 +52,29 @@ impl Days {
     }
 }
 
-/// Oldest first.
-pub fn during(books: &Connection, period: &Range<i64>) -> Result<Vec<Sale>, Error> {
-    let query = "SELECT id, paid, amount, memo, operation IS NOT NULL, (
+/// Oldest first. They are read in parts, so that payments get their turn at the books.
+pub async fn during(books: &Books, period: &Range<i64>) -> Result<Vec<Sale>, Error> {
+    let query = "SELECT id, number, paid, amount, memo, operation IS NOT NULL, (
             SELECT coalesce(sum(transfers.paid), 0) FROM transfers WHERE order_id = orders.id
-        ) FROM orders WHERE paid >= ? AND paid < ? ORDER BY paid, number";
-    read(books, query, (period.start, period.end), |row| {
-        let (id, paid_at, amount, memo, is_swept, refunded) = row.try_into()?;
-        Ok(Sale { id, paid_at, amount: Amount(amount), memo, is_swept, refunded: Amount(refunded) })
-    })
+        ) FROM orders WHERE paid >= ?1 AND (paid, number) > (?1, ?2) AND paid < ?3
+        ORDER BY paid, number LIMIT ?4";
+    let parse = |row: &Row| {
+        let (id, number, paid_at, amount, memo, is_swept, refunded) = row.try_into()?;
+        let (amount, refunded) = (Amount(amount), Amount(refunded));
+        Ok(Sale { id, number, paid_at, amount, memo, is_swept, refunded })
+    };
+    let mut all = Vec::<Sale>::new();
+    loop {
+        let (time, number) =
+            all.last().map_or((period.start, 0), |it| (it.paid_at.cast_signed(), it.number));
+        let values = (time, number, period.end, PAGE_ROWS_MAX);
+        let part = books.run(move |books| read(books, query, values, parse)).await?;
+        let is_last = part.len() < PAGE_ROWS_MAX as usize;
+        all.extend(part);
+        if is_last {
+            return Ok(all);
+        }
+    }
 }
 
 /// Keeps those that have each word of `search`, whatever its case or decimal mark.

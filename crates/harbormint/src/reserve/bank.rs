@@ -10,13 +10,13 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_bank::{
     Party, camt, currency,
-    orders::{Books, Call, Decision, Item, Order, Outcome, Tally},
+    orders::{Books, Decision, Item, Order, Outcome, Tally},
     pain, reference,
 };
-use harbormint_protocol::{Address, Amount, Nonce, Unit};
+use harbormint_protocol::{Address, Amount, Unit};
 use harbormint_reserve::{Keeper, Status};
 
-use super::entry::{Access, parse_reference};
+use super::entry::{self, Access, OTHER_ANSWER, parse_reference};
 use crate::operator::say;
 
 /// Transfers after which an import sends a call. Members' calls wait behind it.
@@ -127,9 +127,7 @@ impl Command {
     pub async fn run(&self) -> Result<()> {
         let Options { access, from_records } = self.options();
         let identity = &access.key()?;
-        let keeper = Keeper { url: &access.url, identity };
-        let status = keeper.status().await?.with_context(|| access.other_key())?;
-        Unit::show_on_this_thread(status.unit.clone());
+        let (keeper, status) = access.greet(identity).await?;
         let unit = status.unit.clone().context("the reserve's mints name no common unit")?;
         let currency_decimals = currency::decimals(&unit)
             .with_context(|| format!("{} is no currency that banks know", unit.code))?;
@@ -183,12 +181,7 @@ impl Command {
 
 impl Session<'_> {
     async fn send(&self, order: Order) -> Result<Outcome> {
-        let call = Call::new(&self.status, Nonce(rand::random()), self.is_replay, order);
-        match call.send(self.keeper).await {
-            Ok(Outcome::Refused(why)) => bail!(why),
-            Ok(outcome) => Ok(outcome),
-            Err(error) => bail!("{error}. It is safe to repeat the same command"),
-        }
+        entry::send(self.keeper, &self.status, self.is_replay, order).await
     }
 
     async fn books(&self, date: &str) -> Result<(Party, Books)> {
@@ -332,9 +325,6 @@ impl Session<'_> {
         say(&format!("The bank covers all accounts, with {} to spare.", signed(spare)))
     }
 }
-
-const OTHER_ANSWER: &str =
-    "the reserve has answered another question: run the same release as it does";
 
 fn signed(count: i128) -> String {
     let size = Amount(u64::try_from(count.unsigned_abs()).unwrap_or(u64::MAX));

@@ -4,9 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use harbormint_bank::orders::{Call, Order, Outcome};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Address, Nonce, Unit, hash};
-use harbormint_reserve::{Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing};
+use harbormint_protocol::{Address, Nonce, Unit};
+use harbormint_reserve::{
+    Adjustment, Direction, Error, Keeper, Refusal, Rejection, Standing, Status,
+};
 use harbormint_reserve_server::read_key;
 
 use super::amount;
@@ -59,11 +62,35 @@ pub fn parse_reference(text: &str) -> Result<String> {
     Ok(text.trim().into())
 }
 
+pub const OTHER_ANSWER: &str =
+    "the reserve has answered another question: run the same release as it does";
+
+/// Has the reserve carry out `order`, and fails if it refuses.
+pub async fn send(
+    keeper: Keeper<'_>,
+    status: &Status,
+    is_replay: bool,
+    order: Order,
+) -> Result<Outcome> {
+    match Call::new(status, Nonce(rand::random()), is_replay, order).send(keeper).await {
+        Ok(Outcome::Refused(why)) => bail!(why),
+        Ok(outcome) => Ok(outcome),
+        Err(error) => bail!("{error}. It is safe to repeat the same command"),
+    }
+}
+
 impl Access {
+    /// Makes sure that the reserve has the key `identity`, and has amounts shown in its unit.
+    pub async fn greet<'a>(&'a self, identity: &'a SigningKey) -> Result<(Keeper<'a>, Status)> {
+        let keeper = Keeper { url: &self.url, identity };
+        let status = keeper.status().await?.with_context(|| self.other_key())?;
+        Unit::show_on_this_thread(status.unit.clone());
+        Ok((keeper, status))
+    }
+
     pub async fn go_alone(self) -> Result<()> {
         let identity = self.key()?;
-        let keeper = Keeper { url: &self.url, identity: &identity };
-        keeper.status().await?.with_context(|| self.other_key())?;
+        let (keeper, _) = self.greet(&identity).await?;
         match keeper.go_alone().await?.standing {
             Standing::Alone => say(
                 "The reserve answers without its guardians, until it stops or they confirm a later \
@@ -93,6 +120,7 @@ impl Access {
 impl Entry {
     pub async fn post(self, direction: Direction) -> Result<()> {
         let Self { account, amount, smallest_unit, access, reference, from_records } = self;
+        let is_named = reference.is_some();
         let name = reference.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let (url, identity) = (&access.url, &access.key()?);
         let keeper = Keeper { url, identity };
@@ -111,13 +139,17 @@ impl Entry {
             Some(unit) => amount::read(&amount, Some(unit)),
         };
         let amount = amount.context("nothing was changed")?;
-        let reference = Nonce(hash("harbormint/1/reserve/reference", &name).0);
+        let reference = Adjustment::reference_of(&name);
         let adjustment = Adjustment { account: account.0, direction, amount, reference };
         let outcome = if from_records {
             keeper.replay(adjustment).await
         } else {
             keeper.adjust(adjustment).await
         };
+        if is_named && matches!(outcome, Ok(()) | Err(Error::Rejected(Rejection::Undecided))) {
+            // The entry stands without it: a statement then only lacks the reference's text.
+            let _ = send(keeper, &status, from_records, Order::Name(name)).await;
+        }
         let amount = match status.unit {
             Some(_) => amount.to_string(),
             None => format!("{amount} of the smallest unit"),

@@ -3,6 +3,7 @@
 mod amount;
 mod bank;
 mod entry;
+mod statement;
 
 use std::{
     net::SocketAddr,
@@ -72,6 +73,8 @@ enum Order {
     Debit(Entry),
     #[command(flatten)]
     Bank(bank::Command),
+    /// Print the books as CSV, with a row for each movement and fee. The reserve must be running.
+    Statement(statement::Command),
     /// Let the running reserve answer although its mint is closed. This lasts until it stops.
     ///
     /// You then answer for its folder being the newest. An older one would pay the same money twice.
@@ -156,6 +159,7 @@ impl Order {
             Self::Credit(entry) => runtime.block_on(entry.post(Direction::Credit)),
             Self::Debit(entry) => runtime.block_on(entry.post(Direction::Debit)),
             Self::Bank(command) => runtime.block_on(command.run()),
+            Self::Statement(command) => runtime.block_on(command.run()),
             Self::GoAlone(access) => runtime.block_on(access.go_alone()),
             Self::Backup { file, data } => {
                 let (to, from) = (file.display(), data.display());

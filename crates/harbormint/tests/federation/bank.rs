@@ -421,6 +421,66 @@ fn money_finds_a_member_whose_enrolment_is_lost_once_their_wallet_has_called() {
 }
 
 #[test]
+fn the_reserves_statement_has_a_row_for_every_cent_and_fee() {
+    with_charter(4, euros, async |local, _| {
+        local.command_line(Node::Reserve).extend(["--transfer-fee".into(), "0.05".into()]);
+        local.kill(Node::Reserve).unwrap();
+        local.start_all().unwrap();
+        let office @ Office { shell, address, .. } = &Office::open(local);
+        office.statement(&(credit("50.00", "A", &office.reference) + &credit("4.00", "B", "who?")));
+        office.keeper(&format!("credit {address} 1.00 --reference =Zoë,1207"));
+        shell.wallet("ada", "deposit 40").unwrap();
+        shell.wallet("ada", &format!("cash-out 30 --to {THEIRS} --name Ada")).unwrap();
+        office.export("monday");
+        let columns = |options: &str, wanted: &[usize]| {
+            let file = office.keeper(format!("statement {options}").trim());
+            let pick =
+                |cells: Vec<String>| Vec::from_iter(wanted.iter().map(|it| cells[*it].clone()));
+            Vec::from_iter(
+                harbormint_sheet::rows(&file, b',').skip(1).map(|it| pick(it.cells).join("|")),
+            )
+        };
+        let whole = [
+            "opening balance||0.00",
+            "from the bank|50.00|50.00",
+            "from the bank, unmatched|4.00|54.00",
+            "credit by hand|1.00|55.00",
+            "transfer fee|0.05|54.95",
+            "deposit|40.00|54.95",
+            "redemption|30.00|54.95",
+            "to the bank|30.00|24.95",
+            "closing balance||24.95",
+        ];
+        for options in ["", "--from 2020-01-01 --to 2999-01-01"] {
+            assert_eq!(columns(options, &[2, 5, 8]), whole);
+        }
+        let details = columns("", &[9]);
+        assert!(details[1].ends_with(&format!("booked 2027-01-08, from {THEIRS}")), "{details:?}");
+        assert_eq!(details[3], "'=Zoë,1207");
+        assert!(details[7].ends_with(&format!("to Ada, {THEIRS}")), "{details:?}");
+        assert_eq!(columns("--to 2020-01-01", &[8]), ["0.00"; 2]);
+        assert_eq!(columns("--from 2999-01-01", &[8]), ["24.95"; 2]);
+        let own = format!("--account {address}");
+        assert_eq!(columns(&own, &[8]), ["0.00", "50.00", "51.00", "50.95", "10.95", "10.95"]);
+        assert_eq!(columns(&format!("{own} --from 2999-01-01"), &[8]), ["10.95"; 2]);
+        let mut balances = columns("--balances", &[1, 2]);
+        balances.sort();
+        assert_eq!(
+            balances,
+            ["member|10.95", "mint|10.00", "waits for the bank, or is unmatched|4.00"]
+        );
+
+        shell.succeed(&format!("audit {} --html audit.html", invite(local)));
+        let page = || fs::read_to_string(shell.path("audit.html")).unwrap();
+        assert!(
+            page().contains("fully backed") && page().contains("members</b></th><td>10.00 EUR")
+        );
+        assert!(!shell.command("audit <b> --html audit.html").status().unwrap().success());
+        assert!(page().contains("no verdict") && !page().contains("fully backed"));
+    });
+}
+
+#[test]
 fn a_restored_reserve_exports_no_payout_again() {
     with_charter(4, euros, async |local, member| {
         let office = Office::open(local);

@@ -39,7 +39,7 @@ impl Book {
         }
         let (source, amount) = (self.holding_account(source), transfer.amount);
         // The redemption that brought the money may be lost too, until the mint has it paid again.
-        self.owe(self.adjustment(Debit, source, amount, ("payout", id)))?;
+        self.owe(self.adjustment(Debit, source, amount, ("payout", id))?)?;
         let payee = Party { iban: transfer.iban.clone(), name: transfer.name.clone() };
         let batch = "before the restore".into();
         self.add_payout(&Payout { id: id.into(), batch, source, payee, amount })

@@ -10,6 +10,7 @@ pub(crate) mod members;
 mod outgoing;
 mod server;
 mod sightings;
+pub(crate) mod statement;
 
 use borsh::BorshSerialize;
 use harbormint_bank::{
@@ -90,6 +91,12 @@ impl Book {
         let lineage = || lineage.expect("the caller has waited for it");
         Ok(Ok(match (call.order, self.bank_account()?) {
             (Order::Review { date }, account) => Outcome::Books(self.books(account, &date)?),
+            (Order::StandingBefore { time_s }, _) => self.standing_before(time_s)?,
+            (Order::Lines { after }, _) => self.lines(after)?,
+            (Order::Name(text), _) => {
+                self.note_cause(Adjustment::reference_of(&text), ("keeper", &text))?;
+                Outcome::Done
+            }
             (Order::Connect(party), _) => {
                 self.tables.write("REPLACE INTO bank_account VALUES (1, ?)", [json(&party)])?;
                 Outcome::Done
@@ -171,7 +178,7 @@ impl Book {
         amount: Amount,
         cause: (&str, &str),
     ) -> Result<()> {
-        let adjustment = self.adjustment(direction, account, amount, cause);
+        let adjustment = self.adjustment(direction, account, amount, cause)?;
         if !self.tables.adjustments_with(adjustment.reference)?.is_empty() {
             return Ok(());
         }
@@ -184,9 +191,10 @@ impl Book {
         account: Account,
         amount: Amount,
         cause: (&str, &str),
-    ) -> Adjustment {
+    ) -> Result<Adjustment> {
         let reference = Nonce(self.secret_hash("adjustment", &(direction, cause)));
-        Adjustment { account, direction, amount, reference }
+        self.note_cause(reference, cause)?;
+        Ok(Adjustment { account, direction, amount, reference })
     }
 
     fn json_rows<T: DeserializeOwned>(&self, query: &str, values: impl Params) -> Result<Vec<T>> {

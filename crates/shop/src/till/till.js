@@ -165,6 +165,15 @@ async function countSales() {
   element("sold").replaceChildren(...rows);
 }
 
+/** A customer who pays a printed code is seen here. */
+async function watchSales() {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, SALES_PAUSE_MS));
+    const isShown = !element("sales").hidden && !document.hidden;
+    if (isShown && input("day").value === today()) await attempt(countSales);
+  }
+}
+
 async function saveSales() {
   const href = URL.createObjectURL(await (await call(`v1/sales.csv?${salesQuery()}`)).blob());
   Object.assign(make("a"), { href, download: `sales-${input("day").value}.csv` }).click();
@@ -263,11 +272,7 @@ on("to-sales", "click", () => {
 on("day", "input", countSales);
 on("search", "input", countSales);
 on("save", "click", saveSales);
-// A customer who pays a printed code is seen here.
-setInterval(() => {
-  if (element("sales").hidden || document.hidden || input("day").value !== today()) return;
-  void attempt(countSales);
-}, SALES_PAUSE_MS);
+void watchSales();
 on("to-codes", "click", showCodes);
 on("new-code", "submit", async () => {
   const [memo, price] = [input("code-memo").value, input("code-price").value.trim()];

@@ -74,6 +74,11 @@ impl Wallet {
         takers()
     }
 
+    /// Whether the operation with this number has taken in what [`Self::sweep`] was given.
+    pub fn is_sweep(&self, number: u64) -> Result<bool, Error> {
+        Ok(!self.store.whole_tokens(number)?.is_empty())
+    }
+
     /// Finishes the sweeps that a crash has left pending, and the reissue of the balance after an
     /// accepted loss. Unlike [`Self::resume`], it may run beside other calls.
     pub async fn resume_incoming(

@@ -59,3 +59,34 @@ fn a_printed_code_is_paid_by_many_and_only_payments_reach_the_books() {
     let file = download(&till, &format!("/v1/sales.csv?{days}"));
     assert_eq!(file.matches(",\"'=Käse, Kuchen\"\n").count(), 2, "{file}");
 }
+
+#[test]
+fn the_shops_statement_adds_up_to_its_balance_at_a_mint_with_a_fee() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = charging(folder.path(), 1);
+    let alice = Member::funded(&local, folder.path());
+    let mut shop = LocalShop::new(&local).unwrap();
+    shop.restart().unwrap();
+    let api = &shop.api;
+    sell(api, &alice, "A", 700);
+    let (by_token, token) = (order(api, "B", 55), alice.token("send 55"));
+    assert_eq!(settled(|| deliver(api, &by_token, &token)), "paid");
+    for (path, amount) in [("orders/A/refunds", 123), ("payouts", 77)] {
+        let made = || api.post(&format!("/v1/{path}"), Some(path), &json!({ "amount": amount }));
+        assert_eq!(settled(made)["status"], "done");
+    }
+
+    let sums = |query: &str| {
+        let file = download(api, &format!("/v1/ledger.csv{query}"));
+        let rows = Vec::from_iter(harbormint_sheet::rows(&file, b',').skip(1));
+        [2, 3, 4].map(|at| rows.iter().map(|it| it.cells[at].parse::<u64>().unwrap()).sum::<u64>())
+    };
+    // The shop may be making change by itself.
+    poll(|| {
+        let [came, went, fees] = sums("");
+        assert!((came, went) == (755, 200) && fees > 0, "{came} {went} {fees}");
+        Ok(api.get("/v1/balance")?["spendable"] == came - went - fees)
+    })
+    .unwrap();
+    assert_eq!([sums("?to=2020-01-01"), sums("?from=2999-01-01")], [[0; 3]; 2]);
+}
