@@ -60,4 +60,3 @@ An exported file is valid by the published schema of pain.001.001.09. That was c
 
 1. The bank's tables have no checksums. A member or payee is checked against its hash when it is used, and a credit against the journal. A stored batch, a decision and the member of a returned payout are not.
 2. Crediting by itself where a bank gives no references, text that is only in `AddtlNtryInf`, accounts without an IBAN, ZIP files, pain.002, pain.001.001.03, addresses of payees, and names in the SEPA character set. No real bank has been given a file.
-3. The teller's page.

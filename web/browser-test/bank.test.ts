@@ -5,6 +5,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { decodeQR } from "qr/decode.js";
+import { TIMEOUT_MS } from "./federation.ts";
 import { Phone, photograph } from "./phone.ts";
 import { townWith } from "./suite.ts";
 
@@ -12,7 +13,7 @@ const OURS = "DE02120300000000202051";
 const THEIRS = "DE89370400440532013000";
 
 describe("with a bank", () => {
-  const { mint, newPhone, keeper } = townWith("--unit", "EUR", "--decimals", "2");
+  const { mint, newPage, newPhone, keeper } = townWith("--unit", "EUR", "--decimals", "2");
   let entries = "";
 
   function book(way: string, amount: string, details: string): void {
@@ -81,6 +82,53 @@ describe("with a bank", () => {
     assert.match(file, />12.50<.*\n.*Zoë &lt;b&gt;&amp; Co.*DE89370400440532013000/);
     book("DBIT", "12.50", `<Refs>${/<EndToEndId>\w+<\/EndToEndId>/.exec(file)![0]}</Refs>`);
     await reconcile("37.50");
+  });
+
+  test("a teller takes cash in and hands it out, once, also if an answer is lost", async () => {
+    const [ada, teller] = [await member(), new Phone(await newPage())];
+    const key = await keeper("teller", "add", "<Kiosk>", "--limit", "100.00");
+    teller.page.setDefaultTimeout(TIMEOUT_MS);
+    await teller.page.goto(`${mint.node("reserve").url}/teller`);
+    await teller.page.getByLabel("Key").fill(` ${key}`);
+    await teller.press("Open the counter");
+    await ada.go("Deposit");
+    const reference = await ada.read("Reference");
+    const propose = async (amount: string, way: string) => {
+      await teller.type("The member's reference", reference.toLowerCase());
+      await teller.type("Amount", amount);
+      await photograph(teller.page, "teller");
+      await teller.press(way);
+    };
+    await propose("20", "Take cash in");
+    await teller.sees("Have you got 20.00 EUR in cash?");
+    await teller.page.route("**/teller", async (route) => {
+      await route.fetch().catch(() => {});
+      await route.abort().catch(() => {});
+    });
+    await teller.press("Enter it");
+    await teller.sees(/is not answering/);
+    await teller.page.unrouteAll({ behavior: "ignoreErrors" });
+    await teller.page.reload();
+    await teller.sees("✓ 20.00 EUR is credited");
+    await teller.press("Next member");
+    await ada.press("All of it");
+    await ada.press("Deposit");
+    await ada.sees("Done");
+    await ada.holds("20.00 EUR");
+
+    await propose("7,50", "Hand cash out");
+    await teller.sees(/cashed out only 0.00 EUR/);
+    await ada.go("Redeem");
+    await ada.type("Amount", "7.5");
+    await ada.page.getByLabel("In cash").check();
+    await ada.press("Redeem");
+    await ada.press("Redeem it");
+    assert.equal(await ada.read("Reference"), reference);
+    await teller.press("Hand cash out");
+    await teller.press("Enter it");
+    await teller.sees("✓ Hand out 7.50 EUR now");
+    await photograph(teller.page, "teller-done");
+    assert.match(await keeper("teller", "list"), /^<Kiosk> .* holds 12.50 EUR more/);
   });
 });
 

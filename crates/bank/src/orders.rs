@@ -3,7 +3,7 @@
 #![allow(missing_docs, reason = "`docs/bank.md` describes the commands that send them")]
 
 use borsh::BorshSerialize;
-use harbormint_protocol::{Account, Amount, Nonce};
+use harbormint_protocol::{Account, Amount, Digest, Nonce, hash};
 use harbormint_reserve::{Error, Keeper, Status, wire::Statement};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,16 @@ pub enum Order {
     Review {
         date: String,
     },
+    /// `key` is the [digest](teller_digest) of one that may take in `cash_max` more than it hands out.
+    AddTeller {
+        name: String,
+        key: Digest,
+        cash_max: Amount,
+    },
+    RemoveTeller {
+        name: String,
+    },
+    ListTellers,
     /// Tells the text of an adjustment's reference, of which the journal has only a hash.
     Name(String),
     /// Asks how the journal stood before a Unix time.
@@ -94,6 +104,16 @@ pub enum Outcome {
         supply: Amount,
     },
     Lines(Vec<Line>),
+    Drawers(Vec<Drawer>),
+}
+
+/// The cash that a teller has moved with their key.
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+pub struct Drawer {
+    pub name: String,
+    pub cash_max: Amount,
+    pub taken: Amount,
+    pub handed: Amount,
 }
 
 /// One movement. An account that is `None` is the world outside the reserve.
@@ -162,8 +182,8 @@ impl Statement for Answer {
 
 impl Order {
     /// Whether it lets money leave, so that no copy and no outdated folder may take it.
-    pub fn decides_exports(&self) -> bool {
-        matches!(self, Self::Export { .. } | Self::ResumeExports)
+    pub fn lets_money_out(&self) -> bool {
+        matches!(self, Self::Export { .. } | Self::ResumeExports | Self::AddTeller { .. })
     }
 }
 
@@ -178,4 +198,9 @@ impl Call {
         let nonce = self.nonce;
         Ok(keeper.ask("/bank", self, |it: &Answer| it.nonce == nonce).await?.outcome)
     }
+}
+
+/// All that the reserve keeps of a teller's key.
+pub fn teller_digest(key: &str) -> Digest {
+    hash("harbormint/1/reserve/teller-key", key)
 }

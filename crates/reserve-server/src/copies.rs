@@ -166,6 +166,7 @@ impl Book {
     pub fn become_copy(&self) -> Result<()> {
         self.tables.set_copy(true)?;
         self.suspend_exports()?;
+        self.suspend_tellers()?;
         self.tables.write("DELETE FROM restarted_here", ())
     }
 

@@ -26,6 +26,7 @@ const PARTS: &[&str] = &[
     bank::SCHEMA,
     bank::members::SCHEMA,
     bank::statement::SCHEMA,
+    bank::teller::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take

@@ -4,6 +4,7 @@ mod amount;
 mod bank;
 mod entry;
 mod statement;
+mod teller;
 
 use std::{
     net::SocketAddr,
@@ -73,6 +74,9 @@ enum Order {
     Debit(Entry),
     #[command(flatten)]
     Bank(bank::Command),
+    /// Add, list or remove those who take cash in and hand it out. The reserve must be running.
+    #[command(subcommand)]
+    Teller(teller::Command),
     /// Print the books as CSV, with a row for each movement and fee. The reserve must be running.
     Statement(statement::Command),
     /// Let the running reserve answer although its mint is closed. This lasts until it stops.
@@ -160,6 +164,7 @@ impl Order {
             Self::Debit(entry) => runtime.block_on(entry.post(Direction::Debit)),
             Self::Bank(command) => runtime.block_on(command.run()),
             Self::Statement(command) => runtime.block_on(command.run()),
+            Self::Teller(command) => runtime.block_on(command.run()),
             Self::GoAlone(access) => runtime.block_on(access.go_alone()),
             Self::Backup { file, data } => {
                 let (to, from) = (file.display(), data.display());

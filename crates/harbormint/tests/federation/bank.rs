@@ -6,9 +6,10 @@ use std::{
     process::Stdio,
 };
 
+use harbormint_devnet::http;
 use harbormint_protocol::{Account, Address, Charter, Unit};
 use harbormint_testkit::local::{Local, Node};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     audit::invite,
@@ -477,6 +478,44 @@ fn the_reserves_statement_has_a_row_for_every_cent_and_fee() {
         );
         assert!(!shell.command("audit <b> --html audit.html").status().unwrap().success());
         assert!(page().contains("no verdict") && !page().contains("fully backed"));
+    });
+}
+
+#[test]
+fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consent() {
+    with_charter(4, euros, async |local, _| {
+        let (office, url) = (&Office::open(local), format!("{}/teller", local.url(Node::Reserve)));
+        let key = office.keeper("teller add Kiosk --limit 60.00").trim().to_owned();
+        let enter = |key: &str, direction: &str, amount: &str, receipt: &str| {
+            let entry = json!({ "direction": direction, "receipt": receipt });
+            let reference = office.reference[2..].to_lowercase();
+            let call =
+                json!({ "key": key, "reference": reference, "amount": amount, "entry": entry });
+            let answer = http::body(http::CLIENT.post(&url).json(&call)).unwrap();
+            let answer: Value = serde_json::from_slice(&answer).unwrap();
+            answer["objection"].as_str().unwrap_or("made").to_owned()
+        };
+        assert!(enter("hmteller_0", "credit", "1", "a").contains("key does not work"));
+        assert_eq!(enter(&key, "credit", "50", "a"), "made");
+        local.kill(Node::Reserve).unwrap();
+        local.start_all().unwrap();
+        assert_eq!(enter(&key, "credit", "50,00 €", "a"), "made");
+        assert!(enter(&key, "credit", "5", "a").contains("on record already"));
+        assert!(enter(&key, "credit", "10.01", "b").contains("only 10.00 EUR more"));
+        assert!(enter(&key, "debit", "20", "c").contains("cashed out only 0.00 EUR"));
+        office.shell.wallet("ada", "cash-out 20 --cash --from-account").unwrap();
+        (0..2).for_each(|_| assert_eq!(enter(&key, "debit", "20", "c"), "made"));
+        assert!(enter(&key, "debit", "20", "d").contains("cashed out only 0.00 EUR"));
+        assert_eq!(enter(&key, "credit", "30", "e"), "made");
+        assert_eq!(office.balance(), 6000);
+        assert!(office.keeper("statement").contains("teller Kiosk e"));
+
+        // A folder from before its removal does not bring a key back.
+        back_up(local, "old");
+        assert!(office.keeper("teller remove Kiosk").contains("holds 60.00 EUR more"));
+        assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
+        restore(local, "old");
+        assert!(enter(&key, "credit", "50", "a").contains("key does not work"));
     });
 }
 

@@ -11,6 +11,7 @@ mod outgoing;
 mod server;
 mod sightings;
 pub(crate) mod statement;
+pub(crate) mod teller;
 
 use borsh::BorshSerialize;
 use harbormint_bank::{
@@ -76,13 +77,13 @@ pub(crate) const SCHEMA: &str = "
 ";
 
 impl Book {
-    /// Carries out a call that the keeper has signed. One [about exports](Order::decides_exports) needs a `lineage`.
+    /// Carries out a call that the keeper has signed. One that [lets money out](Order::lets_money_out) needs a `lineage`.
     fn bank(&mut self, call: Call, lineage: Option<Lineage>) -> Answer<Outcome> {
         if !self.bank_calls.insert(call.nonce.0) {
             return Ok(Err(Rejection::BadSignature));
         }
         // The original of a copy may have paid the same money out.
-        if (call.order.decides_exports() || !call.is_replay) && self.tables.is_copy()? {
+        if (call.order.lets_money_out() || !call.is_replay) && self.tables.is_copy()? {
             return Ok(Err(Rejection::Copy));
         }
         if matches!(call.order, Order::Export { .. }) && self.is_in_arrears()? {
@@ -97,6 +98,11 @@ impl Book {
                 self.note_cause(Adjustment::reference_of(&text), ("keeper", &text))?;
                 Outcome::Done
             }
+            (Order::AddTeller { name, key, cash_max }, _) => {
+                self.add_teller(&name, key, cash_max, lineage())?
+            }
+            (Order::RemoveTeller { name }, _) => self.remove_teller(&name)?,
+            (Order::ListTellers, _) => Outcome::Drawers(self.drawers()?),
             (Order::Connect(party), _) => {
                 self.tables.write("REPLACE INTO bank_account VALUES (1, ?)", [json(&party)])?;
                 Outcome::Done

@@ -17,7 +17,10 @@ use crate::{
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
-    Router::new().route("/bank", post(bank)).route("/members", post(enrol))
+    Router::new()
+        .route("/bank", post(bank))
+        .route("/members", post(enrol))
+        .merge(super::teller::routes())
 }
 
 async fn bank(
@@ -31,9 +34,9 @@ async fn bank(
     if call.run != desk.run {
         return Err(Rejection::OtherRun.into());
     }
-    let may_repair = call.is_replay && !call.order.decides_exports();
+    let may_repair = call.is_replay && !call.order.lets_money_out();
     let hold = desk.hold_unless_repairing(payment, move |_| may_repair).await?;
-    let lineage = match hold.as_ref().filter(|_| call.order.decides_exports()) {
+    let lineage = match hold.as_ref().filter(|_| call.order.lets_money_out()) {
         Some(hold) => Some(hold.lineage(desk.run).await?),
         None => None,
     };
