@@ -55,9 +55,13 @@ impl Headroom {
         }
     }
 
+    pub(crate) fn is_disk_low(&self) -> bool {
+        self.disk_free_bytes.is_some_and(|free| free < DISK_FREE_BYTES_MIN)
+    }
+
     /// What an operator should be told.
     pub fn warnings(&self) -> Vec<String> {
-        let disk = self.disk_free_bytes.filter(|free| *free < DISK_FREE_BYTES_MIN);
+        let disk = self.disk_free_bytes.filter(|_| self.is_disk_low());
         let disk = disk.map(|free| format!("only {} MB of disk are left", free / 1_000_000));
         let memory = self.memory_used_percent.filter(|used| *used > MEMORY_USED_PERCENT_MAX);
         let memory = memory.map(|used| format!("{used}% of this guardian's memory is in use"));

@@ -217,13 +217,14 @@ pub(super) fn port_warnings(guardians: &[Peer]) -> impl Iterator<Item = String> 
     })
 }
 
-/// The health and the headline.
+/// The health and the headline. `tasks` are what else its operator should see to.
 pub(super) fn judge(
     federation: &Federation,
     status: &Status,
     guardians: &[Peer],
     backing: Option<Backing>,
     lacks_account: bool,
+    tasks: &[&str],
 ) -> (Health, String) {
     if lacks_account && status.phase == Phase::Waiting(Wait::Reserve) {
         return (Health::Failing, format!("This guardian is waiting. {NO_ACCOUNT}"));
@@ -238,11 +239,16 @@ pub(super) fn judge(
             _ => (health, format!("{headline} {trouble}")),
         };
     }
-    if let Some(wind_down) = federation.amendments().wind_down() {
-        headline += " The mint is winding down, and takes no deposits: ";
-        headline += &wind_down.notice;
+    let wind_down = federation
+        .amendments()
+        .wind_down()
+        .map(|it| format!("The mint is winding down, and takes no deposits: {}", &*it.notice));
+    let tasks = Vec::from_iter(tasks.iter().copied().chain(wind_down.as_deref())).join(" ");
+    match health {
+        _ if tasks.is_empty() => (health, headline),
+        Health::Well => (Health::Degraded, format!("{headline} {tasks}")),
+        _ => (health, format!("{headline} {tasks}")),
     }
-    (health, headline)
 }
 
 fn gravest(
@@ -253,6 +259,11 @@ fn gravest(
 ) -> (Health, String) {
     let Census { guardians: n, ready, quorum, .. } = status.readiness.census;
     let unready = (!status.is_ready()).then(|| status.readiness.explain(&status.phase));
+    let lacks_quorum = guardians.iter().filter(|it| it.state.votes()).count() < quorum;
+    let unready = unready.map(|why| match lacks_quorum && status.phase == Phase::Live {
+        true => format!("{why} The mint is closed, unless only this guardian is cut off."),
+        false => why,
+    });
     let paused = "The reserve has gone back, so deposits and redemptions wait: see \"A reserve that \
                   went back\" in the guide for operators.";
     let unready = unready.or(status.pause.map(|_| paused.into()));

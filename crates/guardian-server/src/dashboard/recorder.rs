@@ -160,11 +160,20 @@ impl Recorder {
         let filling =
             filling.map(|days| format!("at this rate the disk is full within {} days", days + 1));
         let refused = version_warning(&guardians, self.version);
+        let amendments = self.monitor.amendments();
+        let is_disk_low = headroom.is_disk_low() || filling.is_some();
+        let ballots = amendments.pending(&self.federation);
+        let lacks_my_word = ballots.iter().any(|(_, in_favour)| !in_favour.contains(&self.me));
+        let tasks = [
+            (is_disk_low, "This guardian's disk is running out."),
+            (lacks_my_word, "An amendment is proposed, and you have not approved it."),
+        ];
+        let tasks = Vec::from_iter(tasks.into_iter().filter_map(|(is_so, it)| is_so.then_some(it)));
         let mut warnings = headroom.warnings();
         warnings.extend(filling.into_iter().chain(refused).chain(port_warnings(&guardians)));
         warnings.extend(reserve_error.filter(|_| !lacks_account).map(|it| it.to_string()));
         let (health, headline) =
-            judge(&self.federation, &status, &guardians, backing, lacks_account);
+            judge(&self.federation, &status, &guardians, backing, lacks_account, &tasks);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
             offence: misconduct.offence().into(),
@@ -188,7 +197,7 @@ impl Recorder {
             headroom,
             disk_days_left,
             warnings,
-            amendments: super::amendments::pending(&self.federation, &self.monitor.amendments()),
+            amendments: super::amendments::pending(&self.federation, &amendments),
             workers_advice: workers::advice(&workers),
             workers,
             charges: self.monitor.convictions().into_iter().map(charge).collect(),
@@ -212,7 +221,7 @@ impl Recorder {
     }
 
     pub async fn follow_traffic(&self) {
-        let (mut since, mut before) = (self.context.current(), [0, 0]);
+        let (mut since, mut before) = (self.context.current(), None::<[u64; 2]>);
         let register = || {
             let voting = "Guardians that are heard and vote, this one too";
             [("voting", voting), ("absent", "Guardians that are not heard to be ready")]
@@ -251,9 +260,11 @@ impl Recorder {
             let elapsed = now.duration_since(mem::replace(&mut since, now)).unwrap_or_default();
             let seconds = elapsed.max(SAMPLE_INTERVAL).as_secs_f64();
             let counts = [traffic.decided, traffic.turned_away];
-            let [decided_per_s, turned_away_per_s] =
-                [0, 1].map(|i| ((counts[i] - before[i]) as f64 / seconds).round() as u64);
-            before = counts;
+            // Until it is live it replays its log or catches up, and those requests are not new.
+            let is_live = status.phase == Phase::Live;
+            let earlier = mem::replace(&mut before, is_live.then_some(counts)).unwrap_or(counts);
+            let [decided_per_s, turned_away_per_s] = [0, 1]
+                .map(|i| (counts[i].saturating_sub(earlier[i]) as f64 / seconds).round() as u64);
             let waits = traffic.order_waits;
 
             let sample = Sample {
@@ -356,6 +367,9 @@ impl Recorder {
     fn backing(&self) -> Option<Backing> {
         let Reading { asked_at, account, verdict, .. } = (*self.reading.lock())?;
         let age = self.context.current().duration_since(asked_at).ok()?;
+        // After a start no deposit has been checked, so the margin would be all that was ever deposited.
+        let is_unchecked = account.found == 0 && matches!(verdict, Verdict::Within(_));
+        let verdict = if is_unchecked { Verdict::Unknown } else { verdict };
         let backing = Backing { balance: account.balance, verdict, age_ms: age.as_millis() as u64 };
         (age <= BALANCE_AGE_MAX).then_some(backing)
     }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use harbormint_guardian_server::dashboard::{OVERVIEW_PATH, Overview};
+use harbormint_guardian_server::dashboard::{OVERVIEW_PATH, Overview, Verdict};
 use harbormint_protocol::{GuardianId, Position, Unit};
 use harbormint_testkit::local::{Layout, Local, Node, seeded};
 
@@ -16,7 +16,7 @@ use crate::{
     amended::set,
     audit::{bury_thefts, rob},
     harness::{Folder, PATIENCE, PROGRAM, guardian, payout, with_federation, with_new_member},
-    shell::Shell,
+    shell::{Shell, wait_until},
 };
 
 #[test]
@@ -237,10 +237,40 @@ fn status_shows_amounts_in_the_mints_unit_and_a_wind_down() {
         let proposed = amend(0, "propose --wind-down Goodbye");
         let (_, id) =
             proposed.lines().rev().find_map(|it| it.split_once("amend approve ")).unwrap();
+        let overview = |number| -> serde_json::Value {
+            let line = format!("status --json {}", local.url(guardian(number)));
+            serde_json::from_slice(&Shell::new().command(&line).output().unwrap().stdout).unwrap()
+        };
+        let is_asked = |number| overview(number)["headline"].to_string().contains("not approved");
+        wait_until(|| is_asked(3));
+        assert!(!is_asked(0) && overview(3)["health"] != "well");
         for number in [1, 2] {
             amend(number, &format!("approve {id}"));
         }
         until_shown(local, &[], "winding down, and takes no deposits: Goodbye");
+        assert_ne!(overview(0)["health"], "well");
+    });
+}
+
+#[test]
+fn a_restart_shows_no_old_request_as_traffic_and_no_margin_for_a_loss() {
+    with_federation(4, async |local, member| {
+        for _ in 0..10 {
+            member.deposit(&[0]).await;
+        }
+        local.settled_status().unwrap();
+        local.kill(guardian(0)).unwrap();
+        local.start_all().unwrap();
+        wait_until(|| {
+            let Overview { history, backing, .. } = overview(local);
+            // A start may order a second copy of the last request.
+            assert!(history.iter().map(|it| it.decided_per_s).sum::<u64>() < 3, "{history:?}");
+            let verdict = backing.map(|it| it.verdict);
+            assert!(!matches!(verdict, Some(Verdict::Within(_))), "{verdict:?}");
+            history.len() > 2 && verdict == Some(Verdict::Backed(10))
+        });
+        (2..4).for_each(|number| local.kill(guardian(number)).unwrap());
+        until_shown(local, &[], "The mint is closed");
     });
 }
 
