@@ -108,6 +108,14 @@ test("a price is taken as it is written on a tag, but in no other currency", () 
 
 test("what is shown is exact, and can be typed back", () => {
   assert.equal(formatAmount(125_005n, EUR, "de"), "1.250,05\u00a0EUR");
+  const fine = (amount: bigint) =>
+    formatAmount(amount, { code: "EUR", decimals: 6 }, "en").slice(0, -4);
+  assert.deepEqual([0n, 12_500_000n, 1_125_000n, 10n].map(fine), [
+    "0.00",
+    "12.50",
+    "1.1250",
+    "0.00001",
+  ]);
   assert.equal(formatAmount(2n ** 63n + 1n, EUR, "en"), "92,233,720,368,547,758.09\u00a0EUR");
   for (const locale of ["en", "de", "fr", "de-CH", "en-IN", "es", "ar-EG", "sv", "bn"])
     for (const unit of [undefined, EUR, KWD])

@@ -57,7 +57,13 @@ pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount
         let part = if may_be_thousands { part } else { part.trim_end_matches('0') };
         (part.len() <= decimals).then(|| format!("0{whole}{part:0<decimals$}").parse().ok())?
     };
-    let example = || if decimals == 0 { "1250".into() } else { format!("12.{:0<decimals$}", 5) };
+    let example = || {
+        if decimals == 0 {
+            "1250".into()
+        } else {
+            format!("12.{:0<1$}", 5, places_shown("", decimals))
+        }
+    };
     amount.and_then(scale).map(Amount).ok_or_else(|| BadAmount(example()))
 }
 
@@ -111,8 +117,20 @@ impl fmt::Display for Amount {
             return self.0.fmt(f);
         };
         let (one, places) = (10u64.pow(decimals.into()), usize::from(decimals));
-        let part = if places == 0 { String::new() } else { format!(".{:0places$}", self.0 % one) };
+        let mut part =
+            if places == 0 { String::new() } else { format!(".{:0places$}", self.0 % one) };
+        part.truncate(1 + places_shown(&part, places));
         f.pad(&format!("{}{part} {code}", self.0 / one))
+    }
+}
+
+/// A mint may count finely for its fee's sake, and its prices should still read as `12.50`. So zeros are
+/// dropped down to two places, but never to three, which could be read as thousands.
+fn places_shown(part: &str, places: usize) -> usize {
+    match part.trim_end_matches('0').len().saturating_sub(1) {
+        _ if places <= 3 => places,
+        ..=2 => 2,
+        needed => needed.max(4),
     }
 }
 
@@ -232,6 +250,17 @@ mod tests {
         let read = |text| parse_amount(text, None).ok().map(|it| it.0);
         assert_eq!(["1250", "+1250", "1,250", "1 250"].map(read), [Some(1250); 4]);
         assert_eq!(["12.50", "1.250", "12,50", "1250 EUR", "1 250,000"].map(read), [None; 5]);
+    }
+
+    #[test]
+    fn a_fine_unit_shows_prices_with_two_places_and_loses_no_digit() {
+        Unit::show_on_this_thread(Some(unit(6)));
+        for (amount, shown) in
+            [(0, "0.00"), (12_500_000, "12.50"), (1_125_000, "1.1250"), (10, "0.00001")]
+        {
+            assert_eq!(Amount(amount).to_string(), format!("{shown} EUR"));
+            assert_eq!(parse_amount(shown, Some(&unit(6))), Ok(Amount(amount)));
+        }
     }
 
     #[test]

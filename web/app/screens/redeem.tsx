@@ -16,6 +16,12 @@ import { amountOf, costs, figure } from "../wording.ts";
 const WAYS = { bank: "To my bank", cash: "In cash", reserve: "To the reserve" } as const;
 type Way = keyof typeof WAYS;
 
+interface Prepared {
+  to: string;
+  amount: bigint;
+  question: Omit<Question, "yes">;
+}
+
 export function Redeem(props: Props): VNode {
   const { wallet, balance, operations } = props;
   const [typed, setTyped] = useState("");
@@ -32,11 +38,12 @@ export function Redeem(props: Props): VNode {
       facts: [{ name: "To", value: isOwn ? own : to, isCode: !isOwn }],
       caution: isOwn ? undefined : "You cannot take it back.",
     };
-    return { to, question };
+    return { to, amount, question };
   };
   const redeem = async (): Promise<Proposal> => {
-    const amount = amountOf(typed);
-    const { to, question } = way === "reserve" ? toReserve(amount) : await prepare(amount);
+    const asked = amountOf(typed);
+    const { to, amount, question } =
+      way === "reserve" ? toReserve(asked) : await prepare(asked, asked === balance.spendable);
     const quote = await wallet.quote("redeem", amount);
     return {
       question: { ...question, facts: [...question.facts, ...costs(quote)], yes: "Redeem it" },
@@ -88,8 +95,7 @@ export function CashOut({ wallet, operations }: Props): VNode {
   const { fields, prepare } = useWayOut(wallet, ["cash"]);
   const accounts = useAccounts(wallet, false);
   const pay = async (): Promise<Proposal> => {
-    const amount = amountOf(typed);
-    const { to, question } = await prepare(amount);
+    const { to, amount, question } = await prepare(amountOf(typed), false);
     const { reserveFee } = await wallet.quoteTransfer(to, amount);
     const fee = {
       name: "The reserve's fee, on top",
@@ -116,12 +122,12 @@ function useWayOut(wallet: Wallet, others: Way[]) {
   const [way, setWay] = useState<Way>(known.hasBank ? "bank" : others.at(-1)!);
   const [bank, setBank] = useState<BankAccount>(known.payee ?? { iban: "", name: "" });
   const ways: Way[] = wallet.mint.unit ? ["bank", ...others] : others;
-  const prepare = async (
-    amount: bigint,
-  ): Promise<{ to: string; question: Omit<Question, "yes"> }> => {
+  /** If the member has `asked` for all, what is finer than a bank counts stays behind. */
+  const prepare = async (asked: bigint, isAll: boolean): Promise<Prepared> => {
     const { cashOut, payee, reference, step } = await wallet.enrol(
       way === "bank" ? bank : undefined,
     );
+    const amount = isAll && asked > step ? asked - (asked % step) : asked;
     if (amount % step !== 0n) throw new Error(`The amount must be a multiple of ${figure(step)}.`);
     if (payee) remember(wallet, { hasBank: true, payee });
     const question = payee
@@ -138,7 +144,7 @@ function useWayOut(wallet: Wallet, others: Way[]) {
           facts: [{ name: "Your reference", value: reference }],
           caution: "Do this at the counter. Whoever knows your reference can collect it.",
         };
-    return { to: cashOut, question };
+    return { to: cashOut, amount, question };
   };
   const fields = (
     <>

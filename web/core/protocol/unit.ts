@@ -13,10 +13,16 @@ export type Unit = Value<typeof Unit>;
 /** Such as `12.50 EUR` for 1250. With no `locale` it is the platform's. */
 export function formatAmount(amount: bigint, unit?: Unit, locale?: string): string {
   const decimals = unit?.decimals ?? 0;
-  const format = formatOf(locale, decimals);
+  const format = formatOf(locale, placesShown(amount, decimals));
   // As a string it is not rounded.
   const figure = format.format(`${amount}e-${decimals}` as `${number}`);
   return unit ? `${figure}\u00a0${unit.code}` : figure;
+}
+
+/** In a fine unit, zeros are dropped down to two places, but never to three, which could be read as thousands. */
+function placesShown(amount: bigint, decimals: number): number {
+  const isExact = (places: number) => amount % 10n ** BigInt(decimals - places) === 0n;
+  return decimals <= 3 ? decimals : [2, 4, 5, 6, 7, 8, 9].find(isExact)!;
 }
 
 /**
@@ -41,7 +47,7 @@ export function parseAmount(typed: string, unit?: Unit, locale?: string): bigint
   // In ASCII, `2²` would be 22.
   const hasFalseDigit = /\p{No}/u.test(typed);
   if (amount !== undefined && !hasFalseDigit && (!doubtful || isClear)) return amount;
-  const example = formatOf(locale, decimals).format(12.5);
+  const example = formatOf(locale, placesShown(0n, decimals)).format(12.5);
   throw new Problem(
     Code.badAmount,
     decimals === 0

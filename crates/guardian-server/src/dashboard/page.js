@@ -18,7 +18,9 @@ function inUnit(unit, amount) {
   if (!unit || amount === undefined) return digits(amount);
   const one = 10n ** BigInt(unit.decimals);
   const part = unit.decimals ? `.${String(BigInt(amount) % one).padStart(unit.decimals, "0")}` : "";
-  return `${digits(BigInt(amount) / one)}${part} ${unit.code}`;
+  // As wallets show a fine unit.
+  const shown = unit.decimals > 3 ? part.replace(/^(\.\d\d|\.\d{4,}?)0*$/, "$1") : part;
+  return `${digits(BigInt(amount) / one)}${shown} ${unit.code}`;
 }
 
 function ago(ms) {
