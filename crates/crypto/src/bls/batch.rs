@@ -64,8 +64,11 @@ pub fn find_invalid_vouched(
     items: &[(&PublicKey, &EncodedPoint, &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
-    let items = items.iter().map(|it| (it.0, *it.1, it.2));
-    blind(items, Subgroup::Each).find_spoiled(Backend::best(), &|index| index, fresh(rng))
+    let claims = |subgroup| blind(items.iter().map(|it| (it.0, *it.1, it.2)), subgroup);
+    if claims(Subgroup::TogetherTwice).all_valid(Backend::best(), fresh(rng)) {
+        return Vec::new();
+    }
+    claims(Subgroup::Each).find_spoiled(Backend::best(), &|index| index, fresh(rng))
 }
 
 /// Whether [`find_invalid_vouched`] would find none, at less cost.

@@ -37,6 +37,9 @@ pub enum Subgroup {
     Each,
     /// By their weighted sums, which cannot say which one it is. None may have a part of order 3.
     Together,
+    /// The same, and again with other weights. That shows parts of order 3 too: they vanish from a
+    /// place 19 times in 49 at most, and from all of both draws one time in 2⁶².
+    TogetherTwice,
 }
 
 impl Claims<'_> {
@@ -51,7 +54,7 @@ impl Claims<'_> {
         group_of: &dyn Fn(usize) -> usize,
         rng: ChaCha20Rng,
     ) -> Vec<usize> {
-        assert!(self.subgroup != Subgroup::Together);
+        assert!(matches!(self.subgroup, Subgroup::Ignored | Subgroup::Each));
         let mut spoiled = Spoiled { group_of, groups: BTreeSet::new() };
         on!(backend, curve => Batch::new(backend, curve, self, rng).search(&mut spoiled));
         spoiled.groups.into_iter().collect()
@@ -124,7 +127,16 @@ impl<'a, F: Field> Batch<'a, F> {
         let (signatures, decoded) = curve.decode(len, |row| signed[indices[row]].1);
         let mut checks = vec![decoded];
         // There is a sum to test for each place, so a few points are better tested themselves.
-        let tests_sums = subgroup == Subgroup::Together && len > PLACES;
+        let tests_sums = match subgroup {
+            Subgroup::Ignored | Subgroup::Each => false,
+            Subgroup::Together => len > PLACES,
+            Subgroup::TogetherTwice => {
+                // If these sums fail, the points are tested themselves, and one of them fails too.
+                len > 4 * PLACES
+                    && (0..len).all(|row| curve.has(&checks[0], row))
+                    && seem_members(curve, &signatures, len, &mut rng)
+            }
+        };
         if subgroup != Subgroup::Ignored && !tests_sums {
             checks.push(curve.members(&signatures));
         }
@@ -252,6 +264,18 @@ impl<'a, F: Field> Batch<'a, F> {
     ) -> Defect {
         Defect::of(self.backend, &Vec::from_iter(messages.chain([(signatures, self.base)])))
     }
+}
+
+/// [`Curve::seem_members`] for the first `len` of `points`, with weights of its own.
+fn seem_members<F: Field>(
+    curve: &Curve<F>,
+    points: &[Affine<F>],
+    len: usize,
+    rng: &mut ChaCha20Rng,
+) -> bool {
+    let weights = Vec::from_iter((0..len).map(|_| Weight::random(rng)));
+    let terms = weights.iter().enumerate().map(|(point, weight)| Term { point, set: 0, weight });
+    curve.seem_members(&curve.places(points, &Vec::from_iter(terms), 1), 0)
 }
 
 #[cfg(test)]

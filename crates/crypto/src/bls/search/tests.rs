@@ -46,6 +46,15 @@ fn a_batch_of_awkward_signatures_gets_the_verdicts_of_single_checks() {
 /// The pairing sees none of these errors. The second cancels the first in a plain sum.
 #[test]
 fn the_sums_show_a_part_of_any_small_order_but_three() {
+    sums_show(Subgroup::Together, &SMALL_ORDERS[1..]);
+}
+
+#[test]
+fn sums_that_are_drawn_twice_show_that_one_too() {
+    sums_show(Subgroup::TogetherTwice, &SMALL_ORDERS);
+}
+
+fn sums_show(subgroup: Subgroup, orders: &[i128]) {
     repeat(|backend, rng| {
         let secret = SecretKey(Scalar::random(rng).into());
         let (key, message) = (secret.public(), G1::hash(&bytes(rng)));
@@ -58,11 +67,10 @@ fn the_sums_show_a_part_of_any_small_order_but_three() {
                         CurvePoint::vartime_sum(&[right, error], &[1, factor]).encode();
                 }
                 let items = signatures.iter().map(|it| (&key, message.encode(), it));
-                batch::blind(items, Subgroup::Together)
-                    .all_valid(backend, ChaCha20Rng::from_rng(rng))
+                batch::blind(items, subgroup).all_valid(backend, ChaCha20Rng::from_rng(rng))
             };
             assert!(passes(right, [0, 0]));
-            for order in &SMALL_ORDERS[1..] {
+            for order in orders {
                 let error = small_point(&mut ChaCha20Rng::seed_from_u64(len as u64), *order);
                 assert!(!passes(error, [0, 1]) && !passes(error, [1, -1]), "{order} among {len}");
             }
