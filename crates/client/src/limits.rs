@@ -148,7 +148,7 @@ pub const BATCH_GAP: Duration = ms(10);
 pub const BATCH_GAP_PER_OUTPUT: Duration = Duration::from_micros(100);
 
 /// up to this.
-pub const BATCH_GAP_GROWTH_MAX: Duration = ms(30);
+pub const BATCH_GAP_GROWTH_MAX: Duration = ms(5);
 
 /// Nobody waits for a cross-check, so those are further apart.
 pub const CROSS_CHECK_GAP: Duration = ms(40);
