@@ -49,7 +49,8 @@ impl Tables {
 
     /// Up to `count` hashes that follow the first `length`.
     pub fn hashes_after(&self, length: u64, count: u32) -> Result<Vec<Digest>> {
-        let query = "SELECT hash FROM chain WHERE number > ? ORDER BY number LIMIT ?";
+        // A bare parameter as the limit would have SQLite plan the query anew each time.
+        let query = "SELECT hash FROM chain WHERE number > ? ORDER BY number LIMIT ? + 0";
         let mut query = self.0.prepare_cached(query)?;
         let hashes: Vec<_> =
             query.query_map((length, count), |row| row.get(0))?.collect::<Result<_>>()?;

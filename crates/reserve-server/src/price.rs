@@ -14,10 +14,10 @@ use harbormint_reserve::{
 /// Finding one row, and signing the answer.
 pub const LOOK_UP: Duration = Duration::from_micros(50);
 
-/// Checking a transfer's signature, and making it.
+/// Making a transfer, apart from checking its signature.
 pub const TRANSFER: Duration = Duration::from_micros(150);
 
-/// Checking a guardian's signature.
+/// Checking a signature.
 pub const SIGNATURE: Duration = Duration::from_micros(50);
 
 /// Checking a receipt with so many attestations, and paying on it.

@@ -24,7 +24,7 @@ use harbormint_reserve::{
     Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Terms,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_THREADS, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
         PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
     },
     wire::{
@@ -54,6 +54,7 @@ use crate::{
     merit::Known,
     metrics::Metrics,
     price,
+    verdicts::Authorized,
 };
 
 /// The server's settings.
@@ -77,8 +78,10 @@ pub struct Config {
 
 /// Runs the reserve until its disk fails. It is safe to kill at any moment.
 pub fn serve(config: Config) -> io::Result<()> {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(HTTP_THREADS)
+        .enable_all()
+        .build();
     runtime?.block_on(async {
         let Config { folder, listen, http, mints, takes_over, witness, terms } = config;
         run(http.open(listen)?, folder, (mints, takes_over), witness, terms).await
@@ -419,9 +422,14 @@ async fn transfer(
     let Json(transfer) = body.map_err(malformed)?;
     let (payee, hold) = (transfer.transfer.to, desk.witnesses.hold());
     hold.until_confirmed().await?;
+    let payment = caller.book.pay(price::SIGNATURE).await;
+    let transfer = Authorized::verify(&desk.identity.public(), transfer)?;
+    drop(payment);
     loop {
         let has_links = desk.witnesses.has_links(payee);
-        match desk.judge(&caller, Some(&hold), move |book| book.transfer(transfer, has_links)).await
+        match desk
+            .judge(&caller, Some(&hold), move |book| book.judge_transfer(transfer, has_links))
+            .await
         {
             Err(Error::Rejected(Rejection::MintUnheard)) => {
                 hold.until_has_links(FederationId(payee.0)).await?;

@@ -1,5 +1,6 @@
 //! The rules for members' transfers and the keeper's adjustments. Each has at most one verdict.
 
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Amount, Era, FederationId, Nonce, TransferId};
 use harbormint_reserve::{
     Adjustment, Direction, Holding, Movement, Refusal, Rejection, SignedTransfer, Transfer,
@@ -11,14 +12,33 @@ use rusqlite::Result;
 
 use crate::book::{Answer, Book};
 
+/// A transfer whose signature is good, with its id.
+#[derive(Clone, Copy)]
+pub struct Authorized(TransferId, SignedTransfer);
+
+impl Authorized {
+    pub fn verify(reserve: &PublicKey, signed: SignedTransfer) -> Result<Self, Rejection> {
+        signed.verify(reserve).map(|id| Self(id, signed)).ok_or(Rejection::BadSignature)
+    }
+}
+
 impl Book {
     /// Gives a transfer its one verdict, or repeats the verdict that it has.
     ///
     /// `has_links` says whether the reserve would know if the payee were a mint that has wound down.
     pub fn transfer(&mut self, signed: SignedTransfer, has_links: bool) -> Answer<Verdict> {
-        let Some(id) = signed.verify(&self.identity.public()) else {
-            return Ok(Err(Rejection::BadSignature));
-        };
+        match Authorized::verify(&self.identity.public(), signed) {
+            Ok(authorized) => self.judge_transfer(authorized, has_links),
+            Err(rejection) => Ok(Err(rejection)),
+        }
+    }
+
+    /// The same, for a caller that has spared the book's one thread the signature.
+    pub fn judge_transfer(
+        &mut self,
+        Authorized(id, signed): Authorized,
+        has_links: bool,
+    ) -> Answer<Verdict> {
         let (transfer, fee) = (signed.transfer, self.terms.transfer_fee);
         let verdict = |refusal| Ok(Ok(Verdict { transfer: id, refusal }));
         if transfer.claim.is_some() && !self.is_mint(transfer.to) {

@@ -49,7 +49,10 @@ pub const CONNECTIONS_MAX: usize = 16_384;
 /// All calls that are not yet answered and all answers that have not been read, together.
 pub const HELD_BYTES_MAX: usize = 256 << 20;
 
-/// The time that all callers may take between them for HTTP: half of its two threads.
+/// Threads for HTTP, which also check and make the signatures.
+pub const HTTP_THREADS: usize = 4;
+
+/// The time that all callers may take between them for HTTP, beside those signatures.
 pub const HTTP_TIME_PER_SECOND: Duration = Duration::from_secs(1);
 
 /// The same for what they ask of the book. A tenth of it may be under way, which is the most that a

@@ -47,6 +47,9 @@ pub const MEMBER_THREADS_MAX: usize = 8;
 /// There is one for each this many requests a second, and at least two. Idle ones cost wake-ups.
 pub const RATE_PER_MEMBER_THREAD: f64 = 2_500.0;
 
+/// A deposit counts as so many requests there: it makes four calls, and signs and verifies as it goes.
+pub const DEPOSIT_WEIGHT: f64 = 10.0;
+
 /// A connection to a gateway carries 1,024 calls at once. With one for each this many requests a
 /// second, no call waits for a connection unless the mint stalls for five seconds.
 pub const RATE_PER_CONNECTION: f64 = 200.0;

@@ -41,14 +41,15 @@ use super::{
     clock::Clock,
     folder::Folder,
     limits::{
-        DESCRIPTORS_PER_RESERVE_CALL, JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL,
-        RATE_PER_MEMBER_THREAD, SEND_TICK,
+        DEPOSIT_WEIGHT, DESCRIPTORS_PER_RESERVE_CALL, JOBS_OPEN_MAX, MEMBER_THREADS_MAX,
+        POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK,
     },
     links::Site,
     prepare::{self, Outputs, tape},
     progress::{Progress, say},
     results::ClientResults,
     watch::Watch,
+    workload::Kind,
 };
 use crate::history::{Effort, Event, Opening, Recorder};
 
@@ -91,7 +92,10 @@ impl<'a> Generator<'a> {
         diary.note(Event::SpentBefore(prepare::preloaded_serials(setup).collect()));
 
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let rate = setup.workload.peak_rate() / f64::from(setup.generators);
+        let mix = &setup.workload.mix;
+        let deposits = mix.get(&Kind::Deposit).map_or(0.0, |it| it / mix.values().sum::<f64>());
+        let rate = setup.workload.peak_rate() / f64::from(setup.generators)
+            * (1.0 + deposits * (DEPOSIT_WEIGHT - 1.0));
         let threads =
             ((rate / RATE_PER_MEMBER_THREAD).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
         let threads = threads.min(thread::available_parallelism()?.get());
