@@ -54,9 +54,9 @@ pub const DEPOSIT_WEIGHT: f64 = 10.0;
 /// second, no call waits for a connection unless the mint stalls for five seconds.
 pub const RATE_PER_CONNECTION: f64 = 200.0;
 
-/// Each call to the reserve takes a socket, so all together get only one in this many of the open
-/// files. A reserve that lags would otherwise leave none for the record.
-pub const DESCRIPTORS_PER_RESERVE_CALL: usize = 8;
+/// Each call to the reserve takes a socket, so all together get only half of the open files beyond
+/// this many. A reserve that lags would otherwise leave none for the record.
+pub const DESCRIPTORS_KEPT: usize = 768;
 
 /// A member asks for this long, and then not again until the faults have been healed.
 pub const MEMBER_TIMEOUT: Duration = Duration::from_secs(30);

@@ -41,8 +41,8 @@ use super::{
     clock::Clock,
     folder::Folder,
     limits::{
-        DEPOSIT_WEIGHT, DESCRIPTORS_PER_RESERVE_CALL, JOBS_OPEN_MAX, MEMBER_THREADS_MAX,
-        POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK,
+        DEPOSIT_WEIGHT, DESCRIPTORS_KEPT, JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL,
+        RATE_PER_MEMBER_THREAD, SEND_TICK,
     },
     links::Site,
     prepare::{self, Outputs, tape},
@@ -119,9 +119,9 @@ impl<'a> Generator<'a> {
         let Self { around, jobs, flood, diary, gateways, direct, verifier, runtime } = self;
         let Surroundings { setup, federation, watch, .. } = around;
         let scores = Arc::new(Scores::new((*setup).clone(), clock));
-        let reserve_sockets = descriptors_max()
-            .div_ceil(DESCRIPTORS_PER_RESERVE_CALL * usize::from(setup.generators))
-            .min(JOBS_OPEN_MAX);
+        let reserve_sockets = (descriptors_max().saturating_sub(DESCRIPTORS_KEPT) / 2)
+            .div_ceil(setup.generators.into())
+            .clamp(1, JOBS_OPEN_MAX);
         let members = Arc::new(Members {
             setup: (*setup).clone(),
             federation: federation.clone(),
