@@ -117,6 +117,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [curves](curves.md): one set of algorithms on three fields, and what each gains.
 - [pairings](pairings.md): the fixed cost of a batch.
 - [wire-and-batches](wire-and-batches.md): what a request costs besides the curve.
+- [a-vanished-gateway](a-vanished-gateway.md): how a wallet tells a gateway that is gone from a slow mint.
+- [many-deposits](many-deposits.md): asking the reserve about many deposits in one call.
 - [gateway-cost](gateway-cost.md): what it costs the gateway and the load generator.
 - [sharing-the-work](sharing-the-work.md): verifying less, and signing sooner.
 - [late-vouchers](late-vouchers.md): what cheats can do with that.

@@ -67,3 +67,17 @@ But a signed balance names its account and the journal's length, so a random acc
 The audit also took the middle of the *first* t reports. Liars can always be first, and with one honest
 guardian whose books lag they were the majority. It now waits for the others too, and believes the
 gravest report but f. With t reports of seven that is the middle one, as before.
+
+## Carrying on from the last audit
+
+Each audit read the whole journal, and one failed call ended it. Ten million movements would take two hours from 80 ms away.
+Calls to the reserve are now repeated for 15 s, four pages are read ahead, and `--state` keeps what each movement means for the mint. None of this was timed.
+
+| option | outcome |
+|---|---|
+| Save only the totals | The audit looks up single deposits and payouts, so it needs them all. |
+| Save the pages | Verifying their signatures is most of the work. |
+| A file in a cache folder, by default | Anyone can run an audit, and it would then trust a file that they do not know of. |
+| **A file that the auditor names, with one entry for each movement** | Chosen. It only grows, so an audit that is killed keeps what it had. |
+
+The file ends before the first payout that has no good receipt, since a later audit may know the roster that signed it. The audit's memory still grows with the journal.

@@ -86,3 +86,34 @@ Its batches are now 20 ms apart, and of up to 160 answers. It still checks each 
 
 **Without IFMA,** on a quiet 32-core machine, at 1,200 a second and three runs of each version in turn, gateways took 2,818 to 3,139 µs a request before, and 852 to 894 after.
 The old guardians were overloaded at that rate. At 2,000 a second, in `withholders.toml`, gateways took 586: small batches are dear there. That run passed, with a p99 of 857 ms.
+
+## A third try: the profile stays flat
+
+These runs had seven guardians, two gateways with `--threads 6`, TLS, retail shape and 80 ms round trips, on 24 cores of a Xeon with IFMA. Compilers kept the machine at a load of 60 to 120.
+A guardian took 430 to 500 µs a request there, where it takes 200 on a quiet host, and runs drifted by a tenth. So the gateways' CPU is given against the busiest guardian's in the same run.
+
+By call graphs, a gateway's time was 30% curves, 20% the HTTP/2 connections, 14% the calls' tasks, 17% the sessions with guardians, 12% the event loop and 7% parking threads. No function outside the curves had more than 5%.
+
+| at 5,000 a second | gateways against a guardian | outcome |
+|---|---|---|
+| before | 1.02, 1.02, 1.04 | |
+| each connection stays on one of two threads, and the sessions have a third | 0.97, 0.97 | not kept |
+| and `/submit` goes past the router and its CORS layer | 0.96, 0.92, 0.95 | not kept |
+| and huge pages | 0.89, one run | not kept: they double what an idle connection holds |
+
+We expected 15% of the threads alone. Their 5% also comes with a cap: one thread for the sessions would stop a gateway of six cores at about half its rate, and a flood has fewer threads to be refused on.
+The way past the router gave 2% by itself at 3,000 a second (618, 597 and 631 µs, against 593, 596 and 625), which is within the noise. [The patch](patches/gateway-threads-and-shortcut.patch) has both.
+**So a gateway is no cheaper.** What is left is spread over h2, rustls, the codec and cold memory, since a request's state is half a second old when its answers come.
+
+**Batches of shares are 15 ms apart at most,** where they were 40. Three runs of each in turn, at 3,000 a second:
+
+| | the gateway's job, ms | p50, ms | gateways, µs a request |
+|---|---|---|---|
+| 40 ms | 33.6, 32.8, 35.1 | 518, 527, 536 | 593, 596, 625 |
+| **15 ms** | 18.0, 19.4, 17.9 | 509, 519, 506 | 641, 673, 683 |
+
+The tenth more CPU falls on a gateway that has cores to spare. From 6,700 a second a batch is full within 15 ms, and nothing changes.
+
+**The generator tests subgroups by sums.** The gateway's test leaves out parts of order 3, on which the weights' seven digits act only as 0, 1 and −1. Such parts vanish from one of its 23 sums 19 times in 49 at most.
+So the generator draws the sums twice, and misses them one time in 2⁶², where its pairings miss one in 2⁶⁴. A batch that fails is searched as before.
+Its verifiers took 256 and 242 µs a request before, and 178 and 175 after. The whole generator, with its proxies, went from 576 to 524, since its members now also [probe slow gateways](a-vanished-gateway.md).
