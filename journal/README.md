@@ -103,7 +103,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Speed**
 
 - [measuring](measuring.md): how the benchmark keeps us from fooling ourselves.
-- [parity](parity.md): a design, not built, for loss that costs no round trip.
+- [parity](parity.md): loss that costs no round trip, and why a step from idle collapsed.
 - [behind-nat](behind-nat.md): finding closed ports. Relays are not built.
 - [quic](quic.md): links that lose packets, and the window that starved.
 - [real-packets](real-packets.md): losing and queueing them in the benchmark.

@@ -17,13 +17,12 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
-    runtime::Handle,
     sync::mpsc,
     time::timeout,
 };
 
 use super::{
-    Counters, Link,
+    Host, Link,
     limits::{IO_TIMEOUT, OPENING_BYTES, READ_BUFFER_BYTES, UNSENT_BYTES_MAX},
     link::{Handover, Side},
     quic::{Incoming, Outgoing},
@@ -38,14 +37,14 @@ pub struct Sink {
     /// The kernel's congestion control, if we have asked for BBR in its place.
     before_bbr: Option<Vec<u8>>,
     is_broken: bool,
-    counters: Arc<Counters>,
+    host: Arc<Host>,
 }
 
 /// The receiving half. After a call that fails or is cancelled, all later ones fail.
 pub struct Stream {
     source: BufReader<Source>,
     is_broken: bool,
-    counters: Arc<Counters>,
+    host: Arc<Host>,
 }
 
 struct Source {
@@ -65,8 +64,7 @@ pub(super) fn split(
     tcp: TcpStream,
     remote: SocketAddr,
     side: Side,
-    runtime: Handle,
-    counters: Arc<Counters>,
+    host: Arc<Host>,
 ) -> io::Result<(Sink, Stream)> {
     // These fail only for a connection that is gone, which its first read will show.
     _ = tcp.set_nodelay(true);
@@ -78,7 +76,7 @@ pub(super) fn split(
     let (to_sink, outgoing) = mpsc::unbounded_channel();
     let (to_stream, incoming) = mpsc::unbounded_channel();
     let handover = Handover { to_sink, to_stream };
-    let link = Link::new(tcp.local_addr()?, remote, side, runtime, handover);
+    let link = Link::new(tcp.local_addr()?, remote, side, host.clone(), handover);
     let (read, write) = tcp.into_split();
     let source = Source {
         link: link.clone(),
@@ -89,7 +87,7 @@ pub(super) fn split(
     let stream = Stream {
         source: BufReader::with_capacity(READ_BUFFER_BYTES, source),
         is_broken: false,
-        counters: counters.clone(),
+        host: host.clone(),
     };
     let sink = Sink {
         link,
@@ -98,7 +96,7 @@ pub(super) fn split(
         sent_bytes: 0,
         before_bbr: None,
         is_broken: false,
-        counters,
+        host,
     };
     Ok((sink, stream))
 }
@@ -163,7 +161,7 @@ impl commonware_runtime::Sink for Sink {
             let len = bytes.len() as u64;
             let written = timeout(IO_TIMEOUT, self.write(bytes)).await;
             written.map_err(|_| Error::Timeout)?.map_err(|_| Error::SendFailed)?;
-            self.counters.sent_bytes.inc_by(len);
+            self.host.counters.sent_bytes.inc_by(len);
             self.is_broken = false;
             Ok(())
         };
@@ -191,7 +189,7 @@ impl commonware_runtime::Stream for Stream {
         };
         let bytes = timeout(IO_TIMEOUT, read).await.map_err(|_| Error::Timeout)??;
         self.source.get_ref().link.note_received(bytes.as_ref());
-        self.counters.received_bytes.inc_by(len as u64);
+        self.host.counters.received_bytes.inc_by(len as u64);
         self.is_broken = false;
         Ok(bytes.freeze().into())
     }

@@ -16,14 +16,17 @@ pub const UNSENT_BYTES_MAX: u32 = 64 << 10;
 // When to move.
 
 /// The kernel is asked about a connection after this much traffic, so an idle one costs nothing,
-pub const SAMPLE_BYTES: u64 = 16 << 10;
+pub const SAMPLE_BYTES: u64 = 4 << 10;
 
 /// and no more often than this.
-pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A path is lossy if two samples within this time show new loss. With one loss in this long, CUBIC
-/// still carries over 100 Mbit/s at 80 ms.
-pub const LOSS_MEMORY: Duration = Duration::from_secs(10);
+/// A path is lossy if it loses a packet within this many of its first, or of its last loss. With one
+/// loss in this many, CUBIC still carries 30 Mbit/s at 80 ms.
+pub const LOSSY_PACKETS: u32 = 20_000;
+
+/// TCP also sends a packet again if the other host has only paused. That host says so within this time.
+pub const DOUBT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// On a shorter path, TCP recovers from a loss before it matters.
 pub const ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
@@ -46,6 +49,9 @@ pub const OPENING_BYTES: usize = 96;
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Jitter of more than this is taken for a queue.
+pub const QUEUE_MAX: Duration = Duration::from_millis(25);
 
 /// UDP is throttled if QUIC loses this share of its packets beyond twice what TCP lost on that path,
 pub const THROTTLED_LOSS_MIN: f64 = 0.15;

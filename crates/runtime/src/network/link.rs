@@ -8,20 +8,18 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use commonware_utils::sync::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    runtime::Handle,
     sync::{Notify, mpsc, watch},
     time::{Instant, sleep},
 };
 
 use super::{
-    Sink,
-    detectors::{CalmDetector, LossDetector, Totals},
+    Host, Sink,
+    detectors::{CalmDetector, LossDetector, Totals, is_untried},
     limits::{CALM_INTERVAL, OPENING_BYTES, SAMPLE_BYTES, SAMPLE_INTERVAL, SILENCE_TIMEOUT},
     quic::{self, Admissions, Backoff, Connection, End, Incoming, Outgoing, Ticket},
     tcp_info::TcpInfo,
@@ -60,6 +58,12 @@ pub enum Transport {
     Quic,
 }
 
+/// Counts the links of one runtime that are on QUIC with a known party.
+pub(super) type Moved = watch::Sender<usize>;
+
+/// One of that count.
+struct Counted<'a>(&'a Moved);
+
 pub(super) enum Side {
     Dialler(Arc<Backoff>),
     Listener(Arc<Admissions>),
@@ -75,7 +79,7 @@ struct Shared {
     local: SocketAddr,
     remote: SocketAddr,
     side: Side,
-    runtime: Handle,
+    host: Arc<Host>,
     opening: Mutex<Vec<u8>>,
     ticket: OnceLock<Ticket>,
     /// Until QUIC is allowed.
@@ -101,7 +105,7 @@ impl Link {
             return false;
         };
         let shared = self.0.clone();
-        self.0.runtime.spawn(async move {
+        self.0.host.runtime.spawn(async move {
             tokio::select! {
                 biased;
                 () = shared.steer(ticket, trust, &handover) => {}
@@ -145,14 +149,14 @@ impl Link {
         local: SocketAddr,
         remote: SocketAddr,
         side: Side,
-        runtime: Handle,
+        host: Arc<Host>,
         handover: Handover,
     ) -> Self {
         Self(Arc::new(Shared {
             local,
             remote,
             side,
-            runtime,
+            host,
             opening: Mutex::default(),
             ticket: OnceLock::new(),
             handover: Mutex::new(Some(handover)),
@@ -188,6 +192,19 @@ impl Link {
     }
 }
 
+impl<'a> Counted<'a> {
+    fn new(moved: &'a Moved) -> Self {
+        moved.send_modify(|count| *count += 1);
+        Self(moved)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
 impl Shared {
     fn note_opening(&self, bytes: &[u8]) {
         if self.ticket.get().is_none() {
@@ -206,8 +223,11 @@ impl Shared {
 
     /// Moves to QUIC and back, as often as the path calls for, until QUIC fails.
     async fn steer(&self, ticket: Ticket, trust: Trust, handover: &Handover) {
+        let mut returned = None;
         loop {
-            let connection = self.connect(ticket, trust).await;
+            let connection = self.connect(ticket, trust, returned).await;
+            let _counted = (trust == Trust::Known).then(|| Counted::new(&self.host.moved));
+            let rebuilt_packets = connection.rebuilt_packets();
             let (quinn, began) = (connection.quinn().clone(), Instant::now());
             *self.quic.lock() = Some(quinn.clone());
             let share = |tcp: TcpInfo| f64::from(tcp.resent) / f64::from(tcp.sent.max(1));
@@ -216,7 +236,7 @@ impl Shared {
             let calm = async { _ = verdict.wait_for(|is_calm| *is_calm).await };
             let end = tokio::select! {
                 end = connection.carry(handover, tcp_loss, calm) => end,
-                never = self.judge(quinn, verdicts) => match never {},
+                never = self.judge(quinn, rebuilt_packets, verdicts) => match never {},
             };
             match (end, &self.side) {
                 (End::Returned, _) => {}
@@ -227,18 +247,24 @@ impl Shared {
             }
             self.quic.lock().take();
             self.is_lossy.store(false, Relaxed);
+            returned = self.tcp_info();
         }
     }
 
     /// Keeps saying whether TCP would do as well.
-    async fn judge(&self, quinn: quinn::Connection, verdicts: watch::Sender<bool>) -> Infallible {
+    async fn judge(
+        &self,
+        quinn: quinn::Connection,
+        rebuilt_packets: impl Fn() -> u64,
+        verdicts: watch::Sender<bool>,
+    ) -> Infallible {
         let mut detector = CalmDetector::default();
         loop {
             sleep(CALM_INTERVAL).await;
             let stats = quinn.stats();
             let totals = Totals {
                 packets: stats.udp_tx.datagrams + stats.udp_rx.datagrams,
-                lost_packets: stats.path.lost_packets,
+                lost_packets: stats.path.lost_packets + rebuilt_packets(),
                 sent_bytes: stats.udp_tx.bytes,
             };
             // Where the system does not tell of losses, the link would come straight back.
@@ -247,15 +273,19 @@ impl Shared {
         }
     }
 
-    async fn connect(&self, ticket: Ticket, trust: Trust) -> Connection {
-        let mut detector = LossDetector::default();
+    /// `returned` is TCP's state when the link last came back from QUIC, if it has.
+    async fn connect(&self, ticket: Ticket, trust: Trust, returned: Option<TcpInfo>) -> Connection {
+        let mut detector = returned.as_ref().map(LossDetector::after).unwrap_or_default();
         match &self.side {
             Side::Dialler(backoff) => loop {
-                let round_trip = self.next_loss(&mut detector).await;
+                tokio::select! {
+                    () = self.next_loss(&mut detector) => {}
+                    () = self.others_have_moved(), if returned.is_none() => {}
+                }
                 // A closed port refuses at once, and should be asked no more often than a silent one.
                 let pause = sleep(SILENCE_TIMEOUT);
                 if backoff.allows(self.remote) {
-                    match quic::dial(self.local, self.remote, ticket, trust, round_trip).await {
+                    match quic::dial(self.local, self.remote, ticket, trust).await {
                         Ok(connection) => return connection,
                         Err(error) => tracing::debug!(%error, to = %self.remote, "no QUIC"),
                     }
@@ -263,29 +293,36 @@ impl Shared {
                 pause.await;
             },
             Side::Listener(admissions) => {
-                let called = admissions.admit(self.local, self.remote.ip(), ticket, trust);
+                let called = admissions.admit(self.local, self.remote, ticket, trust);
                 tokio::pin!(called);
                 tokio::select! {
                     connection = &mut called => connection,
-                    _ = self.next_loss(&mut detector) => called.await,
+                    () = self.next_loss(&mut detector) => called.await,
                 }
             }
         }
     }
 
-    /// Waits until a long path shows loss, and returns its round trip.
-    async fn next_loss(&self, detector: &mut LossDetector) -> Duration {
+    /// Returns if another link of this host is on QUIC while this one's path is still untried.
+    /// That path is likely to lose packets too, and the load should not have to find that out.
+    async fn others_have_moved(&self) {
+        _ = self.host.moved.subscribe().wait_for(|count| *count > 0).await;
+        if !self.tcp_info().is_some_and(|tcp| is_untried(&tcp)) {
+            std::future::pending().await
+        }
+    }
+
+    /// Waits until a long path shows loss.
+    async fn next_loss(&self, detector: &mut LossDetector) {
         loop {
             self.traffic.notified().await;
-            let round_trip = match self.tcp_info() {
-                Some(tcp) => detector.observe(&tcp, Instant::now()).then_some(tcp.least_round_trip),
+            let is_lossy = match self.tcp_info() {
+                Some(tcp) => detector.observe(&tcp, Instant::now()),
                 // To move a clean link costs some CPU, and to leave a lossy one costs most of the rate.
-                None => (!self.remote.ip().to_canonical().is_loopback())
-                    .then_some(quic::ROUND_TRIP_GUESS),
+                None => !self.remote.ip().to_canonical().is_loopback(),
             };
-            if let Some(round_trip) = round_trip {
-                self.is_lossy.store(true, Relaxed);
-                return round_trip;
+            if is_lossy {
+                return self.is_lossy.store(true, Relaxed);
             }
             sleep(SAMPLE_INTERVAL).await;
         }

@@ -4,9 +4,10 @@
 //! every lost packet for a full link, and at 80 ms and 0.1% loss carries under 6 Mbit/s.
 //!
 //! Every connection begins on TCP, so strangers meet nothing else. Once its user has a reason to
-//! trust the other side, it calls [`Link::allow_quic`]. If the connection then loses packets:
+//! trust the other side, it calls [`Link::allow_quic`]. If the connection then loses a packet, or
+//! is new while others have:
 //!
-//! 1. Each end asks its kernel for BBR, which helps where the rest fails.
+//! 1. Each end that sees loss asks its kernel for BBR, which helps where the rest fails.
 //! 2. The end that dialled calls the same port over UDP, and is let in at the [`quic::Door`].
 //! 3. Each end tells the other how many bytes it has written to TCP, and writes the rest to QUIC.
 //! 4. Once both have long seen no loss, each ends its stream and goes on over TCP.
@@ -44,14 +45,13 @@ pub use self::{
 };
 use self::{
     limits::CONNECT_TIMEOUT,
-    link::Side,
+    link::{Moved, Side},
     quic::{Admissions, Backoff, Door},
 };
 
 /// One runtime's sockets. What it has bound or dialled runs QUIC on that runtime's threads.
 pub struct Network {
-    runtime: Handle,
-    counters: Arc<Counters>,
+    host: Arc<Host>,
     backoff: Arc<Backoff>,
 }
 
@@ -60,8 +60,14 @@ pub struct Listener {
     tcp: TcpListener,
     door: Option<Door>,
     admissions: Arc<Admissions>,
+    host: Arc<Host>,
+}
+
+/// What all connections of a [`Network`] share.
+struct Host {
     runtime: Handle,
-    counters: Arc<Counters>,
+    counters: Counters,
+    moved: Moved,
 }
 
 struct Counters {
@@ -88,7 +94,8 @@ impl Network {
             ),
             sent_bytes: counter("outbound_bandwidth", "Bandwidth used by sending data to others"),
         };
-        Self { runtime: Handle::current(), counters: Arc::new(counters), backoff: Arc::default() }
+        let host = Host { runtime: Handle::current(), counters, moved: Moved::new(0) };
+        Self { host: Arc::new(host), backoff: Arc::default() }
     }
 }
 
@@ -97,25 +104,19 @@ impl commonware_runtime::Network for Network {
 
     async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
         let tcp = TcpListener::bind(address).await.map_err(|_| Error::BindFailed)?;
-        let (address, _entered) = (tcp.local_addr()?, self.runtime.enter());
+        let (address, _entered) = (tcp.local_addr()?, self.host.runtime.enter());
         let door = Door::open(address).inspect_err(|error| {
             tracing::warn!("cannot listen on UDP {address}, so calls there stay on TCP: {error}");
         });
-        Ok(Listener {
-            tcp,
-            door: door.ok(),
-            admissions: Arc::default(),
-            runtime: self.runtime.clone(),
-            counters: self.counters.clone(),
-        })
+        Ok(Listener { tcp, door: door.ok(), admissions: Arc::default(), host: self.host.clone() })
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
         let tcp = connected.map_err(|_| Error::Timeout)?.map_err(|_| Error::ConnectionFailed)?;
-        self.counters.dialled.inc();
+        self.host.counters.dialled.inc();
         let side = Side::Dialler(self.backoff.clone());
-        Ok(halves::split(tcp, address, side, self.runtime.clone(), self.counters.clone())?)
+        Ok(halves::split(tcp, address, side, self.host.clone())?)
     }
 }
 
@@ -141,10 +142,9 @@ impl commonware_runtime::Listener for Listener {
                 Some(()) = udp => {}
             }
         };
-        self.counters.accepted.inc();
+        self.host.counters.accepted.inc();
         let side = Side::Listener(self.admissions.clone());
-        let (sink, stream) =
-            halves::split(tcp, address, side, self.runtime.clone(), self.counters.clone())?;
+        let (sink, stream) = halves::split(tcp, address, side, self.host.clone())?;
         Ok((address, sink, stream))
     }
 

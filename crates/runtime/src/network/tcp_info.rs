@@ -16,6 +16,7 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLM_F_REQUEST: u16 = 1;
 const IPPROTO_TCP: u8 = 6;
 const INET_DIAG_INFO: u16 = 2;
+const TCP_CA_RECOVERY: u8 = 3;
 /// `nlmsghdr` and `inet_diag_req_v2`.
 const REQUEST_BYTES: u32 = 16 + 56;
 /// `nlmsghdr` and `inet_diag_msg`.
@@ -29,8 +30,15 @@ pub struct TcpInfo {
     pub least_round_trip: Duration,
     /// The window, in segments, at which slow start ends.
     pub threshold: u32,
+    /// The congestion window, in segments.
+    pub window: u32,
     pub sent: u32,
+    pub received: u32,
     pub resent: u32,
+    /// Those of them that the other side has reported having twice.
+    pub needless: u32,
+    /// Whether the other side has reported a gap that is not filled yet.
+    pub is_recovering: bool,
     /// Segments that came after a gap, which shows loss on the way here.
     pub out_of_order: u32,
 }
@@ -57,7 +65,11 @@ impl TcpInfo {
             threshold: field(76)?,
             resent: field(100)?,
             least_round_trip: Duration::from_micros(field(148)?.into()),
+            window: field(80)?,
+            received: field(152)?,
             sent: field(156)?,
+            needless: field(216)?,
+            is_recovering: *info.get(1)? == TCP_CA_RECOVERY,
             out_of_order: field(224)?,
         })
     }

@@ -1,9 +1,9 @@
 //! The UDP port, which keeps strangers' datagrams from QUIC's parser.
 //!
 //! A caller's first packet has its [`Ticket`] as the connection id. The door compares those bytes,
-//! reads nothing else, and never replies. For a ticket that is admitted, from the address of its TCP
-//! connection, a socket on the same port is connected to the caller. So each link has a buffer of
-//! its own in the kernel, which a flood at the door cannot fill.
+//! parses nothing, and never replies. For a ticket that is admitted, from the address of its TCP
+//! connection, a socket on the same port is connected to the caller, and given that packet. So each
+//! link has a buffer of its own in the kernel, which a flood at the door cannot fill.
 
 use std::{
     collections::BTreeMap,
@@ -16,10 +16,11 @@ use commonware_utils::sync::Mutex;
 use socket2::{Domain, Socket, Type};
 use tokio::{net::UdpSocket, sync::mpsc};
 
-use super::Connection;
+use super::{Connection, Window};
 use crate::network::{
     Trust,
-    limits::{EARNED_LINKS_MAX, EARNED_LINKS_PER_SOURCE_MAX},
+    limits::{EARNED_LINKS_MAX, EARNED_LINKS_PER_SOURCE_MAX, SEGMENT_BYTES_MAX},
+    tcp_info::TcpInfo,
 };
 
 /// The longest connection id that QUIC allows.
@@ -34,10 +35,16 @@ pub struct Ticket(pub(super) [u8; TICKET_BYTES]);
 
 pub struct Door(UdpSocket);
 
+/// A first packet with a ticket that is admitted.
+pub struct Call {
+    pub caller: SocketAddr,
+    pub datagram: Vec<u8>,
+}
+
 /// Whom one port lets in.
 #[derive(Default)]
 pub struct Admissions {
-    expected: Mutex<BTreeMap<(IpAddr, Ticket), mpsc::Sender<SocketAddr>>>,
+    expected: Mutex<BTreeMap<(IpAddr, Ticket), mpsc::Sender<Call>>>,
     /// The source of each link that has a [`Permit`].
     earned: Mutex<Vec<IpAddr>>,
 }
@@ -62,12 +69,12 @@ impl Door {
 
     /// Reads one datagram. Cancelling the wait loses nothing.
     pub async fn answer(&self, admissions: &Admissions) -> io::Result<()> {
-        let mut start = [0; TICKET_OFFSET + TICKET_BYTES];
-        let (_, caller) = self.0.recv_from(&mut start).await?;
-        let ticket = Ticket(*start.last_chunk().expect("it has room for one"));
+        let mut buffer = [0; SEGMENT_BYTES_MAX as usize];
+        let (len, caller) = self.0.recv_from(&mut buffer).await?;
+        let ticket = Ticket(*buffer[TICKET_OFFSET..].first_chunk().expect("it has room for one"));
         if let Some(link) = admissions.expected.lock().get(&(caller.ip(), ticket)) {
             // If the link is busy with an earlier call, the caller tries again.
-            _ = link.try_send(caller);
+            _ = link.try_send(Call { caller, datagram: buffer[..len].to_vec() });
         }
         Ok(())
     }
@@ -78,26 +85,27 @@ impl Admissions {
     pub async fn admit(
         self: &Arc<Self>,
         local: SocketAddr,
-        remote: IpAddr,
+        remote: SocketAddr,
         ticket: Ticket,
         trust: Trust,
     ) -> Connection {
         let (link, mut calls) = mpsc::channel(1);
-        self.expected.lock().insert((remote, ticket), link);
-        let _expected = Expected(self, (remote, ticket));
-        while let Some(caller) = calls.recv().await {
-            let permit = (trust == Trust::Earned).then(|| self.permit(remote));
+        self.expected.lock().insert((remote.ip(), ticket), link);
+        let _expected = Expected(self, (remote.ip(), ticket));
+        while let Some(call) = calls.recv().await {
+            let permit = (trust == Trust::Earned).then(|| self.permit(remote.ip()));
             if matches!(permit, Some(None)) {
                 continue;
             }
             // A handshake costs a signature, so a caller whose handshakes fail gets few.
             let pause = tokio::time::sleep(super::SILENCE_TIMEOUT);
-            match async { super::answer(bind_shared(local)?, caller, trust).await }.await {
+            let window = Window::new(trust, TcpInfo::of(local, remote));
+            match async { super::answer(bind_shared(local)?, call, window).await }.await {
                 Ok(mut connection) => {
                     connection.permit = permit.flatten();
                     return connection;
                 }
-                Err(error) => tracing::debug!(%error, from = %caller, "no QUIC"),
+                Err(error) => tracing::debug!(%error, from = %remote, "no QUIC"),
             }
             pause.await;
             // That one came before the attempt.

@@ -2,6 +2,9 @@
 
 mod backoff;
 mod door;
+mod parity;
+mod room;
+mod socket;
 mod throttling;
 mod tls;
 mod window;
@@ -11,7 +14,7 @@ use std::{
     net::{SocketAddr, UdpSocket},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -22,9 +25,9 @@ use quinn::{
     AckFrequencyConfig, ConnectionError, ConnectionId, Endpoint, EndpointConfig, RecvStream,
     SendStream, ServerConfig, TokioRuntime, TransportConfig, VarInt,
 };
-use socket2::SockRef;
 use tokio::{io::AsyncReadExt, sync::oneshot, time::timeout};
 
+use self::socket::Socket;
 pub use self::{
     backoff::Backoff,
     door::{Admissions, Door, Ticket},
@@ -33,13 +36,14 @@ use super::{
     Trust,
     limits::{
         ACK_DELAY_MAX, EARNED_WINDOW_BYTES, KEEP_ALIVE_INTERVAL, KNOWN_WINDOW_BYTES,
-        PACKETS_PER_ACK, SILENCE_TIMEOUT, SOCKET_BYTES, UNSENT_BYTES_MAX,
+        PACKETS_PER_ACK, QUEUE_MAX, SILENCE_TIMEOUT, UNSENT_BYTES_MAX,
     },
     link::Handover,
+    tcp_info::TcpInfo,
 };
 
 /// For the first packets, where TCP has not told.
-pub const ROUND_TRIP_GUESS: Duration = Duration::from_millis(100);
+const ROUND_TRIP_GUESS: Duration = Duration::from_millis(100);
 
 /// The code with which an end closes a connection that is throttled.
 const THROTTLED: VarInt = VarInt::from_u32(1);
@@ -80,11 +84,23 @@ pub enum End {
     Failed,
 }
 
-/// The congestion window, as its controller last set it.
+/// Makes a connection's congestion controller, which begins with what TCP has learnt of the path.
 #[derive(Clone)]
 struct Window {
-    bytes: Arc<AtomicU64>,
+    gauges: Arc<Gauges>,
     bytes_max: u32,
+    round_trip: Duration,
+    has_queue: bool,
+    tcp_bytes: u64,
+}
+
+/// What the congestion controller and the socket show each other, and the connection.
+#[derive(Debug, Default)]
+struct Gauges {
+    window_bytes: AtomicU64,
+    mtu: AtomicU16,
+    sends_parity: AtomicBool,
+    rebuilt_packets: AtomicU64,
 }
 
 /// Calls the other side of the TCP connection between these addresses.
@@ -93,53 +109,48 @@ pub async fn dial(
     remote: SocketAddr,
     ticket: Ticket,
     trust: Trust,
-    round_trip: Duration,
 ) -> io::Result<Connection> {
-    let socket = UdpSocket::bind((local.ip(), 0))?;
-    let (window, mut config) = (Window::new(trust), tls::client());
+    let (window, mut config) = (Window::new(trust, TcpInfo::of(local, remote)), tls::client());
+    let udp = UdpSocket::bind((local.ip(), 0))?;
+    let socket = Socket::connect(udp, remote, None, window.gauges.clone())?;
     config
-        .transport_config(transport(&window, round_trip))
+        .transport_config(transport(&window))
         .initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.0)));
-    let call = endpoint(socket, remote, None)?.connect_with(config, remote, tls::NAME);
+    let call = endpoint(socket, None)?.connect_with(config, remote, tls::NAME);
     Ok(Connection { quinn: call.map_err(io::Error::other)?.await?, window, permit: None })
 }
 
-/// Takes one call from `caller`, which sends its first packet again when it gets no answer.
-async fn answer(socket: UdpSocket, caller: SocketAddr, trust: Trust) -> io::Result<Connection> {
-    let (window, mut config) = (Window::new(trust), tls::server());
+/// Takes one call, whose first datagram the door has read.
+async fn answer(udp: UdpSocket, call: door::Call, window: Window) -> io::Result<Connection> {
+    let socket = Socket::connect(udp, call.caller, Some(call.datagram), window.gauges.clone())?;
+    let mut config = tls::server();
     config
-        .transport_config(transport(&window, ROUND_TRIP_GUESS))
+        .transport_config(transport(&window))
         .migration(false)
         .max_incoming(1)
         .incoming_buffer_size_total(UNSENT_BYTES_MAX.into());
-    let endpoint = endpoint(socket, caller, Some(config))?;
+    let endpoint = endpoint(socket, Some(config))?;
     let handshake = async {
         let call = endpoint.accept().await.ok_or(io::ErrorKind::ConnectionAborted)?.accept()?;
         endpoint.set_server_config(None);
         Ok(Connection { quinn: call.await?, window, permit: None })
     };
-    timeout(2 * SILENCE_TIMEOUT, handshake).await?
+    timeout(SILENCE_TIMEOUT, handshake).await?
 }
 
-fn endpoint(
-    socket: UdpSocket,
-    remote: SocketAddr,
-    server: Option<ServerConfig>,
-) -> io::Result<Endpoint> {
-    // From here on the kernel gives this socket nobody else's datagrams. Earlier ones are dropped.
-    socket.connect(remote)?;
-    socket.set_nonblocking(true)?;
-    while socket.recv_from(&mut [0]).is_ok_and(|(_, sender)| sender != remote) {}
-    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BYTES)?;
-    Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
+fn endpoint(socket: Socket, server: Option<ServerConfig>) -> io::Result<Endpoint> {
+    let mut config = EndpointConfig::default();
+    // That bit tells a parity from a packet.
+    config.grease_quic_bit(false);
+    Endpoint::new_with_abstract_socket(config, server, Arc::new(socket), Arc::new(TokioRuntime))
 }
 
-fn transport(window: &Window, round_trip: Duration) -> Arc<TransportConfig> {
+fn transport(window: &Window) -> Arc<TransportConfig> {
     let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
     acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).max_ack_delay(Some(ACK_DELAY_MAX));
     config
         .congestion_controller_factory(Arc::new(window.clone()))
-        .initial_rtt(round_trip.min(SILENCE_TIMEOUT / 10))
+        .initial_rtt(window.round_trip.min(SILENCE_TIMEOUT / 10))
         .ack_frequency_config(Some(acks))
         .stream_receive_window(window.bytes_max.into())
         .receive_window(window.bytes_max.into())
@@ -154,6 +165,12 @@ fn transport(window: &Window, round_trip: Duration) -> Arc<TransportConfig> {
 impl Connection {
     pub fn quinn(&self) -> &quinn::Connection {
         &self.quinn
+    }
+
+    /// Tells how many lost packets this end has rebuilt from parity, of which QUIC may know nothing.
+    pub fn rebuilt_packets(&self) -> impl Fn() -> u64 + use<> {
+        let gauges = self.window.gauges.clone();
+        move || gauges.rebuilt_packets.load(Relaxed)
     }
 
     /// Hands its streams to the halves, and waits for its end.
@@ -252,7 +269,8 @@ impl Outgoing {
             let mut chunk = [bytes.copy_to_bytes(bytes.chunk().len())];
             while !chunk[0].is_empty() {
                 // quinn has one limit for what is under way and what is unsent.
-                let wanted = self.window.bytes.load(Relaxed) + u64::from(UNSENT_BYTES_MAX);
+                let wanted =
+                    self.window.gauges.window_bytes.load(Relaxed) + u64::from(UNSENT_BYTES_MAX);
                 if wanted.abs_diff(self.buffer_bytes) > u64::from(UNSENT_BYTES_MAX / 4) {
                     self.quinn.set_send_window(wanted);
                     self.buffer_bytes = wanted;
@@ -265,11 +283,17 @@ impl Outgoing {
 }
 
 impl Window {
-    fn new(trust: Trust) -> Self {
+    fn new(trust: Trust, tcp: Option<TcpInfo>) -> Self {
         let bytes_max = match trust {
             Trust::Known => KNOWN_WINDOW_BYTES,
             Trust::Earned => EARNED_WINDOW_BYTES,
         };
-        Self { bytes: Arc::default(), bytes_max }
+        Self {
+            gauges: Arc::default(),
+            bytes_max,
+            round_trip: tcp.map_or(ROUND_TRIP_GUESS, |it| it.least_round_trip),
+            has_queue: tcp.is_some_and(|it| it.round_trip >= it.least_round_trip + QUEUE_MAX),
+            tcp_bytes: tcp.map_or(0, |it| u64::from(it.window) * u64::from(it.segment_bytes)),
+        }
     }
 }

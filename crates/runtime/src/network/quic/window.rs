@@ -15,11 +15,14 @@ use std::{
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
+use super::room::Room;
+use crate::network::limits::QUEUE_MAX;
+
 const PACKET: f64 = 1452.0;
 const FIRST: f64 = 32.0 * PACKET;
+/// The least that it begins with where TCP has seen no queue: a lane's round trip at 8,000 a second.
+const OPEN: f64 = 128.0 * PACKET;
 const LEAST: f64 = 4.0 * PACKET;
-/// Jitter of more than this is taken for a queue.
-const QUEUE_MAX: Duration = Duration::from_millis(25);
 /// Below this many bytes a second only loss slows a flow, so no queue or jitter can starve it.
 const RATE_ASSURED: f64 = 125e3;
 /// A round lasts at least this long, so that near peers do not outgrow far ones.
@@ -61,6 +64,7 @@ struct Veno {
     bare: [Duration; 2],
     bare_since: Instant,
     round: Round,
+    room: Room,
 }
 
 /// Ends when a packet that was sent after its start is acknowledged.
@@ -81,16 +85,20 @@ impl Round {
 }
 
 impl ControllerFactory for super::Window {
-    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        self.gauges.mtu.store(mtu, Relaxed);
         Box::new(Veno::new(Arc::unwrap_or_clone(self), now))
     }
 }
 
 impl Veno {
     fn new(shared: super::Window, now: Instant) -> Self {
+        // Unless the link is full, TCP's window has been cut for nothing, and bytes wait behind it.
+        let open = OPEN.max(HEADROOM * shared.tcp_bytes as f64).min(shared.bytes_max.into());
         Self {
+            room: Room::new(shared.round_trip, !shared.has_queue, now),
+            bytes: if shared.has_queue { FIRST } else { open },
             shared,
-            bytes: FIRST,
             falling: None,
             cut_at: now,
             calm: CALM_MAX,
@@ -139,6 +147,7 @@ impl Veno {
         self.wary = self.wary.saturating_sub(1);
         self.rate = round.delivered / (now - round.start).as_secs_f64().max(1e-6);
         let Some(trip) = round.quickest else { return };
+        self.room.end_round(trip, round.has_loss, now);
         if was_idle {
             // Any queue is someone else's.
             (self.bare, self.bare_since) = ([trip; 2], now);
@@ -163,6 +172,7 @@ impl Veno {
     }
 
     fn cut(&mut self, now: Instant, least: f64) {
+        self.room.note_full(now);
         let goal = KEPT * self.bytes.min(self.rate * self.bare().as_secs_f64());
         let goal = goal.max(least).max(KEPT_IN_FLIGHT * self.bytes.min(self.used));
         self.bytes = self.bytes.min(self.in_flight + 2.0 * PACKET).max(goal);
@@ -200,7 +210,8 @@ impl Controller for Veno {
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
         self.in_flight = in_flight as f64;
-        self.shared.bytes.store(self.window(), Relaxed);
+        self.shared.gauges.window_bytes.store(self.window(), Relaxed);
+        self.shared.gauges.sends_parity.store(self.room.is_free(), Relaxed);
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
@@ -225,7 +236,9 @@ impl Controller for Veno {
         }
     }
 
-    fn on_mtu_update(&mut self, _: u16) {}
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.shared.gauges.mtu.store(mtu, Relaxed);
+    }
 
     fn initial_window(&self) -> u64 {
         FIRST as u64
@@ -243,8 +256,7 @@ impl Controller for Veno {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const BYTES_MAX: u32 = 2 << 20;
+    use crate::network::{Trust, limits::EARNED_WINDOW_BYTES as BYTES_MAX};
 
     /// Fills the window for `rounds` round trips of `trip_ms`, and loses every packet whose number
     /// `lose_every` divides. Returns the window.
@@ -266,7 +278,7 @@ mod tests {
     }
 
     fn open() -> (Veno, Instant) {
-        let shared = super::super::Window { bytes: Arc::default(), bytes_max: BYTES_MAX };
+        let shared = super::super::Window::new(Trust::Earned, None);
         let now = Instant::now();
         let mut path = (Veno::new(shared, now), now);
         assert_eq!(run(&mut path, 10, 80, u64::MAX), u64::from(BYTES_MAX));
