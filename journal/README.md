@@ -55,6 +55,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [payouts](payouts.md): room for them that no cheat can use up, and paying 10,000 a second.
 - [gathering-shares](gathering-shares.md): combining shares, and naming who gave a wrong one.
 - [five-signers](five-signers.md): asking five guardians for shares, the spares only when needed, and what a slow one costs.
+- [naming-verifiers](naming-verifiers.md): the author names who verifies and signs each batch, so that load follows speed.
 - [balancing](balancing.md): giving each guardian as much work as it can do, and holding back before any refuses.
 
 **Members**
