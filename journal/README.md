@@ -63,6 +63,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [reserve-waits](reserve-waits.md): why the reserve answers only once its guardians have confirmed it.
 - [replacing-the-reserve](replacing-the-reserve.md): a new reserve when its key is lost, while the mint is closed.
 - [through-a-bank](through-a-bank.md): how each credit and payout happens once, and what is not built.
+- [fine-fees](fine-fees.md): a fee below a cent, with prices that still read 12.50.
 - [printed-codes](printed-codes.md): how many customers pay one sign, although a request is paid once.
 - [wallet-and-reserve](wallet-and-reserve.md): one outcome for every transfer.
 - [locked-notes](locked-notes.md): a payment that is final without a network.

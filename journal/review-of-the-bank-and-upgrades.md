@@ -36,7 +36,7 @@ A staged file was run although it belonged to **another user**, since only its m
 
 - **One cheat can close the mint during an upgrade.** Two honest guardians of four staged a program that the old one refuses. A third staged its version, and then answered nothing but `/version`. The two took that word for a quorum, and did not give up after 20 s. The mint was closed for all 70 s, and opened 1.6 s after the last honest operator had staged.
   A hard end of the trial would not do: the cheat can serve until they have opened, and there is no way back from then on. It takes a switch that waits for all, or for the operators' word. It now [waits for all that are up](planned-stops.md#what-it-does-now-1).
-- **A restored reserve can export a payout again:** [bug 900](bugs/bug-900-restored-reserve-exports-again.md).
+- **A restored reserve could export a payout again:** [bug 900](bugs/bug-900-restored-reserve-exports-again.md), mended since.
 - By reading, a transfer with two bank references is caught only if one is from a 053, the other from a 054, and the day is the same. And a known reference still hides a transfer that names no member, if the day and the amount are the same. Both were [mended later](through-a-bank.md#one-transfer-or-two).
 
 ## Changed tests, checked by reading

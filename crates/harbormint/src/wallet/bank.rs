@@ -28,6 +28,9 @@ pub async fn pay_in(
     amount: Amount,
     draws_code: bool,
 ) -> Result<Report, Error> {
+    if wallet.wind_down().is_some() {
+        return Err(Error::WindingDown);
+    }
     let Enrolled { reference, bank, step, .. } = wallet.enrol(network, None).await?;
     let address = wallet.address();
     let held = network.reserve_balances(&[address]).await?[0];

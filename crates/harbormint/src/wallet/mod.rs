@@ -111,9 +111,6 @@ impl Command {
         let amount = self.action.amount(unit.as_ref())?;
         Unit::show_on_this_thread(unit);
         if let Action::Deposit { wait: true, qr, .. } = self.action {
-            if wallet.wind_down().is_some() {
-                return Err(Error::WindingDown);
-            }
             let (usual, address) = (wallet.gateways(), wallet.address());
             let network =
                 Network::over(wallet.federation(), self.gateways(&usual), &proxy, self.timeout());

@@ -85,7 +85,7 @@ impl Book {
         let is_holding = Holding::of(account).is_some();
         Ok(match (kind.as_str(), direction) {
             ("entry", _) => {
-                let query = "SELECT format('booked %s, from %s', date, sighting ->> 'iban')
+                let query = "SELECT concat_ws(', from ', 'booked ' || date, nullif(sighting ->> 'iban', ''))
                              FROM bank_sightings WHERE item = ?";
                 let seen = self.tables.read(query, [&name], |row| row.get::<_, String>(0))?;
                 let kind = if is_holding { "from the bank, unmatched" } else { "from the bank" };
