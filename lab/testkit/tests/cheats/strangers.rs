@@ -18,7 +18,7 @@ use harbormint_protocol::{
     limits::{FRAME_BYTES_MAX, OUTPUTS_MAX, READ_ITEMS_MAX},
     *,
 };
-use harbormint_reserve::{Accounts, Transfer};
+use harbormint_reserve::{Accounts, Transfer, limits::INQUIRY_TRANSFERS_MAX};
 use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::{price as wire, session};
 use rand::RngExt;
@@ -140,18 +140,21 @@ fn a_new_session_from_where_the_accepted_requests_came_gets_half_of_each_budget_
                 world.start(TARGET.0);
                 world.wait_until_live().await;
             }
-            let query = match &request.inputs {
-                Inputs::Deposit(it) if asks_the_reserve => Query::AttestDeposit(it.fact.transfer),
-                _ => Query::Collect(request.summary()),
+            let queries = match &request.inputs {
+                // They are answered many at once, so it takes more to keep each session waiting.
+                Inputs::Deposit(it) if asks_the_reserve => {
+                    vec![Query::AttestDeposit(it.fact.transfer); 2 * INQUIRY_TRANSFERS_MAX]
+                }
+                _ => vec![Query::Collect(request.summary()); 8],
             };
             let proxy = world.federation.guardian(TARGET).unwrap().client_address.clone();
             let [merited, crowd] = [(); 2].map(|()| Arc::new(AtomicU32::new(0)));
             let machine = world.stranger().await;
-            pester(world, &machine, &proxy, vec![query.clone(); 8], &merited);
+            pester(world, &machine, &proxy, queries.clone(), &merited);
             world.sleep(Duration::from_secs(restarts.into())).await;
             for _ in 0..10 {
                 let machine = world.stranger().await;
-                pester(world, &machine, &behind_proxy(TARGET.0), vec![query.clone(); 8], &crowd);
+                pester(world, &machine, &behind_proxy(TARGET.0), queries.clone(), &crowd);
             }
             world.sleep(Duration::from_secs(2)).await;
             [&merited, &crowd].iter().for_each(|it| it.store(0, Relaxed));
