@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use crate::{
     job::Job,
     limits::{
-        CROWDED_WAIT_PARTS, JOB_CROWDED_TIMES, JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE,
+        CROWDED_WAIT_PARTS, JOB_NOTES_TARGET, JOB_NOTES_TARGET_IDLE, JOB_NOTES_TARGET_SLOW,
         JOB_TIME_TARGET, JOB_TIMEOUT_MAX, JOB_TIMEOUT_MIN, JOB_TIMEOUT_TIMES,
         WORKER_CORES_PER_GUARDIAN_CORE,
     },
@@ -220,22 +220,17 @@ impl Fleet {
     /// Small jobs shorten that, and large ones cost less for each request. So idle cores buy time.
     ///
     /// Cores only seem idle if other programs take them, which shows when our threads are preempted.
-    /// With workers, no job is of the largest size: it would make the one that got it seem late.
     pub fn job_notes(&self) -> usize {
-        let relied_on = || self.workers.values().filter(|it| !it.status.is_on_trial);
-        let cores: usize = relied_on().map(|it| it.status.cores).sum();
         let Recent { notes, busy, preempted } = self.recent;
         let in_time = (notes as u128 * JOB_TIME_TARGET.as_micros()).checked_div(busy.as_micros());
-        let full = in_time.map_or(JOB_NOTES_TARGET, |it| JOB_NOTES_TARGET.min(it as usize));
-        let taken = self.open.len() + 1;
-        let notes = if taken >= cores && !relied_on().any(Worker::is_remote) {
-            full * JOB_CROWDED_TIMES
-        } else if preempted > busy / CROWDED_WAIT_PARTS {
-            full
-        } else {
-            full.min(JOB_NOTES_TARGET * taken / cores)
-        };
-        notes.max(JOB_NOTES_TARGET_IDLE)
+        let full = in_time.map_or(JOB_NOTES_TARGET, |it| it as usize);
+        let full = full.clamp(JOB_NOTES_TARGET_SLOW, JOB_NOTES_TARGET);
+        if preempted > busy / CROWDED_WAIT_PARTS {
+            return full;
+        }
+        let relied_on = self.workers.values().filter(|it| !it.status.is_on_trial);
+        let cores: usize = relied_on.map(|it| it.status.cores).sum();
+        (JOB_NOTES_TARGET * (self.open.len() + 1) / cores).clamp(JOB_NOTES_TARGET_IDLE, full)
     }
 
     /// How many of its own cores the guardian needs to keep the workers that it relies on busy.
@@ -355,30 +350,22 @@ mod tests {
             notes
         });
         let full = JOB_NOTES_TARGET;
-        assert_eq!(sizes[..2], [JOB_NOTES_TARGET_IDLE; 2]);
-        assert_eq!(sizes[2..], [3, 4, 5, 6, 7, 8].map(|eighths| full / 8 * eighths));
+        assert_eq!(sizes, [1, 2, 3, 4, 5, 6, 7, 8].map(|eighths| full / 8 * eighths));
 
-        for (times, notes) in [(1, full), (2, full / 2), (9, JOB_NOTES_TARGET_IDLE)] {
+        for (times, notes) in [(1, full), (2, full / 2), (9, JOB_NOTES_TARGET_SLOW)] {
             (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * times, Duration::ZERO));
             assert!(three.0.job_notes().abs_diff(notes) < 3);
         }
     }
 
     #[test]
-    fn jobs_are_full_while_threads_are_preempted_and_larger_still_on_the_last_core() {
-        let mut three = Three::with_cores([8, 1, 1]);
-        [1, 2].into_iter().for_each(|id| three.0.leave(WorkerId(id)));
+    fn jobs_are_full_while_threads_are_preempted() {
+        let mut three = Three::with_cores([8, 4, 4]);
         let (full, busy) = (JOB_NOTES_TARGET, JOB_TIME_TARGET / 2);
         for (preempted, notes) in [(busy / 4, full), (busy / 16, JOB_NOTES_TARGET_IDLE)] {
             (0..20).for_each(|_| three.0.measure(full, busy, preempted));
             assert_eq!(three.0.job_notes(), notes);
         }
-        three.start(0..6, START);
-        assert_eq!(three.0.job_notes(), full / 8 * 7);
-        three.start([6], START);
-        assert_eq!(three.0.job_notes(), full * JOB_CROWDED_TIMES);
-        (0..99).for_each(|_| three.0.measure(full, JOB_TIME_TARGET * 4, Duration::ZERO));
-        assert!(three.0.job_notes().abs_diff(full / 4 * JOB_CROWDED_TIMES) < 5);
     }
 
     #[test]

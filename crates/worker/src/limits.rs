@@ -4,12 +4,12 @@ use std::time::Duration;
 
 /// A job is full with this many notes, in and out, when cores are busy.
 pub const JOB_NOTES_TARGET: usize = 2048;
-/// The more are idle, the fewer it takes, down to this many. A quarter of such a job is fixed costs.
-pub const JOB_NOTES_TARGET_IDLE: usize = 640;
+/// The more are idle, the fewer it takes, down to this many.
+pub const JOB_NOTES_TARGET_IDLE: usize = 256;
 /// Where cores are slow, it also takes no more than they do in this time.
 pub const JOB_TIME_TARGET: Duration = Duration::from_millis(50);
-/// When no other core is left, a job may be this many times as large and as long.
-pub const JOB_CROWDED_TIMES: usize = 2;
+/// But that makes none smaller than this, of which a quarter is fixed costs.
+pub const JOB_NOTES_TARGET_SLOW: usize = 640;
 /// Threads that wait for a core for one part in this many of their work have no idle cores beside them.
 pub const CROWDED_WAIT_PARTS: u32 = 8;
 /// An entry counts as at least one note for each so many bytes, which bounds a job's length.
