@@ -133,4 +133,4 @@ Our three suspects:
 - The look-ahead and the gateways' threads were switched together. That gave the best single run and two failures, on the quietest host, and the step of the look-ups did not clearly change. It is not ruled out.
 - The gateways take less CPU than those of `1de76c81`. Their larger burst was not tried.
 
-**Nothing is changed yet.** Small jobs [shorten the wait where cores are idle](curve-work.md), and we have not measured full jobs there with this code. A rule that keeps both would make jobs full when their threads wait for a core.
+**Nothing is changed yet.** Small jobs [shorten the wait where cores are idle](curve-work.md), and we have not measured full jobs there with this code. A rule that keeps both would make jobs full when their threads wait for a core. [That was built later](guardian-cpu.md#jobs).
