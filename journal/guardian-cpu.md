@@ -59,7 +59,7 @@ A guardian sized its jobs by how many of its own cores were busy. On a shared ma
 - **slices:** the jobs' threads ask Linux for slices of 100 ms, so that every other thread goes first;
 - **small:** idle cores get jobs of half the size, down to 160 notes. That spreads the same requests over more cores, as splitting a job would.
 
-All ran on `bc73ee15` with the new field, so with its flow control, and before verifiers were named. [The patch](patches/guardian-cpu-jobs.patch) has the switches. Guardians were 80 ms apart, and no answer was wrong.
+All ran on `bc73ee15` with the new field, so with its flow control, and before verifiers were named. [The patch](patches/guardian-cpu-jobs.patch) has the switches, but for the slices, which a script set from outside. Guardians were 80 ms apart, and no answer was wrong.
 
 | three cores each, a ramp from 4,500 to 10,500 in 12 s | before | preempted and doubled | and slices |
 |---|---|---|---|
@@ -98,7 +98,7 @@ Counted from the profiles, and not built. Each is a share of a whole guardian:
 
 - The same field on IFMA: 172 multiplying instructions for 182. Winograd's method already gains there what the split would.
 - Hints for the witnesses' roots: 4% with AVX2 and 1% with IFMA, for 18% more bytes in every lane.
-- Writing the log past the page cache: up to 2.5%, on machines that hand free memory back to their host. A peer that catches up would then be served from the disk.
+- Writing the log past the page cache. On machines that hand free memory back to their host, fresh pages take 5% of a guardian, and in `bench-core` seven tenths of those were the log's. A peer that catches up would then be served from the disk.
 - A Miller loop with a pair in each lane of AVX2: 1.5% under load. An inversion in variable time for the check: 1.5%.
 - Giving a job the hashes that its guardian has already: 0.7%, for a second way into the code that verifies.
 - Requests as slices of their batch: about 2%. It touches every rule of the ledger.
