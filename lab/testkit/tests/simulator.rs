@@ -57,6 +57,11 @@ fn f_forgers_cannot_vouch_their_notes_in() {
 }
 
 #[test]
+fn no_restart_vouches_for_a_forgery() {
+    endure(Ordeal::ForgersAndCrashes, 0..3, "attack: ForgedBatches proposed_invalid_batch");
+}
+
+#[test]
 fn a_wiped_guardian_never_contradicts_itself() {
     endure(Ordeal::Wiped, 4..8, "a guardian came back from a lost disk");
 }

@@ -23,6 +23,8 @@ use crate::{
 
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
+/// Those that start with this never get a verdict.
+pub const UNDECIDABLE: u8 = 0xfe;
 
 /// How much longer verdicts take while cores are short.
 const SLOWNESS: Duration = Duration::from_millis(150);
@@ -48,7 +50,11 @@ impl Validator for Checker {
         attesters: Attesters,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
         let Self { clock, short_of_cores, cost, check_time_per_mib, guardian } = self.clone();
-        let extra_time = check_time_per_mib * (payload.len() >> 20) as u32;
+        let extra_time = match payload[0] {
+            POISON => guardian.history.lock().forgery_check_time,
+            UNDECIDABLE => Duration::from_secs(1 << 20),
+            _ => check_time_per_mib * (payload.len() >> 20) as u32,
+        };
         if short_of_cores {
             attesters.defer();
         }
@@ -95,6 +101,10 @@ pub struct History {
     pub certified: u64,
     /// The node that appends invalid payloads.
     pub poisoner: Option<usize>,
+    /// What they begin with, if not with [`POISON`].
+    pub poison: Option<u8>,
+    /// How much longer it takes to check one.
+    pub forgery_check_time: Duration,
     /// The nodes that call those valid.
     pub credulous: Vec<usize>,
     /// Whether guardians give way to others in the line to check a batch.
@@ -246,7 +256,7 @@ impl Guardian {
                 let mut payload = history.appended.to_be_bytes().to_vec();
                 payload.resize(history.payload_bytes, 1);
                 if history.poisoner == Some(self.node) {
-                    payload[0] = POISON;
+                    payload[0] = history.poison.unwrap_or(POISON);
                 }
                 let payload = Bytes::from(payload);
                 history.waiting.insert(payload.clone(), (self.node, machine.current()));
@@ -297,7 +307,7 @@ impl Guardian {
 impl History {
     fn record(&mut self, Block { frontier, batches }: Block<Bytes>, now: SystemTime) {
         for batch in &batches {
-            assert_ne!(batch.payload[0], POISON, "an invalid batch was ordered");
+            assert!(batch.payload[0] < UNDECIDABLE, "an invalid batch was ordered");
             assert!(batch.checked.as_ref().is_none_or(|checked| *checked == batch.payload));
         }
         let first = frontier.height() as usize % frontier.tips.len();

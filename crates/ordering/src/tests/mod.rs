@@ -8,6 +8,7 @@ mod crowding;
 mod delays;
 mod failover;
 mod floods;
+mod forgers;
 mod guardian;
 mod halts;
 mod lures;

@@ -132,6 +132,11 @@ impl Network {
 }
 
 impl Links {
+    /// Drops those packets on their way for which `is_lost`.
+    pub fn recall(&mut self, is_lost: impl Fn(&Packet) -> bool) {
+        self.in_flight.retain(|_, packet| !is_lost(packet));
+    }
+
     /// Returns when to call again.
     fn deliver(&mut self, now: SystemTime) -> SystemTime {
         while let Some(first) = self.in_flight.first_entry() {

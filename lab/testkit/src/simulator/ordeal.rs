@@ -28,6 +28,8 @@ pub enum Ordeal {
     LongUnsigned,
     /// Two neighbours of seven put forged notes in their lanes, and vouch for each other.
     Forgers,
+    /// The same, and the first leader is one of them, while guardians crash all the time.
+    ForgersAndCrashes,
     /// Again and again a guardian loses its disk, while links break and views are left open.
     Wiped,
     /// Two of seven guardians run twice, one of each on either side of a partition.
@@ -122,6 +124,11 @@ impl Ordeal {
                     [0, 1].map(|step| (forger(step), [(Attack::ForgedBatches, 0.3)].into()));
                 Scenario { n: 7, cheats: cheats.into(), ..plain(seed) }
             }
+            Self::ForgersAndCrashes => Scenario {
+                faults: vec![Fault::CrashOne, Fault::CrashMany, Fault::CrashAll, Fault::CrashLoop],
+                fault_gap: ms(700),
+                ..Self::Forgers.draw(seed * 7 + seed % 2)
+            },
             Self::Wiped => Scenario {
                 faults: vec![Fault::EmptyDisk, Fault::EmptyDisk, Fault::BrokenLinks, Fault::Freeze],
                 fault_gap: ms(400),
