@@ -26,6 +26,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [quiet-mint](quiet-mint.md): no views while nothing waits, and a slow disk that becomes needed.
 - [planned-stops](planned-stops.md): what a guardian does on SIGTERM, and how staged programs are started together.
 - [failover](failover.md): keeping the stall short when two guardians die.
+- [slow-guardians](slow-guardians.md): a slow disk that is needed, and a slow leader.
 - [store](store.md): keeping 300 million spent notes.
 - [larger-than-memory](larger-than-memory.md): the index on disk, and a filter that fits a memory setting.
 - [memory-under-load](memory-under-load.md): why a guardian with 512 MB took 825.
@@ -125,6 +126,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [gateway-cost](gateway-cost.md): what it costs the gateway and the load generator.
 - [sharing-the-work](sharing-the-work.md): verifying less, and signing sooner.
 - [late-vouchers](late-vouchers.md): what cheats can do with that.
+- [ordering-while-verifying](ordering-while-verifying.md): what the two votes mean, and when a batch is proposed.
 - [short-of-cores](short-of-cores.md): the slowest requests when the cores are nearly full.
 - [pooled-jobs](pooled-jobs.md): large jobs, hints, and spares that breed no work.
 - [rate-on-seven-machines](runs/rate-on-seven-machines.md): the highest rate against `977a911`, and what stops it.

@@ -48,7 +48,7 @@ Also tried for the copies: to stop each request's clock for the time that useful
 ## What is left
 
 - Three of ordering's cases are expected to fail: a leader on a slow link in a busy mint ([65](bug-65-hindered-repair.md)), a lone batch with jitter, and the peak of a pruned disk. Each failed as expected on 12 further seeds.
-  We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back.
+  We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back. The lone batch has met its limit since it is [ordered while it is verified](../ordering-while-verifying.md).
 - `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.
   After [the work on full links](../full-links.md) the lane in two parts passes, and this test failed on 3 seeds of 120. [The refused work](../refused-work.md) traced that.
   The leader lets its proposals out every 225 ms, and voters allow a silence of 172. On those seeds two of three voters saw only 185 to 191 ms, so their complaints need over 25 pauses. Every member was still answered in time.

@@ -202,7 +202,7 @@ pub async fn run_on<E: Runtime>(
     let validator = Validator(Arc::new(stage!(Validation {
         context: context.child("validate"),
         federation,
-        amendments: monitor.shown_amendments().clone(),
+        monitor,
         workers,
         signer,
         pool,

@@ -25,6 +25,8 @@ pub(crate) const OPTIMISTIC_VIEWS: u64 = 12;
 
 /// A lane of which this much waits is proposed only as far as a quorum has validated it.
 pub const LANE_CROWDED_BYTES: usize = BLOCK_LANE_BYTES_MAX / 2;
+/// So much of a lane may wait for attesters while it is proposed ahead of them, however little it has ordered.
+pub(crate) const LANE_SURGE_BYTES_MIN: usize = PAYLOAD_BYTES_MAX / 2;
 /// The largest [`Config::lane_window_bytes`](crate::Config) that is of use. It carries about 70,000 requests a second.
 pub const LANE_WINDOW_BYTES_MAX: usize = 64 << 20;
 /// A busy lane's window is twice what about so many blocks have ordered, so a full one doubles.
@@ -52,6 +54,8 @@ pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
 /// Messages that the engine works through one by one, at an fsync each. Of those that wait beyond
 /// these, a finalization replaces all that it has overtaken. So a slow disk builds no backlog.
 pub(crate) const ENGINE_BACKLOG_MESSAGES_MAX: usize = 6;
+/// With more final blocks than this uncommitted, nothing is fetched for those that are not final.
+pub(crate) const FETCH_LAG_BLOCKS_MAX: u64 = 2;
 /// Final blocks whose batches are fetched at once.
 pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 /// Unanswered requests to one peer. It queues twice as many.
@@ -83,6 +87,8 @@ pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
 pub(crate) const SECTION_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 32 << 20 };
 /// For how many coming views the vote journal has a file ready.
 pub(crate) const JOURNAL_SECTIONS_AHEAD: u64 = 2;
+/// How many of its files may wait to be deleted. An engine that leaps gives up all that it has at once.
+pub(crate) const JOURNAL_OBSOLETE_SECTIONS_MAX: usize = 32;
 /// One copy of a page of the vote journal, with its stamp. It holds a whole view of seven guardians.
 pub(crate) const JOURNAL_COPY_BYTES: usize = 2048;
 /// What the vote journal checksums and writes as one,

@@ -38,6 +38,12 @@ pub trait Validator: Clone + Send + Sync + 'static {
     fn matters(&self, _payload: &[u8]) -> bool {
         true
     }
+
+    /// Whether there is proof that `guardian` has cheated, perhaps from before this start. Its
+    /// batches are then proposed only once they are attested.
+    fn is_convicted(&self, _guardian: u8) -> bool {
+        false
+    }
 }
 
 /// The guardians that have called a batch valid, its author first.

@@ -1,4 +1,4 @@
-//! Finds out whether a batch in another guardian's lane is valid, before this one votes for it.
+//! Finds out whether a batch in another guardian's lane is valid, before this one votes to finalize it.
 //!
 //! The word of t guardians settles that, so each batch is verified by its author and the t−1 others
 //! that it names. The same job signs it, since checking an output is most of signing it. The rest are
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use harbormint_ordering::{Attesters, limits::LANE_CROWDED_BYTES};
-use harbormint_protocol::{Entry, Federation, LaneBatch, decode};
+use harbormint_protocol::{Entry, Federation, GuardianId, LaneBatch, decode};
 use harbormint_steps::{self as steps, Step};
 use harbormint_worker::{Begun, Class, JOB_NOTES_TARGET, Pool, Sound, pieces, vouched, weigh};
 use tokio::sync::{Mutex, Semaphore, oneshot};
@@ -35,7 +35,7 @@ use crate::{
     limits::{VERDICT_TIME_ALLOWED, WATCHED_SAMPLE_STEP},
     metrics::{Metrics, Stage},
     sign::Signer,
-    status::Shown,
+    status::Monitor,
 };
 
 /// What ordering calls.
@@ -44,8 +44,8 @@ pub(crate) struct Validator<E>(pub Arc<Validation<E>>);
 pub(crate) struct Validation<E> {
     pub context: E,
     pub federation: Arc<Federation>,
-    /// Changes after the federation has followed it.
-    pub amendments: Arc<Shown>,
+    /// Its amendments change after the federation has followed them.
+    pub monitor: Monitor,
     pub workers: Pool,
     pub signer: Arc<Signer<E>>,
     pub pool: Arc<CpuPool<E>>,
@@ -71,6 +71,10 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
 
     fn matters(&self, payload: &[u8]) -> bool {
         !only_moves_the_cursor(payload)
+    }
+
+    fn is_convicted(&self, guardian: u8) -> bool {
+        self.0.monitor.read(|status| status.convicted.contains(&GuardianId(guardian)))
     }
 
     fn validate(
@@ -137,7 +141,10 @@ impl<E: Runtime> Validation<E> {
     async fn learn_keysets(&self, entries: &[Entry]) {
         let mut requests = entries.iter().filter_map(Entry::request);
         while let Some(early) = requests.find(|it| !it.has_known_keysets(&self.federation)) {
-            self.amendments.until(|_| early.has_known_keysets(&self.federation)).await;
+            self.monitor
+                .shown_amendments()
+                .until(|_| early.has_known_keysets(&self.federation))
+                .await;
         }
     }
 

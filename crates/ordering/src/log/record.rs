@@ -20,7 +20,7 @@ const FRAME_BYTES_MAX: usize = BATCH_HEAD_BYTES as usize + PAYLOAD_BYTES_MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
-    /// A valid batch.
+    /// A batch. It may be invalid, unless a commit names it.
     Batch(SignedHeader),
     /// A block that we vote for. Its batches come earlier in the log.
     Proposal(Cut),

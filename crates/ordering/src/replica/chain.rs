@@ -30,6 +30,8 @@ pub(super) struct Candidate {
     pub cut: Cut,
     /// Set once the block and all its batches are in the log.
     pub logged: Option<Location>,
+    /// Whether we have found its batches valid, and those of its ancestors.
+    is_valid: bool,
 }
 
 impl Chain {
@@ -61,6 +63,19 @@ impl Chain {
             return Some((self.head.height, &self.head.tips));
         }
         self.get(digest).map(|block| (block.cut.height, &block.cut.tips[..]))
+    }
+
+    /// Whether a block above the head is final, or has been [marked](Self::mark_valid).
+    pub fn is_valid(&self, digest: &Digest) -> bool {
+        let is_final = |block: &Candidate| self.finals.get(&block.cut.height) == Some(digest);
+        self.get(digest).is_some_and(|block| block.is_valid || is_final(block))
+    }
+
+    /// Notes that all is valid which a block and its ancestors order.
+    pub fn mark_valid(&mut self, digest: &Digest) {
+        if let Some(block) = self.blocks.get_mut(digest) {
+            block.is_valid = true;
+        }
     }
 
     /// The blocks that `peer` sent lately, oldest first.
@@ -191,11 +206,11 @@ impl Chain {
 
     fn insert(&mut self, digest: Digest, cut: Cut) -> &mut Candidate {
         self.by_height.insert((cut.height, digest));
-        self.blocks.entry(digest).or_insert(Candidate { cut, logged: None })
+        self.blocks.entry(digest).or_insert(Candidate { cut, logged: None, is_valid: false })
     }
 
     fn remove_if_unused(&mut self, digest: &Digest) {
-        let Some(Candidate { cut, logged: None }) = self.blocks.get(digest) else { return };
+        let Some(Candidate { cut, logged: None, .. }) = self.blocks.get(digest) else { return };
         let is_final = self.finals.get(&cut.height) == Some(digest);
         let is_loose = self.loose.iter().any(|loose| loose.contains(digest));
         if !is_final && !is_loose && !self.pinned.contains(digest) {

@@ -110,7 +110,9 @@ impl Congestion {
     pub fn admits(&self, peer: u8, overdue: Duration, now: SystemTime) -> bool {
         let route = &self.routes[usize::from(peer)];
         let doubled = self.timeout.saturating_mul(2u32.saturating_pow(route.probes));
-        let interval = doubled.min(PROBE_INTERVAL_MAX).max(self.timeout);
+        // With one limit for all, the probes would go out together, and leave long silences between.
+        let spread = PROBE_INTERVAL_MAX * u32::from(peer) / self.routes.len() as u32;
+        let interval = doubled.min(PROBE_INTERVAL_MAX - spread).max(self.timeout);
         let last = route.owed().next_back().unwrap_or(now).max(route.last_answer);
         self.has_room(route, now)
             || (elapsed(last, now) >= interval.max(route.excuse())

@@ -31,7 +31,7 @@ pub(super) struct Need {
     /// If all of a lane's stretch is to come at once, the sequence number where we have its start.
     pub stretch_above: Option<u64>,
     pub source: Source,
-    /// Whether a quorum has said that it is valid.
+    /// Whether a quorum has said that it holds it.
     pub vouched: bool,
     /// How long it may simply be on its way.
     pub grace: Duration,

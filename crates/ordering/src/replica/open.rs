@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::{
     Origin, Replica, archive::Archive, chain::Chain, deliver::Delivery, fetch::Fetcher, lane::Lane,
-    lane::Logged, own_lane::OwnLane, peers::Peers, salvager, serve,
+    lane::Logged, own_lane::OwnLane, peers::Peers, salvager, serve, verdict_lag::VerdictLag,
 };
 use crate::{
     Config, Cut, Error, FinalBlock, Frontier, Runtime, Tip, Validator,
@@ -116,6 +116,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             attested: Vec::new(),
             pushed: vec![Tip::default(); guardians],
             lanes: (0..guardians).map(|_| Lane::new(config.lane_window_bytes)).collect(),
+            verdict_lags: vec![
+                VerdictLag::new(config.timing.leader_timeout, context.current());
+                guardians
+            ],
             chain: Chain::new(head),
             archive: found.archive,
             proof: found.proof.filter(|(proof, _)| proof.era == roster.era),
@@ -151,7 +155,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             replica.finalize(restart.block.0, Vec::new());
         }
 
-        // We may have voted for these, and be among the few who hold them.
+        // We may have voted for these, and be among the few who hold them. No commit names them, so
+        // they may be forged.
         let mut height = replica.head().height;
         for (cut, location) in found.proposals {
             if cut.height > replica.head().height {
@@ -161,7 +166,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         }
         for ((author, tip), location) in found.batches {
             let Some(batch) = reader.batch(location).await? else { continue };
-            replica.hold(batch, Origin::Vouched(None), context.current());
+            replica.hold(batch, Origin::Asked, context.current());
             if let Some(held) = replica.lanes[usize::from(author)].get_mut(&tip) {
                 held.logged = Some(Logged { location, height });
             }

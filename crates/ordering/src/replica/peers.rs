@@ -84,11 +84,15 @@ impl Peers {
         Duration::from_millis(cost_ms.into())
     }
 
+    /// What a view costs `peer`, by its own word.
+    pub fn view_cost_of(&self, peer: u8) -> Duration {
+        Duration::from_millis(self.report(peer).map_or(0, |report| report.view_ms).into())
+    }
+
     /// The most that a view costs any peer but `leader`, by its own word.
     pub fn dearest_view(&self, leader: u8) -> Duration {
         let others = (0..).take(self.reports.len()).filter(|peer| *peer != leader);
-        let costs = others.filter_map(|peer| self.report(peer)).map(|report| report.view_ms);
-        Duration::from_millis(costs.max().unwrap_or(0).into())
+        others.map(|peer| self.view_cost_of(peer)).max().unwrap_or_default()
     }
 
     /// A backlog that some honest peer has, or exceeds.

@@ -92,7 +92,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let backlog = self.backlog();
         let due = |(lane, tip): (&Lane<_>, _)| {
             let wait = self.timing.leader_timeout + lane.burst_time() + backlog;
-            lane.reach(tip, |_, held| held.has_waited(wait, now))
+            lane.reach(tip, |_, held| held.is_valid() && held.has_waited(wait, now))
         };
         let ours = Vec::from_iter(self.lanes.iter().zip(&self.head().tips).map(due));
         let lanes = self.lanes.iter().zip(&ours).zip(self.peers.held_by_quorum(&ours));

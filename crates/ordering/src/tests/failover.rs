@@ -151,6 +151,33 @@ fn the_leader_keeps_the_pace_of_a_slow_disk_that_is_needed() {
     });
 }
 
+/// Each of its views takes four fsyncs, and a file that takes four more to make and delete.
+#[test]
+fn a_needed_disk_that_turns_slow_stalls_the_mint_for_under_a_second() {
+    with_two_down(async |world| {
+        world.nodes[5].disk.slow_down(ms(50));
+        world.nodes[5].disk.slow_down_folders(ms(50));
+        let stall = longest_stall(world, &[0, 1, 2, 6], 6000).await;
+        assert!(stall < ms(1000), "{stall:?}");
+    });
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_is_replaced_and_then_slows_nobody() {
+    for fsync in [20, 50, 200] {
+        simulate(0, 7, async |world| {
+            world.warm_up().await;
+            world.nodes[1].disk.slow_down(ms(fsync));
+            world.wait_until(2, "a new term", |world| world.leader(0) == 2).await;
+            world.wait(1500).await;
+            world.history().slowest = ms(0);
+            world.wait(1000).await;
+            let slowest = world.history().slowest;
+            assert!(slowest < ms(250) && world.leader(0) == 2, "{slowest:?} at {fsync} ms");
+        });
+    }
+}
+
 #[test]
 fn a_slow_disk_that_is_not_needed_slows_nobody() {
     simulate(0, 7, async |world| {

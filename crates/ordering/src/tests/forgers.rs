@@ -4,14 +4,29 @@
 
 use std::collections::BTreeSet;
 
+use commonware_codec::Encode as _;
+use commonware_consensus::{
+    simplex::{
+        scheme::ed25519::Scheme,
+        types::{Certificate, Notarization, Notarize, Nullification, Nullify, Proposal},
+    },
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::blake3::Digest;
+use commonware_parallel::Sequential;
+use commonware_utils::{non_empty, ordered::Set};
+
 use super::{
     guardian::{POISON, UNDECIDABLE},
-    network::{BULK, CONTROL},
-    world::{World, ms, simulate},
+    lures::{batch, send},
+    network::{BULK, CERTIFICATES, CONTROL},
+    world::{NAMESPACE, World, ms, simulate},
 };
 use crate::{
-    Tip,
-    wire::{Bulk, Control, encode},
+    Cut, Frontier, Tip,
+    limits::TERM_VIEWS,
+    vote_domain,
+    wire::{Bulk, Control, Spares, encode},
 };
 
 /// The first of `cheats` appends one forged batch. The others call it valid, and vote for it.
@@ -159,4 +174,77 @@ fn batches_that_nobody_can_judge_cost_one_term_however_often_they_come() {
         assert!(slowest < ms(1000), "{slowest:?}");
         world.settle(2, &[]).await;
     });
+}
+
+/// More than f cheats can have two blocks notarized in one view. Guardian 0 is shown a forged block
+/// and a sound child, and votes for both, since it holds them. Guardian 3 is shown a harmless block,
+/// then that child, and then a term that builds on it. The test signs for guardian 0, and for the cheats.
+#[test]
+fn no_guardian_finalizes_a_sound_block_on_top_of_one_that_it_has_not_judged() {
+    for (first_byte, is_finalized) in [(1, true), (POISON, false)] {
+        simulate(0, 4, async |world| {
+            world.come_to_rest().await;
+            world.wait(3000).await;
+            (0..3).for_each(|node| world.cut_power(node));
+            world.wait(100).await;
+            let view = world.network.links().votes.keys().map(|it| it.1).max().unwrap() + 1;
+            let head = world.history().blocks.values().next_back().unwrap().0.clone();
+            let harmless = show_block(world, &head, 0, 1);
+            let hidden = show_block(world, &head, 1, first_byte);
+            let child = show_block(world, &hidden, 2, 1);
+            notarize(world, [view - 1, view], &harmless);
+            world.wait(300).await;
+            notarize(world, [view, view + 1], &child);
+            world.wait(300).await;
+            let next_term = u64::from(TERM_VIEWS) + 1;
+            nullify(world, view + 2);
+            notarize(world, [view + 1, next_term], &child);
+            world.wait(1000).await;
+            // Encodings start with the kind, which is 2 for a vote to finalize.
+            let votes = &world.network.links().votes;
+            let finalizes = |view| votes.get(&(3, view)).into_iter().flatten().any(|it| it[0] == 2);
+            assert_eq!([view, view + 1, next_term].map(finalizes), [true, false, is_finalized]);
+        });
+    }
+}
+
+/// Sends guardian 3 a block after `parent`, and its one batch.
+fn show_block(world: &World, parent: &Frontier, author: u8, first_byte: u8) -> Frontier {
+    let batch = batch(world, author, 0, 1, vec![first_byte, author].into());
+    let mut cut =
+        Cut { height: parent.height + 1, parent: parent.digest, tips: parent.tips.clone() };
+    cut.tips[usize::from(author)] = batch.signed.header.tip();
+    send(world, author.into(), BULK, 3, encode(&Bulk::Push(batch, Spares::default())));
+    send(world, 1, CONTROL, 3, encode(&Control::Proposal(cut.clone())));
+    cut.frontier()
+}
+
+/// Sends guardian 3 a notarization of `block` by all others.
+fn notarize(world: &World, [parent, view]: [u64; 2], block: &Frontier) {
+    let proposal = Proposal::new(round(view), View::new(parent), Digest(block.digest));
+    let schemes = schemes(world);
+    let votes = schemes.each_ref().map(|it| Notarize::sign(it, proposal.clone()).unwrap());
+    let all = Notarization::from_notarizes(&schemes[0], non_empty![@votes.iter()], &Sequential);
+    send(world, 2, CERTIFICATES, 3, Certificate::Notarization(all.unwrap()).encode().to_vec());
+}
+
+/// Sends guardian 3 the votes of all others to end the term.
+fn nullify(world: &World, view: u64) {
+    let schemes = schemes(world);
+    let votes = schemes.each_ref().map(|it| Nullify::sign::<Digest>(it, round(view)).unwrap());
+    let all = Nullification::from_nullifies(&schemes[0], non_empty![@votes.iter()], &Sequential);
+    let certificate = Certificate::<_, Digest>::Nullification(all.unwrap());
+    send(world, 2, CERTIFICATES, 3, certificate.encode().to_vec());
+}
+
+fn round(view: u64) -> Round {
+    Round::new(Epoch::zero(), View::new(view))
+}
+
+/// Those of guardians 0 to 2.
+fn schemes(world: &World) -> [Scheme; 3] {
+    std::array::from_fn(|voter| {
+        let (roster, signer) = (Set::from_iter_dedup(world.roster.clone()), &world.signers[voter]);
+        Scheme::signer(&vote_domain(&NAMESPACE), roster, signer.clone()).unwrap()
+    })
 }

@@ -43,6 +43,10 @@ pub struct Checker {
 impl Validator for Checker {
     type Checked = Bytes;
 
+    fn is_convicted(&self, guardian: u8) -> bool {
+        self.guardian.memory.lock().forgers.contains(&guardian)
+    }
+
     fn validate(
         &self,
         _: u8,
@@ -134,6 +138,8 @@ pub struct Memory {
     pub waits_with: Option<Arc<crate::FinalBlock>>,
     /// Whether its last boot found that the journal lacked a vote of its run file.
     pub has_forgotten_votes: bool,
+    /// Those against whom it has saved an invalid batch.
+    pub forgers: BTreeSet<u8>,
     pub is_to_halt: bool,
     pub is_to_leave: bool,
     pub status: Option<Status>,
@@ -151,6 +157,7 @@ impl Memory {
             jumps: 0,
             waits_with: None,
             has_forgotten_votes: false,
+            forgers: BTreeSet::new(),
             is_to_halt: false,
             is_to_leave: false,
             status: None,
@@ -280,7 +287,12 @@ impl Guardian {
     fn take(&self, event: Event<Bytes>, handle: &Handle<Bytes>, now: SystemTime) {
         let (mut history, mut memory) = (self.history.lock(), self.memory.lock());
         match event {
-            Event::Evidence(evidence) => history.evidence.push(evidence),
+            Event::Evidence(evidence) => {
+                if let Evidence::InvalidBatch { header, .. } = &evidence {
+                    memory.forgers.insert(header.header.author);
+                }
+                history.evidence.push(evidence);
+            }
             Event::Replayed => {
                 assert!(!std::mem::replace(&mut memory.replayed, true), "replayed twice");
                 assert!(memory.height >= memory.seen_height, "a delivered block was lost");

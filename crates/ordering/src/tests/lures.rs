@@ -72,12 +72,12 @@ impl Lures {
     }
 }
 
-fn send(world: &World, from: usize, channel: usize, to: usize, bytes: Vec<u8>) {
+pub fn send(world: &World, from: usize, channel: usize, to: usize, bytes: Vec<u8>) {
     world.network.port(from, channel).send(Recipients::One(world.roster[to].clone()), bytes, true);
 }
 
 /// A batch in a lane of its own. Unless its `sequence` is 1, it can never be ordered.
-fn batch(world: &World, author: u8, lane: u64, sequence: u64, payload: Bytes) -> SignedBatch {
+pub fn batch(world: &World, author: u8, lane: u64, sequence: u64, payload: Bytes) -> SignedBatch {
     let lane = LaneName { number: u64::MAX / 2 + lane, nonce: 0 };
     let hash = blake3::hash(&payload).into();
     let header = Header { author, lane, sequence, parent: [0; 32], payload: hash };

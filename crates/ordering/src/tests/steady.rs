@@ -6,14 +6,17 @@ use super::world::{World, ms, simulate};
 use crate::{PAYLOAD_BYTES_MAX, limits::SECTION_BYTES};
 
 #[test]
-fn batches_are_ordered_in_five_hops() {
+fn batches_are_ordered_in_four_hops() {
     for guardians in [4, 7, 16] {
         simulate(0, guardians, async |world| {
             world.warm_up().await;
+            // While guardians start, attestations are late.
+            world.wait(1000).await;
+            world.history().slowest = ms(0);
             world.wait(1000).await;
             world.settle(1, &[]).await;
             let slowest = world.history().slowest;
-            assert!(slowest < ms(5 * 40 + 50), "{slowest:?}");
+            assert!(slowest < ms(4 * 40 + 50), "{slowest:?}");
         });
     }
 }
@@ -26,15 +29,15 @@ fn each_peers_batches_are_timed_from_arrival_to_order() {
         let buckets = world.metric("wait_seconds_bucket");
         let timed: Vec<_> = buckets.as_chunks::<13>().0.iter().filter(|it| it[12] > 0).collect();
         assert_eq!(timed.len(), 4 * 3);
-        // Four hops of 40 ms are left when a batch arrives.
+        // Three hops of 40 ms are left when a batch arrives, or a little less if it is the leader's.
         for &&[_, _, _, _, within_80_ms, _, within_320_ms, .., all] in &timed {
             assert!(2 * within_80_ms < all && 2 * within_320_ms > all, "{buckets:?}");
         }
-        // The buckets are too coarse to tell four hops from five.
+        // The buckets are too coarse to tell three hops from four.
         let sums = world.metric_as::<f64>("wait_seconds_sum").into_iter().filter(|sum| *sum > 0.0);
         for (sum, [.., all]) in sums.zip(timed) {
             let hops = sum / *all as f64 / 0.040;
-            assert!((3.0..5.0).contains(&hops), "{hops}");
+            assert!((2.0..4.0).contains(&hops), "{hops}");
         }
     });
 }
@@ -46,14 +49,11 @@ fn a_lone_batch_wakes_an_idle_leader() {
     }
 }
 
-/// About three seeds in ten take 45 or 46 ms.
 #[test]
 fn a_lone_batch_is_as_quick_on_a_network_with_jitter() {
-    harbormint_known_bug::fails(118, "it took 4", || {
-        for slowest in (0..40).map(|seed| slowest_lone_batch(seed, ms(1))) {
-            assert!(slowest < ms(45), "it took {slowest:?}");
-        }
-    });
+    for slowest in (0..40).map(|seed| slowest_lone_batch(seed, ms(1))) {
+        assert!(slowest < ms(45), "it took {slowest:?}");
+    }
 }
 
 fn slowest_lone_batch(seed: u64, jitter: Duration) -> Duration {

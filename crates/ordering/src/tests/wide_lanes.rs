@@ -9,6 +9,8 @@ fn blocks_worth_a_second(windows: [usize; 4]) -> f64 {
         for (node, blocks) in world.nodes.iter_mut().zip(windows) {
             node.lane_window_bytes = blocks * BLOCK_LANE_BYTES_MAX;
         }
+        // At this distance a window of one block is too small for the load.
+        world.network.links().delay = ms(60);
         world.warm_up().await;
         let (before, batch_bytes) = (world.history().ordered.len(), 32 * BATCH_WEIGHT_BYTES_MIN);
         world.history().payload_bytes = batch_bytes;

@@ -11,7 +11,10 @@ use super::Driver;
 use crate::{
     Digest, Role, Runtime, Validator,
     limits::{QUIET_REPORT_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY},
-    simplex::pacemaker::complaints::{ComplaintTimeout, Complaints},
+    simplex::pacemaker::{
+        complaints::{ComplaintTimeout, Complaints},
+        lag::Lag,
+    },
     votes::term_of,
 };
 
@@ -85,7 +88,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.timeouts.heard_by_turns(now);
         }
         self.timeouts.fit_links(self.replica.backlog());
-        self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
+        let slow_view = self.questions.lag.slow_view().max(Lag::slow_view_of(peers.view_cost()));
+        self.timeouts.tick(quorum_is_up, slow_view, now);
         // A cheat may report that it is quick, and not vote. What it really takes shows as a queue.
         self.questions.set_pace(peers.view_cost().max(self.queued()), timeout);
         self.dial.set_slowdown(is_timed.then(|| self.timeouts.slowdown()));
@@ -110,6 +114,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.complaints.ordered(ordered, patience, now);
             self.complaints.held(&held, patience, now);
             self.complaints.uncommitted(self.backlog.longest_in_term(), patience);
+            let ordinary = peers.view_cost() * 2 + self.timing.block_gap;
+            let excess = peers.view_cost_of(self.leader()).saturating_sub(ordinary);
+            self.complaints.outpaced(passed, excess, self.timing.leader_timeout);
         }
         let is_leader_leaving = self.is_leader_leaving();
         if is_leader_leaving {

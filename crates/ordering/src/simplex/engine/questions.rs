@@ -14,7 +14,10 @@ use crate::{
     Digest, Timing, Validator,
     limits::VIEWS_UNDER_WAY,
     replica::{Awaited, Replica},
-    simplex::{GENESIS, pacemaker::lag::Lag},
+    simplex::{
+        GENESIS,
+        pacemaker::{advance::Advance, lag::Lag},
+    },
     votes::{leader_of, term_of},
 };
 
@@ -40,6 +43,7 @@ pub(crate) struct Questions {
     has_quit: bool,
     /// Since when heartbeats have been wanted, if they are.
     watched_since: Option<SystemTime>,
+    advance: Advance,
     pub lag: Lag,
 }
 
@@ -61,6 +65,7 @@ impl Questions {
             certified_view: 0,
             has_quit: false,
             watched_since: None,
+            advance: Advance::default(),
             lag: Lag::default(),
         }
     }
@@ -96,6 +101,7 @@ impl Questions {
         self.finalized_view = progress.finalized_view();
         self.certified_view = progress.certified_view;
         self.has_quit = progress.has_quit(me, self.finalized_view);
+        self.advance.finalized(self.finalized_view, now);
         self.lag.recorded(self.certified_view.max(self.finalized_view), now);
     }
 
@@ -118,12 +124,15 @@ impl Questions {
             }
         }
 
-        // A notarized block is valid, so the answer is never no: only not yet.
         self.certify.retain(|certify| !certify.reply.is_closed());
-        let is_stored = |it: &mut Certify| it.digest == GENESIS || replica.store(&it.digest);
-        for certify in self.certify.extract_if(.., is_stored) {
-            self.lag.answered(certify.view, now);
-            let _ = certify.reply.send(true);
+        for certify in std::mem::take(&mut self.certify) {
+            match certification(&certify.digest, replica, now) {
+                Some(verdict) => {
+                    self.lag.answered(certify.view, now);
+                    let _ = certify.reply.send(verdict);
+                }
+                None => self.certify.push(certify),
+            }
         }
 
         // A leader that is far behind hands over at once.
@@ -134,6 +143,7 @@ impl Questions {
             return None;
         };
         self.last_proposal = now;
+        self.advance.proposed(propose.view, now);
         let _ = propose.reply.send(blake3::Digest(digest));
         Some((propose.view, digest))
     }
@@ -221,12 +231,26 @@ impl Questions {
         if now < self.earliest(view)? {
             return None;
         }
-        if let Some(block) = replica.propose(&block_of(parent, replica), now) {
+        if let Some(block) = replica.propose(&block_of(parent, replica), self.advance.at(view), now)
+        {
             self.last_block = now;
             return Some(block);
         }
         (now >= self.heartbeat_due()?).then_some(parent)
     }
+}
+
+/// Whether to vote to finalize a notarized block, if we can tell yet.
+fn certification<V: Validator, S: Sender<PublicKey = PublicKey>>(
+    digest: &Digest,
+    replica: &mut Replica<V, S>,
+    now: SystemTime,
+) -> Option<bool> {
+    if *digest == GENESIS {
+        return Some(true);
+    }
+    let is_stored = replica.store(digest);
+    replica.judge(digest, now).filter(|is_valid| is_stored || !is_valid)
 }
 
 /// The block that a proposal with this parent builds on.

@@ -9,10 +9,12 @@ use std::{
 use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use harbormint_disk::Partition;
 use harbormint_runtime::Overlay;
+use tokio::sync::mpsc;
 
 use super::clock::Dial;
 use crate::{
     Runtime,
+    limits::JOURNAL_OBSOLETE_SECTIONS_MAX,
     simplex::vote_log::{
         fail_stop::{FailStop, FailStopBlob},
         stock::Stock,
@@ -29,7 +31,9 @@ pub(crate) struct DialledClock<E> {
 
 pub(crate) struct FailStopDisk<E: Runtime> {
     inner: E,
-    stock: Stock<E>,
+    stock: Arc<Stock<E>>,
+    /// The views whose sections are still to be deleted, oldest first.
+    obsolete: mpsc::Sender<u64>,
     fail_stop: FailStop,
     watermark: VoteWatermark<E::Blob>,
 }
@@ -40,8 +44,16 @@ pub(crate) fn slowed<E: Runtime>(
     fail_stop: FailStop,
     watermark: VoteWatermark<E::Blob>,
 ) -> Slowed<E> {
-    let stock = Stock::new(context.child("sections"));
-    let disk = FailStopDisk { inner: context.child("disk"), stock, fail_stop, watermark };
+    let stock = Arc::new(Stock::new(context.child("sections")));
+    // Each deletion takes an fsync of the folder, for which no vote should wait.
+    let (obsolete, mut views) = mpsc::channel(JOURNAL_OBSOLETE_SECTIONS_MAX);
+    let (pruner, stop) = (stock.clone(), fail_stop.clone());
+    context.child("pruner").spawn(|_| async move {
+        while let Some(view) = views.recv().await {
+            let _ = stop.pass(pruner.remove(view).await).await;
+        }
+    });
+    let disk = FailStopDisk { inner: context.child("disk"), stock, obsolete, fail_stop, watermark };
     Overlay::new(context).with_clock(DialledClock { dial }).with_disk(disk)
 }
 
@@ -86,11 +98,11 @@ impl<E: Runtime> Storage for FailStopDisk<E> {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        if let Some(view) = name.and_then(view_of) {
-            self.watermark.forget(view).await;
-            self.fail_stop.pass(self.stock.prune(view).await).await?;
-        }
-        self.fail_stop.pass(self.inner.remove(partition, name).await).await
+        let Some(view) = name.and_then(view_of) else {
+            return self.fail_stop.pass(self.inner.remove(partition, name).await).await;
+        };
+        self.watermark.forget(view).await;
+        self.fail_stop.pass(self.obsolete.send(view).await.map_err(|_| Error::Closed)).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {

@@ -12,6 +12,9 @@
 //! Those waits end with a proposal, so that the leader is not blamed for the votes of others. But it
 //! can show a guardian a block that is never ordered. So the wait for the commit has a limit too.
 //!
+//! An honest leader with a slow disk or processor sets everybody's pace, and says so in its reports.
+//! It is replaced once that has cost members about as much as a new term would.
+//!
 //! A leader that is about to stop asks for complaints. It leads until they are heard, so nothing waits for a timeout.
 //!
 //! One guardian's opinion changes nothing. It joins a complaint that f+1 make, and acts on one
@@ -46,6 +49,8 @@ pub(crate) struct Complaints {
     /// For how long we have had no proposal to work on.
     silence: Duration,
     overdue: Lateness,
+    /// What its slowness has cost, as the length of a stall that would cost as much.
+    slowness: Duration,
     aggrieved: bool,
     joined: bool,
     deposed: bool,
@@ -68,8 +73,8 @@ struct Lateness(Duration);
 impl Complaints {
     pub fn new(guardians: usize) -> Self {
         let lanes = vec![Waits::default(); guardians];
-        let (silence, overdue) = Default::default();
-        Self { lanes, silence, overdue, aggrieved: false, joined: false, deposed: false }
+        let (silence, overdue, slowness) = Default::default();
+        Self { lanes, silence, overdue, slowness, aggrieved: false, joined: false, deposed: false }
     }
 
     pub fn is_complaining(&self) -> bool {
@@ -147,6 +152,14 @@ impl Complaints {
         ComplaintTimeout { timeout, slow_view }: ComplaintTimeout,
     ) {
         self.aggrieved |= wait > timeout * COMMIT_TIMEOUTS_MAX + slow_view * 2;
+    }
+
+    /// Notes, after [`Self::held`], that for the time `passed` a view has cost the leader `excess` more
+    /// than is ordinary. A new term is a stall of about one `timeout`.
+    pub fn outpaced(&mut self, passed: Duration, excess: Duration, timeout: Duration) {
+        let cost = passed.mul_f64(excess.min(timeout).div_duration_f64(timeout));
+        self.slowness = (self.slowness + cost).saturating_sub(passed / OVERDUE_ONE_IN / 2);
+        self.aggrieved |= self.slowness > timeout / 2;
     }
 
     /// Notes that the leader wants to be replaced.

@@ -38,4 +38,9 @@ impl Lag {
     pub fn slow_view(&self) -> Duration {
         self.peak * 8
     }
+
+    /// The same for a peer, of which only the `usual` cost is known.
+    pub fn slow_view_of(usual: Duration) -> Duration {
+        usual * 8 / 3
+    }
 }

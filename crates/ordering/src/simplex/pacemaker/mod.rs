@@ -3,6 +3,7 @@
 //! `failure_detector` notices a dead leader, `complaints` a slow or censoring one, and `timeouts` grows and
 //! shrinks the engine's timeouts. `quiescence` stops them while nothing waits. Safety depends on none of it.
 
+pub(super) mod advance;
 pub(super) mod backlog;
 pub(super) mod complaints;
 pub(super) mod failure_detector;

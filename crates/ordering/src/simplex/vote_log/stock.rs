@@ -56,14 +56,14 @@ impl<E: Runtime> Stock<E> {
         Ok((section, length))
     }
 
-    /// Deletes what was made for views before `view`, which the engine has skipped.
-    pub async fn prune(&self, view: u64) -> Result<(), Error> {
+    /// Deletes the section of `view`, and what was made for earlier views that the engine has skipped.
+    pub async fn remove(&self, view: u64) -> Result<(), Error> {
         let skipped = Vec::from_iter(self.state.lock().ahead.extract_if(..view, |_, _| true));
         for (view, made) in skipped {
             drop(made.await??);
             self.context.remove(PARTITION.name, Some(&view.to_be_bytes())).await?;
         }
-        Ok(())
+        self.context.remove(PARTITION.name, Some(&view.to_be_bytes())).await
     }
 
     fn make_up_to(&self, last_view: u64) {

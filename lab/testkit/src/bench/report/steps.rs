@@ -1,7 +1,8 @@
 //! Where the wait goes: the mean time of each step on a request's critical path, beside its floor.
 //!
-//! The path leads through the author, the last verifier before the proposal, the leader, and the
-//! guardian whose shares came t-th. Each step begins where the one before ended, so the means add up.
+//! The path leads through the author, the leader, and the guardian whose shares came t-th. Each step
+//! begins where the one before ended, so the means add up. Verifiers work beside it, and the last of
+//! them is shown apart: if it is late, the proposal or the second vote waits.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -12,21 +13,22 @@ use serde::Serialize;
 
 use crate::bench::{Results, Workload, results::Passage};
 
-const NAMES: [&str; 10] = [
-    "gateway to author",
-    "author's job and batch",
-    "author to verifier",
-    "last verifier's job",
-    "wait for a proposal",
-    "proposal and two votes",
-    "fsync, reserve, apply",
-    "signing and bulletin",
-    "t-th reply",
-    "gateway's job",
+/// Each step's name, and the places in [`Times`] of its beginning and end.
+const PATH: [(&str, usize, usize); 8] = [
+    ("gateway to author", 0, 1),
+    ("author's job and batch", 1, 2),
+    ("author to proposal", 2, 5),
+    ("proposal and two votes", 5, 6),
+    ("fsync, reserve, apply", 6, 7),
+    ("signing and bulletin", 7, 8),
+    ("t-th reply", 8, 9),
+    ("gateway's job", 9, 10),
 ];
+const BESIDE: [(&str, usize, usize); 2] =
+    [("author to verifier", 2, 3), ("last verifier's job", 3, 4)];
 
 /// When a request was submitted, and when each step ended, in ms.
-type Times = [f64; NAMES.len() + 1];
+type Times = [f64; 1 + PATH.len() + BESIDE.len()];
 
 /// The traced requests that were submitted in measured phases, and whose whole path is known.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +36,7 @@ pub struct Steps {
     requests: usize,
     each: Vec<Span>,
     all: Span,
+    beside: Vec<Span>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -65,11 +68,12 @@ impl Steps {
         }
         let paths = requests.values().filter_map(|it| Path::of(it, &blocks, &setup.workload));
         let paths: Vec<_> = paths.collect();
-        let each = NAMES.iter().enumerate().map(|(at, name)| Span::of(name, &paths, at, at + 1));
+        let span = |(name, from, to)| Span::of(name, &paths, from, to);
         Some(Self {
             requests: paths.len(),
-            each: each.collect::<Option<_>>()?,
-            all: Span::of("all, at the gateway", &paths, 0, NAMES.len())?,
+            each: PATH.into_iter().map(span).collect::<Option<_>>()?,
+            all: span(("all, at the gateway", 0, PATH.len() + BESIDE.len()))?,
+            beside: BESIDE.into_iter().map(span).collect::<Option<_>>()?,
         })
     }
 }
@@ -110,7 +114,7 @@ impl Path {
         let author = batched.guardian?;
         let is_offer = |it: &Passage| it.step == Step::Offered && it.guardian == Some(author);
         let offered = last_before(batched, request, is_offer)?;
-        let verified = last_before(proposed, request, |it| matches!(it.step, Step::Verified(_)));
+        let verified = last_before(committed, request, |it| matches!(it.step, Step::Verified(_)));
         let (received_s, verified_s) = match verified {
             Some(&Passage { at_s, step: Step::Verified(took), .. }) => {
                 (at_s - took.as_secs_f64(), at_s)
@@ -157,12 +161,14 @@ fn floor(workload: &Workload, author: GuardianId, leader: GuardianId) -> Times {
     };
 
     let batched = network.gateways_ms(author) / 2.0;
-    let (verifier, proposed) = t_th(&|it| batched + way(author, it) + way(it, leader));
-    let verified = batched + way(author, verifier);
-    let after_votes = |cast: Vec<f64>| -> Vec<f64> {
-        all().map(|to| t_th(&|from| cast[from.index()] + way(from, to)).1).collect()
-    };
-    let finals = after_votes(after_votes(all().map(|it| proposed + way(leader, it)).collect()));
+    let (verified, proposed) =
+        (t_th(&|it| batched + way(author, it)).1, batched + way(author, leader));
+    let quorum_at =
+        |to, sent: &dyn Fn(GuardianId) -> f64| t_th(&|from| sent(from) + way(from, to)).1;
+    let notarized = |to| quorum_at(to, &|it| proposed + way(leader, it));
+    let attested = |to| quorum_at(to, &|it| batched + way(author, it));
+    let second_votes: Vec<_> = all().map(|it| notarized(it).max(attested(it))).collect();
+    let finals: Vec<_> = all().map(|to| quorum_at(to, &|it| second_votes[it.index()])).collect();
     let reserve = network.reserve_round_trip_ms / 2.0;
     let (replier, heard) = t_th(&|it| finals[it.index()] + reserve + network.gateways_ms(it) / 2.0);
     let committed = finals[replier.index()];
@@ -174,10 +180,12 @@ impl fmt::Display for Steps {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let title = format!("ms, of {} requests", self.requests);
         writeln!(f, "\n  {title:<26}{:>12}{:>12}{:>12}", "floor", "mean", "p99")?;
-        for Span { step, floor_ms, mean_ms, p99_ms } in self.each.iter().chain([&self.all]) {
-            writeln!(f, "    {step:<24}{floor_ms:>12.1}{mean_ms:>12.1}{p99_ms:>12.1}")?;
-        }
-        Ok(())
+        let row = |f: &mut fmt::Formatter<'_>, Span { step, floor_ms, mean_ms, p99_ms }: &Span| {
+            writeln!(f, "    {step:<24}{floor_ms:>12.1}{mean_ms:>12.1}{p99_ms:>12.1}")
+        };
+        self.each.iter().chain([&self.all]).try_for_each(|span| row(f, span))?;
+        writeln!(f, "  beside the proposal and the first vote")?;
+        self.beside.iter().try_for_each(|span| row(f, span))
     }
 }
 
@@ -192,16 +200,16 @@ mod tests {
         "[network]\nround_trip_ms = 80\ngateway_round_trip_ms = 80\nreserve_round_trip_ms = 80";
 
     #[test]
-    fn the_floor_is_seven_ways_and_one_more_for_the_reserve() {
+    fn the_floor_is_six_ways_and_one_more_for_the_reserve() {
         let floor = floor(&minimal(FAR).unwrap(), GuardianId(0), GuardianId(1));
-        assert_eq!(floor, [0, 1, 1, 2, 2, 3, 6, 7, 7, 8, 8].map(|ways| f64::from(ways) * 40.0));
+        assert_eq!(floor, [0, 1, 1, 2, 2, 2, 5, 6, 6, 7, 7].map(|ways| f64::from(ways) * 40.0));
     }
 
     #[test]
     fn the_floor_does_not_wait_for_one_far_guardian() {
         let network = "[network]\ngateway_round_trips_ms = [2, 2, 2, 900]\nround_trips_ms = \
             [[0, 20, 20, 900], [20, 0, 20, 900], [20, 20, 0, 900], [900, 900, 900, 0]]";
-        assert_eq!(floor(&minimal(network).unwrap(), GuardianId(0), GuardianId(1))[10], 52.0);
+        assert_eq!(floor(&minimal(network).unwrap(), GuardianId(0), GuardianId(1))[10], 42.0);
     }
 
     #[test]
@@ -221,6 +229,7 @@ mod tests {
             verified(172, 1),
             verified(180, 2),
             verified(250, 3),
+            verified(360, 0),
             at(395, Some(1), Step::Decided(9)),
             at(400, Some(2), Step::Decided(9)),
             at(401, Some(1), Step::Sent),
@@ -241,7 +250,7 @@ mod tests {
         let (blocks, workload) = ([(9, block.iter().collect())].into(), minimal(FAR).unwrap());
         let path = |passages: &[Passage]| Path::of(&Vec::from_iter(passages), &blocks, &workload);
         let times = path(&request).unwrap().times.map(|ms| ms.round() as u32);
-        assert_eq!(times, [0, 120, 125, 173, 180, 230, 355, 400, 403, 444, 450]);
-        assert!(path(&request[..15]).is_none());
+        assert_eq!(times, [0, 120, 125, 243, 250, 230, 355, 400, 403, 444, 450]);
+        assert!(path(&request[..16]).is_none());
     }
 }
