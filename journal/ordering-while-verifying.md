@@ -72,5 +72,5 @@ A test of catching up failed with the new timing, for two reasons. A guardian wh
 The peers' intervals now differ. And once it came near the head, it fetched the newest proposals' batches, whose pushes were in its link's queue: two in five came twice.
 It now fetches for open blocks only while at most two final ones wait.
 
-**Not mended:** a leader on 50 Mbit/s that learns of a heavy lane in two parts, of which the first is short, fetches the rest one batch at a time and loses its term. We met that with one draw of the jitter.
-Counting a large answer as prompt mended that draw, and had the whole lane come twice in another.
+Another test had passed by the luck of its jitter. A leader on 50 Mbit/s that learned of a heavy lane in two parts, of which the first was short, fetched the rest one batch at a time and lost its term.
+An answer of 1 MiB never counted as prompt there. Allowing for its size mended that draw, and had the whole lane come twice in another. So a second stretch now leaves out what the first is still bringing.

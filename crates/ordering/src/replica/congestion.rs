@@ -54,6 +54,8 @@ pub(super) struct Congestion {
 #[derive(Clone, Copy)]
 struct Stream {
     peer: u8,
+    /// The sequence number at which they began.
+    newest: u64,
     /// The newest batch that is still to come, and the sequence number at which they end.
     top: Tip,
     above: u64,
@@ -170,12 +172,19 @@ impl Congestion {
         let is_bounded = last > SystemTime::UNIX_EPOCH
             && elapsed(last, now) < MEMORY
             && bytes <= PAYLOAD_BYTES_MAX;
-        if !is_bounded {
-            let due = now + 2 * self.timeout;
-            self.streams[usize::from(author)] =
-                Some(Stream { peer, top, above, received_bytes: 0, due });
+        if is_bounded {
+            return Ask { peer, need, bytes_max: Some(bytes as u32) };
         }
-        Ask { peer, need, bytes_max: is_bounded.then_some(bytes as u32) }
+        // What the last stream is still bringing must not come twice.
+        let stream = &mut self.streams[usize::from(author)];
+        let earlier = stream.filter(|it| {
+            let is_coming = it.received_bytes > 0 && it.above < it.top.sequence && now < it.due;
+            is_coming && it.top.lane == top.lane && it.above <= above && it.newest < top.sequence
+        });
+        let (above, due) =
+            (earlier.map_or(above, |it| it.newest.max(above)), now + 2 * self.timeout);
+        *stream = Some(Stream { peer, newest: top.sequence, top, above, received_bytes: 0, due });
+        Ask { peer, need: Need { stretch_above: Some(above), ..need }, bytes_max: None }
     }
 
     /// Takes an answer that begins with `item`. A peer answers in order, so it owes nothing older.
@@ -195,7 +204,7 @@ impl Congestion {
         route.asked.drain(..=index);
         (route.last_answer, route.probes) = (now, 0);
         if let Item::Batch(author, _) = item
-            && route.round_trip <= self.timeout
+            && route.round_trip <= self.timeout + slow_link_time(bytes)
         {
             let (next, _) = &mut self.stretches[usize::from(author)];
             *next = (bytes * STRETCH_GROWTH).max(*next);
