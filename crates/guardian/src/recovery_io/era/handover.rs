@@ -183,16 +183,18 @@ async fn from_reserve<E: Runtime>(
     mut handover: watch::Receiver<Option<Motion>>,
 ) -> Result<Eras, Error> {
     let Seat { federation, eras: ours, .. } = seat;
+    let mut last_seen = None;
     loop {
         let due = handover.borrow_and_update().clone();
-        let mut minutes = ask_reserve(context, reserve.minutes()).await;
-        if let (Ok(board), Some(motion)) = (&minutes, &due)
+        // The mint waits, so this goes by the board as it was. If that has changed, the next round tries again.
+        if let (Some(board), Some(motion)) = (&last_seen, &due)
             && let Some(approval) = approval(seat, board, motion)
             && ask_reserve(context, reserve.approve(approval)).await.is_ok()
         {
             tracing::info!("the ledger has seated a newcomer: approving the handover");
-            minutes = ask_reserve(context, reserve.minutes()).await;
         }
+        let minutes = ask_reserve(context, reserve.minutes()).await;
+        last_seen = minutes.clone().ok();
         match minutes.map(|it| (it.eras, it.run)) {
             Ok((theirs, _)) if theirs.extends(ours, federation) => return Ok(theirs),
             Ok((theirs, _)) if ours.extends(&theirs, federation) => {
