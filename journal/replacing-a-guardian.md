@@ -43,7 +43,7 @@ A patch had most of a replacement, but it was written before the recovery rules,
 
 ## What was measured
 
-`new_guardian.toml` has not been run. A small copy of it has: seven guardians, 80 ms, 20 requests a second, on a machine that others were using.
+A small copy of `new_guardian.toml` came first: seven guardians, 80 ms, 20 requests a second, on a machine that others were using.
 
 | load on 32 cores | longest stall | served | promises |
 |---|---|---|---|
@@ -53,6 +53,32 @@ A patch had most of a replacement, but it was written before the recovery rules,
 The workload allows 2 s and asks for 0.9999, so both runs miss it. The aim of a pause under 1 s is out of this design's reach: a checkpoint, the reserve's countersignature, a start and a first block add up to about 2 s at 80 ms.
 
 In the first run, gateways told callers to try later during the pause. Guardians now warn them with `BackSoon`, and they hold callers for up to 5 s. The second run had that, but was too starved to show whether it is enough.
+
+### On a quiet machine
+
+A later copy kept the workload's rate, ledger and faults, in 40 s in place of 180. It ran on 32 cores with AVX2, old and new in turn. The whole workload has still not been run.
+
+| | longest stall, s | served | p99, s |
+|---|---|---|---|
+| `bc73ee15` | 1.93, 1.69, 1.45 | 0.985, 0.987, 0.995 | 14.7, 8.2, 13.3 |
+| with [pledges](pledges.md), and one call to the reserve fewer | 1.29, 1.48, 1.29 | 0.995, 0.992, 0.994 | 11.5, 6.7, 6.3 |
+
+No answer was wrong, and the liar was named each time. The reserve was near, so the saved call cannot explain the shorter stalls. All of the difference is in the wait for the first block, which varies the most.
+
+| step, from the logs of the guardians that stay | s |
+|---|---|
+| from the approval to the countersigned era | 0.02 to 0.06 |
+| ending the runtime, starting another, and emptying the log and the votes | 0.20 to 0.23 |
+| dialling and probing the peers, while the index's small runs are made again | 0.21 to 0.44 |
+| the first block, until the guardian answers | 0.22 to 0.72 |
+
+On a disk that others were writing to, the second step took 0.5 to 1 s. It removes files one by one, each with an fsync, under a lock of the library.
+
+**The stall is within the workload's 2 s, and its aftermath fails it.** About 5,000 requests wait by then. They took 15 to 20 s to drain, some members waited over 20 s, and one in 200 was only ever told to try later.
+That looks like [overload that outlasts its burst](bugs/bug-581-overload-outlasts-its-burst.md), but we have not traced it.
+
+No trimming gets a member's wait under 1 s: a request takes 0.45 s by itself, and the last two steps are round trips. It takes a handover that keeps the process's runtime, store, sessions and connections, and starts only a new engine.
+We did not build that, since it reaches into every stage of the guardian.
 
 ## What tests found
 
