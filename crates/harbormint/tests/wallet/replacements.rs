@@ -172,3 +172,131 @@ fn all_guardians_are_replaced_in_turn_and_the_first_days_money_is_good() {
     let audit = Command::new(PROGRAM).args(["audit", &invite]).output().unwrap();
     assert!(audit.status.success(), "{audit:?}");
 }
+
+/// A mint whose guardians come and go, each with the ports and the run folder of a site of its own.
+struct Changing<'a> {
+    local: Local,
+    folder: &'a Path,
+    invite: String,
+    /// Each guardian's name, key file and site, in the order in which they came.
+    roster: Vec<(String, PathBuf, usize)>,
+    newcomers: Vec<Newcomer>,
+    /// The site of a guardian that is not waited for.
+    absent: Option<usize>,
+    /// It has followed every amendment.
+    known: harbormint_protocol::Federation,
+}
+
+impl<'a> Changing<'a> {
+    fn found(folder: &'a Path) -> Self {
+        let local = federation(folder);
+        let (known, gateway) = (local.federation().clone(), local.url(Node::Gateway(0)));
+        let founders = local.guardians().zip(known.guardians()).enumerate();
+        let founder = |(site, (node, it)): (_, (_, &harbormint_protocol::Guardian))| {
+            (it.name.clone(), local.layout().keys(node), site)
+        };
+        let (roster, invite) =
+            (founders.map(founder).collect(), Invite::new(&known, vec![gateway]));
+        Self {
+            local,
+            folder,
+            invite: invite.to_string(),
+            roster,
+            newcomers: Vec::new(),
+            absent: None,
+            known,
+        }
+    }
+
+    /// Goes through the guide, and waits until all guardians are ready with the keys of the rotation that follows.
+    fn change(&mut self, leaver: Option<usize>, has_newcomer: bool) {
+        let leaver = leaver.map(|it| self.roster.remove(it).0);
+        let (site, operators) = (4 + self.newcomers.len(), self.roster.clone());
+        let code = has_newcomer.then(|| {
+            let (name, home) = (format!("New {site}"), self.folder.join(format!("site-{site}")));
+            let address = self.local.ports().guardian(GuardianId(site as u8))[0].to_string();
+            let mut words =
+                vec!["setup", "join", &self.invite, "--name", &name, "--address", &address];
+            words.extend(leaver.iter().flat_map(|it| ["--replace", it]));
+            let mut newcomer = guardian_in(&self.local, (&home, site), &words);
+            let code = BufReader::new(newcomer.0.stdout.take().unwrap()).lines().next();
+            self.newcomers.push(newcomer);
+            self.roster.push((name, home.join("keys"), site));
+            code.unwrap().unwrap()
+        });
+        let options = match (&leaver, &code) {
+            (Some(leaver), Some(code)) => vec!["--replace-guardian", leaver, "--with", code],
+            (Some(leaver), None) => vec!["--remove-guardian", leaver],
+            (None, code) => vec!["--add-guardian", code.as_ref().unwrap()],
+        };
+        let keysets = self.known.activated_keysets().len();
+        for (_, keys, _) in &operators[..self.known.t()] {
+            let mut amend = Command::new(PROGRAM);
+            amend.args(["amend", "propose", "--notice=0s", "--overlap=0s", "--keys"]).arg(keys);
+            let output = amend.args(&options).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+        }
+        let reshared = if leaver.is_some() && has_newcomer { 0 } else { keysets };
+        let (gateway, count) = (self.local.url(Node::Gateway(0)), self.known.amendments().0.len());
+        for number in count + 1..=count + reshared + 5 {
+            wait_for_link(&gateway, number as u64);
+            let link = http::get(&format!("{gateway}/amendments/{number}")).unwrap();
+            self.known.follow(&[decode(&link).unwrap()]);
+        }
+        assert_eq!(self.known.n(), self.roster.len());
+        for (.., site) in self.roster.iter().filter(|it| Some(it.2) != self.absent) {
+            wait_for_page(&format!("{}/ready", pages(&self.local, *site)), |_| true);
+        }
+    }
+}
+
+#[test]
+fn four_grow_to_seven_and_outlive_their_founders_and_then_shrink() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mint = Changing::found(folder.path());
+    let alice = Member::funded(&mint.local, folder.path());
+    let [bob, sleeper] =
+        ["bob", "sleeper"].map(|it| Member::join(&mint.local, folder.path().join(it)));
+    sleeper.succeeds(&format!("receive {}", alice.token("send 200")));
+    let old_token = alice.token("send 100");
+    let use_the_reserve = || ["redeem 10", "deposit 10"].map(|it| alice.succeeds(it));
+
+    for _ in 4..6 {
+        mint.change(None, true);
+        use_the_reserve();
+    }
+    // One founder sleeps through the last step, and is then needed.
+    let third = Node::Guardian(GuardianId(2));
+    mint.local.kill(third).unwrap();
+    mint.absent = Some(2);
+    mint.change(None, true);
+    mint.local.start(third).unwrap();
+    wait_for_page(&format!("{}/ready", pages(&mint.local, 2)), |_| true);
+    mint.absent = None;
+
+    // Seven bear two faults. One founder comes back from its key file alone, and the reserve from its disk.
+    let [first, second] = [0, 1].map(|it| Node::Guardian(GuardianId(it)));
+    for node in [first, second, Node::Reserve] {
+        mint.local.kill(node).unwrap();
+    }
+    mint.local.start(Node::Reserve).unwrap();
+    use_the_reserve();
+    fs::remove_dir_all(mint.local.layout().data(first)).unwrap();
+    mint.local.start(first).unwrap();
+    wait_for_page(&format!("{}/ready", pages(&mint.local, 0)), |_| true);
+
+    // The second founder is still dead, so it leaves first.
+    for leaver in [1, 0, 0, 0] {
+        mint.change(Some(leaver), true);
+    }
+    mint.change(Some(0), false);
+    use_the_reserve();
+
+    assert_eq!(bob.succeeds(&format!("receive {old_token}"))["balance"]["spendable"], 100);
+    let again = format!("receive {old_token} --direct --timeout 600");
+    assert_eq!(alice.exits(1, &again)["error"]["code"], 201);
+    let gateway = format!("--gateway={}", mint.local.url(Node::Gateway(0)));
+    assert_eq!(sleeper.restore(&mint.local, &gateway).1["spendable"], 200);
+    let audit = Command::new(PROGRAM).args(["audit", &mint.invite]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+}
