@@ -110,6 +110,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [parity](parity.md): loss that costs no round trip, and why a step from idle collapsed.
 - [behind-nat](behind-nat.md): finding closed ports. Relays are not built.
 - [quic](quic.md): links that lose packets, and the window that starved.
+- [thin-lines](thin-lines.md): ordering's own traffic at a light load.
 - [real-packets](real-packets.md): losing and queueing them in the benchmark.
 - [tracing-steps](tracing-steps.md): where the wait goes, in each report.
 - [benchmark-runs-on-one-machine](runs/benchmark-runs-on-one-machine.md): the closing runs on one machine, and what each failure looked like.

@@ -49,7 +49,7 @@ Rebuilt packets count as lost for the way back to TCP.
 ## What each change gains
 
 Seven guardians on real packets, 80 ms apart and from the gateways, on one quiet 32-core EPYC with AVX2. Old and new ran in turn. No answer was wrong.
-The new program also compressed its reports and sent fewer certificates.
+The new program also had [the smaller messages](thin-lines.md).
 
 2,000 a second at 0.3% loss, with one guardian dead and one lying:
 

@@ -6,6 +6,6 @@
 
 **The cause.** At that load each of seven takes in 700 to 950 kbit/s, and the quick five set the pace. In simulation, with seven small batches a second, control messages such as reports take 560 kbit/s, certificates 390, votes 110 and batches 17.
 
-**What is left to try.** Send reports and certificates less often on a full line. That has not been run. Reports are also the signs of life that replace a dead leader.
+**What is left to try.** Reports are now compressed, and [a patch](../thin-lines.md) sends fewer certificates. On real packets both together leave 650 kbit/s. So views and reports must also become rarer on a full line. Reports are also the signs of life that replace a dead leader.
 
 **The test** is expected to fail, after its control at 2 Mbit/s. ordering: `one_of_seven_catches_up_on_a_line_of_half_a_mbit_per_s`.

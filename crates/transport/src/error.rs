@@ -30,6 +30,9 @@ pub enum Error {
     /// The connection broke, or a message was too large or had been tampered with.
     #[error("the connection failed: {0}")]
     Stream(#[from] cups::Error),
+    /// A peer's message cannot be expanded.
+    #[error("the other side sent a malformed message")]
+    Malformed,
 }
 
 impl Error {

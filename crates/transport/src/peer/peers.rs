@@ -70,6 +70,8 @@ where
 
 /// Builds `N` networks on one port. Each is a *class* of traffic with a connection of its own to
 /// each peer, so that no message waits behind one of another class.
+///
+/// All but the last are for small messages that are no secret, and are compressed.
 pub fn networks<E, const N: usize>(
     context: E,
     config: Config,
@@ -93,6 +95,7 @@ where
         knocks: Arc::new(Knocks::new(&namespace, keys::signer(&config.identity), roster)),
         complaints: Arc::default(),
         class: 0,
+        compresses: false,
         links: links.clone(),
     };
     let (knocks, complaints) = (watchdog.knocks.clone(), watchdog.complaints.clone());
@@ -105,7 +108,8 @@ where
     Ok(std::array::from_fn(|class| {
         let context = Overlay::new(contexts.pop().expect("there is one for each"));
         let context = context.with_network(gates.next().expect("there is one for each"));
-        let watchdog = Watchdog { class: class as u8, ..watchdog.clone() };
+        let watchdog =
+            Watchdog { class: class as u8, compresses: class + 1 < N, ..watchdog.clone() };
         let namespace = [&namespace[..], &[class as u8]].concat();
         let settings = settings(&config, guardians, watchdog, namespace);
         let (network, mut oracle) = lookup::Network::new(context, settings);

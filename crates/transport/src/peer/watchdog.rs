@@ -18,6 +18,7 @@ use harbormint_runtime::Link;
 use rand_core::CryptoRng;
 use tokio::sync::Notify;
 
+use super::compression::{Compressing, History};
 use super::knock::Knocks;
 use super::links::Links;
 use crate::Error;
@@ -41,6 +42,7 @@ pub struct Watchdog<E> {
     pub(crate) knocks: Arc<Knocks>,
     pub(crate) complaints: Arc<Complaints>,
     pub(crate) class: u8,
+    pub(crate) compresses: bool,
     pub(crate) links: Links,
 }
 
@@ -52,6 +54,7 @@ impl<E> Clone for Watchdog<E> {
             knocks: self.knocks.clone(),
             complaints: self.complaints.clone(),
             class: self.class,
+            compresses: self.compresses,
             links: self.links.clone(),
         }
     }
@@ -61,7 +64,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
     const MAX_SIZE: u32 = Handshake::<Aes256Gcm>::MAX_SIZE;
     type PublicKey = PeerKey;
     type Error = sake::Error;
-    type Sender<I: Stream, O: Sink> = cups::Sender<Aes256Gcm, O>;
+    type Sender<I: Stream, O: Sink> = Sender<O>;
     type Receiver<I: Stream, O: Sink> = Watched<E, I>;
 
     fn public_key(&self) -> PeerKey {
@@ -76,7 +79,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         peer: PeerKey,
         stream: I,
         mut sink: O,
-    ) -> Result<(cups::Sender<Aes256Gcm, O>, Watched<E, I>), sake::Error> {
+    ) -> Result<(Sender<O>, Watched<E, I>), sake::Error> {
         let (stream, verdict) = version::greet(&mut sink, stream, version::PEER_VERSION).await;
         // A sink that has failed fails again, and the handshake reports that.
         let _ = sink.send(self.knocks.make(&peer, self.class, &mut context)).await;
@@ -87,6 +90,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         self.complaints.report(Some(peer.clone()), &verdict, self.clock.current());
         let (sender, receiver) = dialled?;
         self.links.add_peer(peer, self.class, link);
+        let sender = Compressing(sender, self.compresses.then(History::default));
         Ok((sender, Watched::new(self.clock, receiver, progress)))
     }
 
@@ -98,7 +102,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         bouncer: B,
         stream: I,
         sink: O,
-    ) -> Result<(PeerKey, cups::Sender<Aes256Gcm, O>, Watched<E, I>), sake::Error>
+    ) -> Result<(PeerKey, Sender<O>, Watched<E, I>), sake::Error>
     where
         C: Clock + CryptoRng,
         I: Stream,
@@ -111,10 +115,12 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         let (peer, sender, receiver) =
             self.handshake.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
         self.links.add_peer(peer.clone(), self.class, link);
+        let sender = Compressing(sender, self.compresses.then(History::default));
         Ok((peer, sender, Watched::new(self.clock, receiver, progress)))
     }
 }
 
+type Sender<O> = Compressing<cups::Sender<Aes256Gcm, O>>;
 type Receiver<I> = cups::Receiver<Aes256Gcm, Piecewise<Greeted<I>>>;
 
 /// A receiver that fails when nothing comes in time, and slows a peer that sends too much.
@@ -125,13 +131,15 @@ pub struct Watched<E, I> {
     patience: Duration,
     /// When all that has been read would have been, at [`PEER_READ_BYTES_PER_S`].
     read_until: SystemTime,
+    history: History,
 }
 
 impl<E: Clock, I: Stream> Watched<E, I> {
     fn new(clock: Arc<E>, receiver: Receiver<I>, progress: Arc<Notify>) -> Self {
         // The first ping is a round trip late, since the listener finishes its handshake last.
         let patience = HANDSHAKE_TIMEOUT;
-        Self { clock, receiver, progress, patience, read_until: SystemTime::UNIX_EPOCH }
+        let (read_until, history) = (SystemTime::UNIX_EPOCH, History::default());
+        Self { clock, receiver, progress, patience, read_until, history }
     }
 
     async fn next(&mut self) -> Result<IoBufs, Error> {
@@ -148,6 +156,7 @@ impl<E: Clock, I: Stream> Watched<E, I> {
             }
         };
         let message = before(silence, self.receiver.recv()).await?;
+        let message = self.history.expand(message).ok_or(Error::Malformed)?;
         let span = Duration::from_secs_f64(message.len() as f64 / PEER_READ_BYTES_PER_S as f64);
         self.read_until = self.read_until.max(self.clock.current()) + span;
         Ok(message)
