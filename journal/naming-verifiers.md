@@ -45,8 +45,27 @@ The wait is then in the author's job and the last verifier's, each with a p99 of
 
 One ramp past the limit on a crowded machine, with two cores for each guardian, verified each accepted request 5.10 times against 5.57. Of that, 0.10 were stand-ins.
 
+With faults, on one quiet machine with AVX2, three cores for each guardian, TLS and round trips of 80 ms. The commits differ only in this change, and ran in turn. No answer was wrong.
+
+| | figure | before | with naming |
+|---|---|---|---|
+| One has half the CPU. A ramp of 14 s from 3,000 to 8,000 a second, which ends past the limit | most served over 5 s | 5,447; 5,051; 5,925 | 6,453; 5,414; 5,857 |
+| | the worst p99 of the first four seconds, ms | 1,253; 1,065; 1,057 | 729; 926; 721 |
+| | verifications for each request served | 6.03; 6.02; 6.14 | **5.56; 5.27; 5.37** |
+| Two begin to withhold attestations. 10 s at 3,500 | p50, ms | 652; 673; 648 | 542; 552; 578 |
+| | p99, ms | 872; 899; 868 | **891; 997; 1,017** |
+| | verifications | 6.20; 6.19; 6.19 | 5.12; 5.14; 5.18 |
+| One dies and one begins to lie. 9 s at 3,000 | p50, ms | 530; 532; 530 | 535; 558; 531 |
+| | p99, ms | 834; 765; 703 | **816; 859; 897** |
+| | verifications | 5.21; 5.28; 5.35 | 5.05; 5.05; 5.05 |
+
+The aim of 5.2 verifications is missed past the limit beside a slow guardian. We did not count how much of the excess is stand-ins, and how much is requests that were handed on or answered too late.
+
 ## What got worse
 
+- **The first two seconds of a fault are slower.** A spare waits for the first f attestations and then 100 to 300 ms, where it waited 150 ms in all.
+- **Withholders still delay some later seconds,** to a p99 of 830 to 1,020 ms, where the others have 600 to 740. We suppose that one is named again whenever an honest peer has a short queue,
+  since a missed attestation counts only as the time until the batch's block. To try next: let each miss in a row multiply the peer's delay.
 - A guardian that attests, and then tells the client that it is a spare, is not found out. Each request that it is named for waits a round trip for the real spares, who sign it. Only the author knows who was named.
 - One that withholds shares can tell the few requests that go to all from the rest, and answer those to be named again. That costs the grace and a round trip.
 - A report's tip trails its sender's attestations by a hop. That delays lanes which are proposed only as far as a quorum reports.
