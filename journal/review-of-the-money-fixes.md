@@ -50,7 +50,7 @@ images of all on unaided healing, snapshots on payments without the reserve, and
 | `payments/sale.py`, and three scenarios | Stricter, and as strict. |
 | Five tests of `many.rs` | As strict. `a_key_pays_once_…` no longer leaves a payment in flight, but `keys.rs` does so at every moment. |
 
-The reviewer changed six scenes of the probe. **Nobody else has checked those.**
+The reviewer changed six scenes of the probe.
 
 | scene | why it failed | now |
 |---|---|---|
@@ -60,6 +60,23 @@ The reviewer changed six scenes of the probe. **Nobody else has checked those.**
 | `status_without_quorum` | It sought the reserve's metrics at a guardian. | It asks both. |
 | `amounts_in_a_unit` | Its payroll paid the payer's own account, which is now refused. | It pays another. |
 | `keys_amid_kills` | Error 736 is now 738. | The same rule. |
+
+### A second reading
+
+A second model, which wrote none of them, read those six changes and every change to the outside checker since `1de76c81`.
+
+| change | verdict |
+|---|---|
+| `chain.py` follows stamped heads | **Laxer, and mended.** It took each head's word for its era, so a new or an earlier era passed in any run. An era now never falls, and rises only if more than f disks were lost. |
+| `status_without_quorum` | **Laxer, and mended.** A guardian's metric could be found at the reserve. Each is now sought where its alert reads it. |
+| `all_from_backups_in_an_outage`, `replayed_page` | Stricter. Each asserts that its set-up has happened. |
+| `restore_notices` | As strict, given the documented look-up and the token that stays valid. The sum of 5,000 is still demanded. |
+| `amounts_in_a_unit`, `keys_amid_kills` | As strict. |
+| statement 9, and the proof of a false era | As strict. The proof must show its lie. A guardian's word on the open era is parsed but not judged. |
+| amendments in `chain.py`, `rules.sql` and `amendments.py` | As strict without an amendment. With one, a 205 is not checked to come after the retirement, since a refusal has no position. |
+| `campaign.py` | As strict. Only the new plan excuses kills, and no more than it has made. |
+| `forger.py`, refusals in the reserve's journal, `bench.py` | They add cases. |
+| the probe's true folders, after a reboot in place of a kill | Narrower, as [listed](tests-changed-by-the-redesigns.md#outdated-by-the-design). |
 
 ## Every run
 

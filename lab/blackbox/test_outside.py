@@ -157,11 +157,14 @@ class DoctoredRecord(unittest.TestCase):
             self.assertEqual(self.breaches("heads follow from the receipts"), breaches)
 
     def test_3_heads_are_stamped_after_a_signed_restart(self):
-        cases = ((1, 1, 1), 0), ((0, 1, 1), 0), ((0, 0, 2), 0), ((1, 0, 1), 1)
-        for case, (eras, breaches) in enumerate(cases):
+        cases = [((1, 1, 1), 3, 0), ((0, 1, 1), 3, 0), ((0, 0, 2), 3, 0), ((1, 0, 1), 3, 1)]
+        cases += [((0, 0, 0), 2, 0), ((0, 1, 1), 2, 1)]
+        for case, (eras, lost_disks, breaches) in enumerate(cases):
             self.forger = Forger(original, scratch / f"{self.id()}-{case}", keys)
             accepted = [it for it in self.forger.accepted if not it.payout][:3]
             self.forger.replace_history(accepted, [b"\0" + it.id for it in accepted], eras)
+            for guardian in range(lost_disks):
+                self.forger.add(Kind.LOST_DISK, bytes([guardian]))
             self.assertEqual(self.breaches("heads follow from the receipts"), breaches, eras)
 
     def test_a_guardian_may_say_which_era_is_open(self):

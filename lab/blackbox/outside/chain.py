@@ -29,6 +29,8 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
 
     links = database.sql("SELECT DISTINCT link, unhex(id) FROM amendments ORDER BY link").fetchall()
     payouts = [(at, id) for at, (id, has_payout) in sorted(accepted.items()) if has_payout]
+    [(may_restart,)] = database.sql("""SELECT count(DISTINCT guardian) > (SELECT max(f) FROM openings)
+                                       FROM lost_disks""").fetchall()
 
     def walk(head: bytes, stretch: range, paid: int, carried: dict, eras: list[int]) -> bytes:
         """The head at the end of a stretch, before which so many payouts were acknowledged."""
@@ -49,8 +51,11 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
     confirmed, breaches, paid = 0, [], 0
     for (start, head), (end, signed) in pairwise(marks):
         stretch, head = range(start + 1, end + 1), bytes.fromhex(head)
+        # An era never falls, and only the loss of more than f disks is a cause for a new one.
+        first = era_of(head)
+        last = max(first, era_of(bytes.fromhex(signed))) if may_restart else first
         for carried in _placings(links, [at for at in stretch if at not in accepted]):
-            splits = _splits(len(stretch), era_of(head), era_of(bytes.fromhex(signed)))
+            splits = _splits(len(stretch), first, last)
             if any(walk(head, stretch, paid, carried, eras).hex() == signed for eras in splits):
                 confirmed += end - start
                 break
