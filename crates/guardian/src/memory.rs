@@ -43,6 +43,12 @@ impl Memory {
         Ok(Self { index_bytes: bytes - rest_bytes, rest_bytes })
     }
 
+    /// How much of it this process has yet to take.
+    pub fn spare_bytes(&self) -> u64 {
+        let used = field_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
+        (self.index_bytes + self.rest_bytes).saturating_sub(used)
+    }
+
     /// The bound of a queue that may have one part in `parts` of the rest, and has no use for more than `most`.
     pub fn part(&self, parts: u64, most: usize) -> usize {
         (self.rest_bytes / parts).min(most as u64) as usize
@@ -54,10 +60,12 @@ impl Memory {
         NonZeroUsize::new(cores.max(2) as usize).expect("it is not zero")
     }
 
-    /// How far each of so many lanes may run ahead of finality.
+    /// How far each of so many lanes may run ahead of finality. That is a whole block's worth, unless
+    /// the lanes would then take more than half of the rest.
     pub fn lane_window_bytes(&self, lanes: usize) -> usize {
         let parts = LANE_WINDOWS_MEMORY_PARTS * lanes as u64;
-        self.part(parts, LANE_WINDOW_BYTES_MAX).max(BLOCK_LANE_BYTES_MAX)
+        let least = self.part(2 * lanes as u64, BLOCK_LANE_BYTES_MAX);
+        self.part(parts, LANE_WINDOW_BYTES_MAX).max(least)
     }
 }
 
@@ -149,14 +157,13 @@ mod tests {
 
     #[test]
     fn the_lanes_of_the_largest_federation_fit_in_the_least_setting() {
-        harbormint_known_bug::fails(583, "do not fit", || {
-            let least = Memory::of(Some(MEMORY_MB_MIN)).unwrap();
-            let lanes = harbormint_protocol::limits::GUARDIANS_MAX;
-            let windows = lanes * least.lane_window_bytes(lanes);
-            // Sessions and the queues that follow the setting are promised more than the other half.
-            let room = least.part(2, usize::MAX);
-            assert!(windows <= room, "{windows} bytes do not fit in {room}");
-        });
+        let least = Memory::of(Some(MEMORY_MB_MIN)).unwrap();
+        let lanes = harbormint_protocol::limits::GUARDIANS_MAX;
+        let windows = lanes * least.lane_window_bytes(lanes);
+        // Sessions and the queues that follow the setting are promised more than the other half.
+        let room = least.part(2, usize::MAX);
+        assert!(windows <= room, "{windows} bytes do not fit in {room}");
+        assert_eq!(least.lane_window_bytes(7), BLOCK_LANE_BYTES_MAX);
     }
 
     #[test]

@@ -48,6 +48,7 @@ impl Command {
         let memory = Memory::of(self.config.memory_mb)?;
         let bytes = memory.index_bytes + memory.rest_bytes;
         allocator::allow_huge_pages(bytes >= allocator::HUGE_PAGES_MEMORY_BYTES_MIN);
+        allocator::give_back_when_short(move || memory.spare_bytes(), memory.rest_bytes / 4);
         let Err(failure) = serve(Config { version: VERSION, ..self.config });
         Err(failure.into())
     }
