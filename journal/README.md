@@ -140,7 +140,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [workers](workers.md): a guardian on several machines.
 - [overload](overload.md): when the cores run out.
 - [one-rule-for-the-limit](one-rule-for-the-limit.md): why gateways turned away load that the mint could serve.
-- [one-window](one-window.md): a design for windows and credits, not built.
+- [one-window](one-window.md): one rule for overload at gateways and lanes, which is built and did not land.
 
 **Finding what is wrong**
 

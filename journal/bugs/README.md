@@ -306,9 +306,9 @@ All are mended unless they say otherwise.
 - [561](bug-561-void-receipt-in-the-web-wallet.md): the web wallet waited for ever for a payout that was given up.
 - [562](bug-562-paid-on-the-other-device.md): an overtaken web wallet paid a request that the other device had paid.
 - [580](bug-580-ended-era-escapes-proof.md): after a signed restart, a lie in the name of the era before makes no proof. A limit of the design.
-- [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst. **Partly mended.**
+- [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst.
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
-- [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Open.**
+- [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Partly mended.**
 - [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead. **Partly mended.**
 - [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback.
 - [586](bug-586-hash-that-looks-like-a-stamp.md): a head of era 0 could look like a stamp.

@@ -1,6 +1,6 @@
 # Bug 581: overload outlasts its burst
 
-**Its one known cause is mended.** We could not run it on many machines again.
+**Both known causes are mended.** We could not run it on many machines again.
 
 **Found by** `overload.toml` on many machines, in [work that did not land](../refused-work.md). The fix is that work's.
 
@@ -34,6 +34,7 @@ The last pair had the quietest host, and is the fairest. `thin_links` did not fi
 The burst left about 75,000 members waiting, who ask for 30 s each, and the mint had room for 2,000 of them a second. So the overload had not ended.
 client: `after_a_burst_only_its_own_crowd_is_turned_away_and_only_while_the_mint_is_full` gives the throttle's model such a crowd. No new member is refused after the burst, and a retry only while the mint is nearly full.
 
-**What is left.** One who was turned away twice may pause for 20 s, even if there is room sooner. A shorter pause would bring more calls to refuse.
+**The second cause.** One who was turned away twice could pause for 20 s, even if there was room sooner. Pauses now grow from 2 s by a factor of 2.4.
+A mint that stays busy is asked four or five times in 30 s, where it was three or four. What that costs gateways was not measured.
 On many machines, with this fix and more network threads, that work's p99 came back 16 s after the burst, where the workload allows 5. We did not run it on many machines again.
-wallet: `one_who_was_turned_away_twice_is_served_soon_after_the_burst` is expected to fail. On a paused clock, the wallet waits 10 to 20 s after the mint has room.
+wallet: `one_who_was_turned_away_twice_is_served_soon_after_the_burst`.

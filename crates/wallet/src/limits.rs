@@ -134,7 +134,10 @@ pub const PROBE_HEAD_START_MS: u64 = 100;
 /// How long a route that has failed is left alone.
 pub const RETRY_DELAY_MS: u64 = 500;
 
-/// The longest pause after "try later". The first is no longer than [`ROUTE_TIMEOUT_MS`].
+/// The first pause after "try later" is at most [`ROUTE_TIMEOUT_MS`], and each next one at most this many
+/// times that. The second is then under 5 s, and a mint that stays busy is asked five times in 30 s.
+pub const BUSY_PAUSE_GROWTH: f64 = 2.4;
+/// The longest such pause.
 pub const BUSY_PAUSE_MS_MAX: u64 = 20_000;
 
 /// How long a wallet that is done waits for late shares, in case one of them proves a lie.

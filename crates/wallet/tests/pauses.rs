@@ -23,7 +23,5 @@ async fn one_who_was_turned_away_twice_is_served_soon_after_the_burst() {
     };
     let routes = Routes::new(Party::Mint, vec![()]);
     let waited = routes.ask(Duration::from_secs(30), mint).await.unwrap();
-    harbormint_known_bug::fails(581, "although there is room", || {
-        assert!(waited < RECOVERY, "it pauses for {waited:?} although there is room");
-    });
+    assert!(waited < RECOVERY, "it pauses for {waited:?} although there is room");
 }

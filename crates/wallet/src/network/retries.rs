@@ -22,7 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{
     Error, Party,
     limits::{
-        BUSY_PAUSE_MS_MAX, PROBE_AFTER_MS, PROBE_HEAD_START_MS, RETRY_DELAY_MS, ROUTE_TIMEOUT_MS,
+        BUSY_PAUSE_GROWTH, BUSY_PAUSE_MS_MAX, PROBE_AFTER_MS, PROBE_HEAD_START_MS, RETRY_DELAY_MS,
+        ROUTE_TIMEOUT_MS,
     },
 };
 
@@ -116,7 +117,7 @@ impl<T> Routes<T> {
         // Each with the time before which it is left alone.
         let mut idle: VecDeque<_> = (0..self.usable).map(|index| (index, next_at)).collect();
         idle.rotate_left(self.best.load(Relaxed).min(self.usable));
-        let (mut asking, mut cause, mut was_busy) = (FuturesUnordered::new(), None, false);
+        let (mut asking, mut cause, mut refusals) = (FuturesUnordered::new(), None, 0);
         let mut untried = self.usable;
         // One route's word for a holdup at the reserve may be a lie, so it takes all to end the wait.
         let mut holdups: Vec<Option<Error>> = (0..self.usable).map(|_| None).collect();
@@ -124,7 +125,7 @@ impl<T> Routes<T> {
         loop {
             let now = Instant::now();
             if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
-                let is_first = !was_busy && asking.is_empty();
+                let is_first = refusals == 0 && asking.is_empty();
                 let attempt = if is_first { Attempt::First } else { Attempt::Later };
                 let answer = question(&self.routes[index], attempt);
                 asking.push(async move { (index, answer.await) });
@@ -152,9 +153,9 @@ impl<T> Routes<T> {
                                     next_at = now;
                                     vanishing.set(Fuse::terminated());
                                     if let Some(hint) = retry_after.filter(|_| holdups[index].is_none()) {
-                                        let pause = pause(hint, was_busy, untried, deadline - now);
+                                        let pause = pause(hint, refusals, untried, deadline - now);
                                         next_at += pause.min(turn(now, untried));
-                                        was_busy = true;
+                                        refusals += 1;
                                     }
                                     cause = Some(why);
                                 }
@@ -247,8 +248,10 @@ impl<E: std::error::Error + 'static> From<E> for Miss {
 
 /// Promise 7: the hint may be a lie. So the first costs no more than silence would, and all of them
 /// together leave time for every route that is `untried`.
-fn pause(hint: Duration, was_busy: bool, untried: usize, time_left: Duration) -> Duration {
-    let believed = if was_busy { Duration::from_millis(BUSY_PAUSE_MS_MAX) } else { ROUTE_TIMEOUT };
+fn pause(hint: Duration, refusals: i32, untried: usize, time_left: Duration) -> Duration {
+    // Nor does a pause far outlast the overload so far, which may end at any moment.
+    let believed_ms = ROUTE_TIMEOUT_MS as f64 * BUSY_PAUSE_GROWTH.powi(refusals);
+    let believed = Duration::from_millis(BUSY_PAUSE_MS_MAX.min(believed_ms as u64));
     let mut longest = hint.saturating_mul(2).min(believed);
     if untried > 0 {
         longest = longest.min(time_left / (untried as u32 + 1));
