@@ -29,8 +29,8 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
 
     links = database.sql("SELECT DISTINCT link, unhex(id) FROM amendments ORDER BY link").fetchall()
     payouts = [(at, id) for at, (id, has_payout) in sorted(accepted.items()) if has_payout]
-    [(may_restart,)] = database.sql("""SELECT count(DISTINCT guardian) > (SELECT max(f) FROM openings)
-                                       FROM lost_disks""").fetchall()
+    beyond_f = "SELECT count(DISTINCT guardian) > (SELECT max(f) FROM openings) FROM lost_disks"
+    [(may_restart,)] = database.sql(beyond_f).fetchall()
 
     def walk(head: bytes, stretch: range, paid: int, carried: dict, eras: list[int]) -> bytes:
         """The head at the end of a stretch, before which so many payouts were acknowledged."""
