@@ -54,11 +54,28 @@ That is zero until a view is final, which is the second point of liveness. Three
 
 | the author | the guard | what it can still cost |
 |---|---|---|
-| forges | It is convicted, and never proposed ahead again. Ordering asks the guardian, whose proofs are on disk. | One term, once. |
+| forges | It is convicted, and never proposed ahead again. Ordering asks the guardian, whose proofs are on disk. | One term, once. A few invalid entries, such as a false step of a succession, leave no proof, and are remembered only until the next start. |
 | sends a batch that nobody can judge, such as one of an unknown keyset | A vote that waits for a batch of 500 ms suspends the lane for five minutes. | One term in five minutes, and one after each restart of a leader. |
 | has its verdicts come late | Waits for batches over 250 ms old are paid from a budget that refills at a twentieth. A surge is not proposed ahead. | Blocks as slow as they were before, and up to 250 ms more for a twentieth of the time. |
 
 No existing timer could do for the five minutes: all others forget within seconds, and here nothing is proved.
+
+## What it gains
+
+Seven guardians on 24 shared cores with IFMA, retail requests, TLS, and 80 ms between all parts. Runs of 8 s in turn, of one program with and without the advance. No answer was wrong.
+Builds ran beside them at the lowest priority, so single runs say little about the p99.
+
+| p50 / p99, ms | without | with |
+|---|---|---|
+| 2,000 a second, an earlier form of the rule, in four settings | 543 / 702 | 441 / 494, 445 / 504, 444 / 513, **543 / 811** |
+| 6,000 a second, near the limit | 596 / 703 | 532 / 669, 517 / 641 |
+| its first second, from idle | 758 / 1,171 | **1,008 / 1,663**, **922 / 1,475** |
+
+At 6,000 a request was verified 4.96 and 4.98 times, and cost a guardian 339 µs without, and 335 and 327 with. In the slow run at 2,000 the steps that ordering has no part in were slower too.
+In simulation a batch is ordered in four hops where it took five, and the longest stall after a leader's death fell from about 400 ms to 318, on the test's four pairs.
+
+**A step from idle to the limit got worse** for two seconds. Our guess is that its first batches are proposed on an idle mint's estimate, and hold up all lanes.
+We have not measured the highest rate, or 100,000 a second. The size of a lane no longer turns the advance off: only a surge does.
 
 ## Wrong guesses
 

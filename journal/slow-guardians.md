@@ -25,6 +25,18 @@ The next term could begin only when the slow one had worked through the old view
 | No fsync for a notarization, which holds no vote of ours | It saves one of four. But a page keeps two checksums, and a second write without an fsync would give up the one that covers the first vote. |
 | Let the engine run on, and hold its messages back until they are on disk | One fsync could then cover many views. Files would become durable out of order, which the library's replay does not expect. It needs a journal of our own. |
 
+## What it gains
+
+Single runs on real processes at 80 ms, on a busy machine. The later program also [orders while it verifies](ordering-while-verifying.md).
+
+| | before | after |
+|---|---|---|
+| two dead, and a third's fsyncs take 50 ms for 7 s: the longest stall | 1,761 ms | 1,060 ms |
+| the same: p99, and seconds with a p99 over 1 s | 3,523 ms, 7 | 2,413 ms, 3 |
+| the leader's fsyncs take 20 ms: the median of each second, before the fault and at its end | 553 to 590, then 668 to 700 | 516 to 680, then 483 to 586 |
+
+Replacing that leader cost a stall of 190 ms. We have not tried a leader that is short of cores.
+
 ## What is left
 
 A needed guardian still sets the pace: five blocks a second with fsyncs of 50 ms. The views that were open when it turned slow take over a second to drain.

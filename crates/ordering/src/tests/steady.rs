@@ -12,7 +12,8 @@ fn batches_are_ordered_in_four_hops() {
             world.warm_up().await;
             // While guardians start, attestations are late.
             world.wait(1000).await;
-            world.history().slowest = ms(0);
+            let at_first = std::mem::take(&mut world.history().slowest);
+            assert!(at_first < ms(5 * 40 + 50), "{at_first:?}");
             world.wait(1000).await;
             world.settle(1, &[]).await;
             let slowest = world.history().slowest;
