@@ -81,3 +81,7 @@ In the two bad runs the time went to jobs that waited for cores, and the hop to 
 - Nothing ran on a path that reorders, or that loses packets in bursts. One parity mends one loss.
 - A link that overflows in short bursts, with an empty queue between them, passes for one with random loss.
 - A session that is not listed may use QUIC only after its first accepted request. Its caller asks again 0.24, 0.72 and 1.68 s after its first call.
+- `thin_links` has not been run to its end with these changes: our one try was cut off at 170 s, and we do not know why it took so long. Before links followed each other, a burst of 10 s met its three limits,
+  and the 1,200 a second that came 8 s later did not, among the burst's retries. Without a burst, 1,200 a second on 50 Mbit/s at 0.3% loss had 532 / 680 ms.
+  `far_reserve`, `lossy`, `heavy_loss` and `workloads/network/` have not been run as they are written.
+- The test of the way back to TCP lost its connection once in seven runs at idle priority on an overloaded machine. We suppose that it got no core for the 3 s that end a link. At normal priority it passed 20 of 20.
