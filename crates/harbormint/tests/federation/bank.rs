@@ -496,6 +496,7 @@ fn a_tellers_entries_count_once_and_stay_within_the_limit_and_the_members_consen
             answer["objection"].as_str().unwrap_or("made").to_owned()
         };
         assert!(enter("hmteller_0", "credit", "1", "a").contains("key does not work"));
+        assert!(enter(&key, "credit", "1", "2 a").contains("only letters and digits"));
         assert_eq!(enter(&key, "credit", "50", "a"), "made");
         local.kill(Node::Reserve).unwrap();
         local.start_all().unwrap();

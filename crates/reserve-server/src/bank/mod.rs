@@ -12,11 +12,13 @@ mod server;
 mod sightings;
 pub(crate) mod statement;
 pub(crate) mod teller;
+#[cfg(test)]
+mod tests;
 
 use borsh::BorshSerialize;
 use harbormint_bank::{
     Party,
-    orders::{Books, Call, Order, Outcome},
+    orders::{Books, Call, Decision, Order, Outcome},
 };
 use harbormint_protocol::{Account, Amount, Nonce, hash};
 use harbormint_reserve::{Adjustment, Direction, Holding, Movement, Rejection, limits::SUPPLY_MAX};
@@ -137,6 +139,12 @@ impl Book {
         let count = |sum: i128| u64::try_from(sum).unwrap_or(u64::MAX);
         let under_way =
             sum("SELECT amount FROM bank_payouts WHERE state IN ('exported', 'returned')", &[])?;
+        // A credit that the keeper has dismissed may only repeat another.
+        let dismissed =
+            "SELECT amount FROM bank_sightings JOIN bank_unmatched ON id = bank_sightings.item
+             WHERE date > ? AND decision = ?";
+        let later = sum("SELECT amount FROM bank_entries WHERE date > ?", &[date])?
+            - sum(dismissed, &[date, &json(&Decision::Dismiss)])?;
         let unmatched =
             "SELECT item FROM bank_unmatched WHERE decision IS NULL ORDER BY rowid LIMIT 1000";
         let payouts =
@@ -145,7 +153,7 @@ impl Book {
             account,
             supply: self.tables.supply()?,
             under_way: Amount(count(under_way)),
-            later: sum("SELECT amount FROM bank_entries WHERE date > ?", &[date])?,
+            later,
             unmatched_count: count(sum(
                 "SELECT 1 FROM bank_unmatched WHERE decision IS NULL",
                 &[],

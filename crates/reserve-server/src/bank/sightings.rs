@@ -73,12 +73,13 @@ impl Book {
             matches.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
         };
         let (amount, nobody) = (new.amount.0, None::<[u8; 32]>);
+        let of_member = |member: &dyn ToSql| others(amount, "member IS ?2", member);
+        let of_payer = |iban: &dyn ToSql| others(amount, "sighting ->> 'iban' = ?2", iban);
+        // One with no member is credited when that member enrols, so it needs as much care.
         let is_seen = match new.member {
-            Some(member) => {
-                others(amount, "member IS ?2", &member.0)?
-                    || others(amount, "member IS ?2", &nobody)?
-            }
-            None => others(amount, "sighting ->> 'iban' = ?2", &new.iban)?,
+            Some(member) => of_member(&member.0)? || of_member(&nobody)?,
+            None if new.iban.is_empty() => of_payer(&"")? || of_member(&nobody)?,
+            None => of_payer(&new.iban)? || of_payer(&"")?,
         };
         // The keeper may have given somebody the whole sum that this transfer is a part of.
         let is_given = "member IS NULL AND EXISTS (SELECT 1 FROM bank_unmatched

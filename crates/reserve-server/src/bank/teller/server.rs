@@ -70,6 +70,10 @@ async fn serve(
     if texts.into_iter().flatten().any(|it| !is_plain_line(it, TEXT_BYTES_MAX)) {
         return objection("that is too long, or is not one line".into());
     }
+    // It follows the teller's name in the entry's reference, so more words could spell another's name.
+    if receipt.is_some_and(|it| it.is_empty() || !it.bytes().all(|it| it.is_ascii_alphanumeric())) {
+        return objection("a receipt has only letters and digits".into());
+    }
     let amount = match amount.map(|it| parse_amount(&it, unit.as_ref())).transpose() {
         Ok(Some(Amount::ZERO)) => return objection("the amount is zero".into()),
         Ok(Some(it)) if !it.0.is_multiple_of(step.0) => {
