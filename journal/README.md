@@ -80,6 +80,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
 - [review-of-paying-once](review-of-paying-once.md): what a separate review found in the new payments, and which impossible cases stand.
 - [review-of-the-bank-and-upgrades](review-of-the-bank-and-upgrades.md): bank files, SIGTERM, staged programs and `doctor`, tried as a new operator would.
+- [review-of-the-bank-for-members](review-of-the-bank-for-members.md): enrolment, cash-out, tellers, statements and pledges, read and tried. A double credit, and what a restore costs.
 - [review-of-the-handover](review-of-the-handover.md): a separate check of replacing a guardian, and a fork by the leaver, f cheats and guardians that missed it.
 - [review-of-the-money-fixes](review-of-the-money-fixes.md): a separate check of the fixes that followed, the probe's runs, and a request that was paid twice across the upgrade.
 - [a-shop-is-paid-once](a-shop-is-paid-once.md): cashing cheques and tokens under an order's tag, and one pointer for a page of orders.
