@@ -6,3 +6,17 @@
    One machine of 32 cores cannot say, since the guardians alone need 56. The smallest set that can has 19 machines of 8 cores: 7 guardians, 5 gateways and 7 for the load.
 2. With workers, what stops the mint short of 100,000 a second? The last mends for that have never met separate machines. That takes 21 to 28 workers more, and twice the gateways and load.
 3. Do `far_peak.toml` and `working_day.toml` hold at 15,000 a second with packets of 1,500 bytes? That takes 7 guardians, 3 gateways and 3 machines for the load.
+
+## Before the redesign
+
+`bc73ee15` on Zen 5 with IFMA, one run each. Guardians were 80 ms from each other, the gateways and the reserve. The network had BBR and packets of 60,000 bytes, and lost none. Gateways were listed. No answer was wrong.
+
+| ramp | p99 passes 1 s at | most served in 5 s | verifications | a guardian's CPU, µs | stolen from the worst guardian in 5 s |
+|---|---:|---:|---:|---:|---:|
+| `far_ramp.toml` | 16,100 | 30,000 | 6.5 | 188 | 56% |
+| 20,000 to 110,000, with four workers each, 10 gateways and 14 generators | 67,100 | 96,600 | 6.0 | 194 | 20% |
+
+- **The first ramp passed a second with half of all cores idle.** Three guardians were losing about 30% to their hosts. The p99 stayed between 0.8 and 1.6 s up to 30,000, where cores were 85% busy.
+  So the ceiling depends on how well the mint avoids a slow guardian, and not only on CPU.
+- **With workers, the old stop at 65,000 is gone.** The run failed, since one generator lost 70% of its time and sent late. Guardians' own machines were about 75% busy at the end, and workers 55%.
+  The largest waits above the floor were the way from author to verifier (113 ms for 40), the votes (188 for 120) and applying (103 for 40). `tcp_wmem` and `tcp_rmem` were raised to 32 MiB.
