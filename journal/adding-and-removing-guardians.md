@@ -1,12 +1,14 @@
 # Adding and removing guardians
 
+**This is not in the product.** It is [a patch](patches/adding-and-removing-guardians.patch), with [what it lacks](#what-is-left) below. After applying it, rebuild `web/dist`.
+
 ## The problem
 
 A mint of four could replace a guardian, but growing to seven took a new mint. A roster of another size has another t, so every keyset must be shared anew: a restore asks for shares of the first day's keyset, for ever.
 
 ## The design
 
-[The amendments](../docs/amendments.md#how-a-guardian-is-added-or-removed) have the steps. It is a [replacement](replacing-a-guardian.md) in which a rotation's machinery takes the place of the repair. The pledges, the seating and the handover are the same code.
+The patch's `docs/amendments.md` has the steps. It is a [replacement](replacing-a-guardian.md) in which a rotation's machinery takes the place of the repair. The pledges, the seating and the handover are the same code.
 
 | question | chosen | the other way, and why not |
 |---|---|---|
@@ -16,7 +18,7 @@ A mint of four could replace a guardian, but growing to seven took a new mint. A
 | All keysets at once? | In turn, each with its own link. | One link for all would outgrow what wallets read. A late complaint would also undo finished keysets. Now the newcomer accepts each before its link. |
 | Which numbers do guardians have? | Their keys' order, so some change. | Fixed numbers would need holes in the engine's roster, or a map in every message of ordering. Lanes needed no change: whoever has a number goes on with its lane, as a newcomer does. |
 | How does a guardian that is behind cross the change? | Only by a checkpoint. All delete their logs. | Blocks have a tip for each lane, and the ledger's room for payouts goes by n. To replay across would put the size into every block's rules. |
-| What of state for each guardian, in clients and on the dashboard? | It sees the roster [at one size](../crates/protocol/src/federation.rs), and is made anew when that is outgrown. | Lists that grow in place would each need a rule for renumbering. |
+| What of state for each guardian, in clients and on the dashboard? | It sees the roster at one size, and is made anew when that is outgrown. | Lists that grow in place would each need a rule for renumbering. |
 
 ## What we nearly missed
 
@@ -35,4 +37,7 @@ A mint of four could replace a guardian, but growing to seven took a new mint. A
 
 ## What is left
 
-The simulator and the benchmark draw only replacements, since each has a fixed set of machines, and the history's checker knows one size. So a change of size has not been run under load, or among random faults. No separate review has attacked it.
+The simulator and the benchmark draw only replacements, since each has a fixed set of machines, and the history's checker knows one size. So a change of size has not been run under load, or among random faults.
+
+A separate review found that a complaint cannot stop a resharing: guardians vote for the sum as soon as they see the t-th dealing. So a cheat can leave an honest guardian without shares, and then withhold its own.
+The history's checker also skips a share whose key it lacks. The two tests on real processes passed once each, and take minutes.

@@ -93,10 +93,7 @@ impl Config {
         let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
         let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
         loop {
-            let mut setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
-            if let Some(me) = setup.federation.find(&setup.keys.identity.public()) {
-                setup.reserve = setup.reserve.of_guardian(me, &setup.keys.identity);
-            }
+            let setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
             stopping::attach(&setup.controls);
             match self.serve_once(setup, (listen_http, &settings), staged.clone(), space, &run) {
                 Err(Error::Handover | Error::NoSpace) => {}
@@ -127,9 +124,7 @@ impl Config {
         let failure = runner(&self.data, threads).start(|context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
-            let sized = Arc::new(setup.federation.at_this_size());
-            let shown = Setup { federation: sized.clone(), ..setup.clone() };
-            let dashboard = dashboard::start(context.child("harbormint"), &shown, settings);
+            let dashboard = dashboard::start(context.child("harbormint"), &setup, settings);
             let pages = http::serve(
                 context.child("harbormint"),
                 port,
@@ -150,7 +145,6 @@ impl Config {
             let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
-                failure = until_outgrown(&sized) => failure,
                 failure = staged => failure.unwrap_or(Err(Error::Stopped)),
                 failure = space::guard(clock, context.child("harbormint"), controls, space, guardian) => failure,
             }
@@ -158,14 +152,6 @@ impl Config {
         end_front();
         failure
     }
-}
-
-/// The pages are made before the guardian has read its era. If that has a roster of another size, all starts again.
-async fn until_outgrown(federation: &Federation) -> Result<Infallible, Error> {
-    while !federation.is_outgrown() {
-        tokio::time::sleep(FOLLOW_INTERVAL).await;
-    }
-    Err(Error::Handover)
 }
 
 /// Keeps other processes out of the data folder, until the result is dropped.

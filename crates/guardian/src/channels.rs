@@ -64,7 +64,7 @@ pub fn addresses(
 ) -> Vec<(PublicKey, String)> {
     let roster = federation.roster().into_iter().enumerate();
     let address = |(number, it): (usize, Guardian)| {
-        (it.identity, overrides.and_then(|all| all.get(number).cloned()).unwrap_or(it.peer_address))
+        (it.identity, overrides.map_or(it.peer_address, |all| all[number].clone()))
     };
     roster.map(address).collect()
 }
@@ -96,10 +96,6 @@ pub async fn connect<E: Runtime, R: Board>(
 ) -> Result<Channels<Outbox<peers::Sender<E>>, peers::Receiver>, Error> {
     let who = (&*setup.federation, &*setup.keys);
     recovery_io::era::handover::enter(context, who, &setup.folder, &setup.reserve).await?;
-    let n = setup.federation.n();
-    if setup.peers.as_ref().is_some_and(|peers| peers.len() != n) {
-        return Err(Error::Config(format!("`peers` must have {n} addresses")));
-    }
     let config = peers::Config {
         namespace: setup.federation.id().0.to_vec(),
         identity: setup.keys.identity.clone(),

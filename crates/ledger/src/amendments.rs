@@ -5,7 +5,7 @@
 //! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
 //! | an endorsement | it is of the carried amendment | t of them make it the next link |
 //! | a step of a rotation | see `rotation.rs` | t votes for its next stage carry the amendment for that |
-//! | a petition, pieces or a pledge | see `replacement.rs` | enough pledges carry the seating |
+//! | a petition, pieces or a pledge | see `replacement.rs` | the newcomer's word that it is ready, and enough pledges, carry its seating |
 //! | a staged program | see `programs.rs` | nothing is carried, since wallets need not know |
 //! | a succession | it replaces the chain's reserve, and nothing is carried | it carries the amendment for that |
 //! | a lost link | it extends the chain, and nothing is carried | it is the next link. What its carrying did is not done again |
@@ -16,12 +16,11 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Amendment, AmendmentStep, Ballot, Chain, Change, Digest, Federation, GuardianId, Link, Seating,
-    Succession, encode,
-    limits::{ROTATIONS_BYTES_MAX, sharing_bytes},
+    Amendment, AmendmentStep, Ballot, Chain, Change, Digest, Federation, GuardianId, Link,
+    Succession,
 };
 
-use crate::{Programs, Replacements, Rotations, Section, Trailer};
+use crate::{Programs, Replacement, Replacements, Rotations, Section, Trailer};
 
 /// The amendments in force, and those on their way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,17 +76,6 @@ impl Amendments {
         self.chain.announced().count() < federation.rotations_max()
     }
 
-    /// Whether the checkpoints have room for the keys that `amendment` orders, new or reshared.
-    pub fn has_room_for(&self, federation: &Federation, amendment: &Amendment) -> bool {
-        let has_room_to_reshare = || {
-            let keysets = federation.keyset_specs().len() + self.chain.activated().count();
-            let taken = encode(&(&self.chain, &self.rotations.sharings)).len();
-            taken + (keysets + 1) * sharing_bytes(federation.n() + 1) <= ROTATIONS_BYTES_MAX
-        };
-        (amendment.rotation().is_none() || self.may_rotate(federation))
-            && (!amendment.replacement().is_some_and(Seating::resizes) || has_room_to_reshare())
-    }
-
     pub(crate) fn write_trailer(&self, trailer: &mut Trailer) {
         trailer.put(Section::Amendments, self);
         trailer.put(Section::Rotations, &self.rotations);
@@ -111,13 +99,14 @@ impl Amendments {
     ) -> Option<Amendment> {
         // What the rest of an era's last block holds was checked against the old roster.
         (this.replacements.ended_era != Some(era)).then_some(())?;
-        let federation = &federation.after_chain(&this.chain);
         // A batch may have been vouched for before a change of roster, and be ordered after it.
-        let is_signed = || federation.roster_number() == 0 || step.verify(federation);
+        let is_signed = |chain: &Chain| {
+            chain.roster_number() == 0 || step.verify(&federation.after_chain(chain))
+        };
         // A ballot or endorsement that changes nothing costs no copy.
         match step {
             AmendmentStep::Ballot(ballot) => {
-                (this.is_news(ballot) && is_signed()).then_some(())?;
+                (this.is_news(ballot) && is_signed(&this.chain)).then_some(())?;
                 Arc::make_mut(this).ballots.insert(ballot.guardian, ballot.clone());
             }
             AmendmentStep::Endorsement(id, endorsement) => {
@@ -125,7 +114,7 @@ impl Amendments {
                 let all = &carried.endorsements;
                 let place =
                     all.binary_search_by_key(&endorsement.guardian, |it| it.guardian).err()?;
-                is_signed().then_some(())?;
+                is_signed(&this.chain).then_some(())?;
                 let this = Arc::make_mut(this);
                 let link = this.carried.take_if(|link| {
                     link.endorsements.insert(place, *endorsement);
@@ -143,15 +132,17 @@ impl Amendments {
                 }
             }
             AmendmentStep::Rotation(step) => {
-                Arc::make_mut(this).rotations.apply(lane, step, federation)
+                let roster = this.chain.roster_number();
+                Arc::make_mut(this).rotations.apply(lane, step, federation.t(), roster)
             }
             AmendmentStep::Petition(petition) => {
-                let Self { replacements, rotations, .. } = Arc::make_mut(this);
-                replacements.hear(federation, petition, rotations)
+                let replacements = &mut Arc::make_mut(this).replacements;
+                let current = replacements.current.as_mut()?;
+                current.hear(petition);
+                replacements.is_pledged |= current.is_ready;
             }
             AmendmentStep::Pledge(order) => {
-                let author = federation.guardian(lane)?.identity;
-                Arc::make_mut(this).replacements.current.as_mut()?.pledge(author, *order)
+                Arc::make_mut(this).replacements.current.as_mut()?.pledge(lane, *order)
             }
             AmendmentStep::Pieces(order, number, pieces) => {
                 let current = Arc::make_mut(this).replacements.current.as_mut()?;
@@ -182,25 +173,30 @@ impl Amendments {
     fn carry(&mut self, federation: &Federation) -> Option<Amendment> {
         self.carried.is_none().then_some(())?;
         let approved = self.pending(federation).into_iter().find(|(amendment, in_favour)| {
-            in_favour.len() >= federation.t() && self.has_room_for(federation, amendment)
+            in_favour.len() >= federation.t()
+                && (amendment.rotation().is_none() || self.may_rotate(federation))
         });
         let amendment = match approved {
             Some((amendment, _)) => amendment.clone(),
             None => {
-                let due = self.replacements.advance(federation, &mut self.rotations);
-                let changes = vec![due.or_else(|| self.rotations.advance(federation.t()))?];
+                let is_due = |it: &Replacement| {
+                    it.is_ready && it.awaited(&federation.after_chain(&self.chain), &[]).is_empty()
+                };
+                let changes = vec![match self.replacements.current.as_ref() {
+                    Some(it) if is_due(it) => Change::SeatGuardian(it.seating.clone().into()),
+                    _ => self.rotations.advance(federation.t())?,
+                }];
                 Amendment { previous: self.chain.head(federation.id()), changes }
             }
         };
         if let Some(terms) = amendment.rotation() {
-            // The later order counts. A change of roster has its own rotation, after the seating.
-            let Self { chain, replacements, rotations, .. } = self;
-            (replacements.current, rotations.current, rotations.reshared) = Default::default();
-            match amendment.replacement() {
-                Some(it) => {
-                    replacements.begin((federation, chain), (amendment.id(), it, terms), rotations)
-                }
-                None => rotations.begin(terms, amendment.id(), chain.roster_number()),
+            // The later order counts. A replacement's own rotation begins with the seating.
+            let so_far = (&self.chain, &self.replacements);
+            let replace = |it| Replacement::new(federation, so_far, amendment.id(), it, terms);
+            self.replacements.current = amendment.replacement().map(replace);
+            match self.replacements.current {
+                Some(_) => self.rotations.current = None,
+                None => self.rotations.begin(terms, amendment.id(), self.chain.roster_number()),
             }
         }
         self.carried = Some(Link { amendment: amendment.clone(), endorsements: Vec::new() });
@@ -209,13 +205,13 @@ impl Amendments {
 
     /// Ends `era`, whose last link is the seating with this id.
     fn seat(&mut self, federation: &Federation, seating: Digest, era: u32) {
+        (self.replacements.ended_era, self.replacements.is_pledged) = (Some(era), false);
         // The leaver's ballot must not bind the newcomer, and another newcomer may no longer fit.
         let next = federation.after_chain(&self.chain);
         self.ballots.retain(|_, it| it.verify(&next));
-        // Guardians say again what they have staged, perhaps under other numbers.
-        self.programs.staged.clear();
-        if let Some(terms) = self.replacements.seat(era, &mut self.rotations) {
-            self.rotations.begin(terms, seating, self.chain.roster_number());
+        if let Some(done) = self.replacements.current.take() {
+            self.rotations.begin(done.rotation, seating, self.chain.roster_number());
+            self.replacements.done.insert(done.seating.seat, done);
         }
     }
 }

@@ -38,12 +38,6 @@ pub const NOTICE_S_MIN: u32 = 3;
 /// The dealings and public keys that rotations may add to every checkpoint, for ever.
 pub const ROTATIONS_BYTES_MAX: usize = 24 << 20;
 
-/// How much of that it takes to share one keyset among `n` guardians: t dealings, and the link with the keys.
-pub fn sharing_bytes(n: usize) -> usize {
-    let t = harbormint_crypto::Committee::of(n).quorum();
-    DENOMINATIONS * (t * (96 * t + 32 * n) + 96 * (n + 1))
-}
-
 /// Notes that one request may spend.
 pub const INPUTS_MAX: usize = 256;
 

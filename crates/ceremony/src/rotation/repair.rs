@@ -40,8 +40,13 @@ impl Repair<'_> {
         let helpers = self.helpers;
         (helpers.len() == self.federation.t() && helpers.is_sorted_by(|a, b| a < b))
             .then_some(())?;
-        let mut piece = Scalars::of(shares)?.times(&weight(me, helpers, Some(self.asker)));
-        for other in helpers.iter().copied().filter(|helper| *helper != me) {
+        let seat = |guardian: GuardianId| Scalar::from_u64(u64::from(guardian.0) + 1);
+        let others = self.helpers.iter().copied().filter(|helper| *helper != me);
+        let weight = others.clone().fold(Scalar::one(), |weight, other| {
+            weight * &(seat(self.asker) - &seat(other)) * &(seat(me) - &seat(other)).inv()
+        });
+        let mut piece = Scalars(Scalars::of(shares)?.0.map(|share| share * &weight));
+        for other in others {
             let mask = self.pad(identity, other)?;
             piece = if me < other { piece.plus(&mask) } else { piece.minus(&mask) };
         }
@@ -70,17 +75,4 @@ impl Repair<'_> {
         let request = (self.federation.id(), self.keyset, self.asker, self.recipient, self.helpers);
         Some(Scalars::pad(&secret, hash("harbormint/1/repair", &request)))
     }
-}
-
-/// The Lagrange weight of `guardian`'s share among those of `all`, in the share of `target` or else the whole key.
-pub(super) fn weight(
-    guardian: GuardianId,
-    all: &[GuardianId],
-    target: Option<GuardianId>,
-) -> Scalar {
-    let seat = |it: Option<GuardianId>| Scalar::from_u64(it.map_or(0, |it| u64::from(it.0) + 1));
-    all.iter().filter(|other| **other != guardian).fold(Scalar::one(), |weight, other| {
-        let other = seat(Some(*other));
-        weight * &(seat(target) - &other) * &(seat(Some(guardian)) - &other).inv()
-    })
 }

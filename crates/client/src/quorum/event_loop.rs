@@ -14,10 +14,7 @@ use harbormint_protocol::{
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
-use super::{
-    event::{Call, Event},
-    resize::{Inbox, for_each_size},
-};
+use super::event::{Call, Event};
 use crate::{
     Config, Conviction, Error, Runtime,
     caller::{Caller, Timeouts, tell_all},
@@ -75,7 +72,7 @@ struct EventLoop<E> {
     metrics: Metrics,
 }
 
-pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
+pub fn start(runtime: impl Runtime, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
     let throttle = Arc::new(Mutex::new(Throttle::new(runtime.current())));
@@ -87,15 +84,7 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
         convictions: convictions.subscribe(),
         throttle: throttle.clone(),
     };
-    let metrics = Metrics::new(&runtime);
-    let own_events = events.clone();
-    let run = move |mut runtime: E, config: Config, inbox: Inbox| {
-        let (events, connected, convictions) =
-            (events.clone(), connected.clone(), convictions.clone());
-        let (ready, throttle, metrics) = (ready.clone(), throttle.clone(), metrics.clone());
-        connected.send_replace(0);
-        convictions.send_replace(Vec::new());
-        ready.send_replace(Ready::default());
+    runtime.spawn(move |mut runtime| {
         let Config {
             federation,
             addresses,
@@ -126,6 +115,7 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
         }
         let (n, t, workers, now) =
             (federation.n(), federation.t(), workers.get(), runtime.current());
+        let metrics = Metrics::new(&runtime);
         let timeouts =
             Timeouts { call: timeout, linger: LINGER, callers_seen: metrics.callers_seen.clone() };
         let requests = Requests::new(Shared {
@@ -158,14 +148,12 @@ pub fn start<E: Runtime>(runtime: E, config: Config) -> Started {
             metrics,
         };
         event_loop.run(inbox)
-    };
-    runtime.spawn(|runtime| for_each_size(runtime, config, (own_events, inbox), run));
+    });
     started
 }
 
 impl<E: Runtime> EventLoop<E> {
-    /// Gives `inbox` back if a guardian has been added or removed.
-    async fn run(mut self, mut inbox: Inbox) -> Option<Inbox> {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
         let mut events = Vec::new();
         loop {
             let receive = inbox.recv_many(&mut events, EVENTS_PER_TURN_MAX);
@@ -176,15 +164,11 @@ impl<E: Runtime> EventLoop<E> {
                 },
                 None => _ = receive.await,
             }
-            if self.federation.is_outgrown() {
-                events.into_iter().for_each(|event| _ = self.events.send(event));
-                return Some(inbox);
-            }
             self.now = self.runtime.current();
             let was_full = events.len() == EVENTS_PER_TURN_MAX;
             for event in events.drain(..) {
                 match event {
-                    Event::Stop => return None,
+                    Event::Stop => return,
                     Event::Call(call) => self.call(call),
                     Event::Link(guardian, news) => self.news(guardian, news),
                     Event::Combined(combinations, lies) => self.combined(combinations, lies),

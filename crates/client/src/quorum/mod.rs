@@ -2,7 +2,6 @@
 
 mod event;
 mod event_loop;
-mod resize;
 
 use std::sync::Arc;
 

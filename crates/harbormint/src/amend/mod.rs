@@ -63,9 +63,9 @@ impl Command {
                         "that is too many changes for one amendment"
                     );
                     ensure!(
-                        seen.has_room_for(federation, &amendment),
+                        amendment.rotation().is_none() || seen.may_rotate(federation),
                         "the mint has made {} keysets, and has no room for more",
-                        seen.chain.announced().count()
+                        federation.rotations_max()
                     );
                     Some(amendment)
                 }

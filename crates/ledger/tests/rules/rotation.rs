@@ -16,7 +16,6 @@ fn announcement() -> Proposal {
 fn dealing(dealer: u8) -> Act {
     let point: EncodedKey = DEALT.federation.keyset_specs()[0].denominations[0].mint;
     let body = DealingBody {
-        reshares: None,
         roster: 0,
         attempt: Digest([0; 32]),
         dealer: GuardianId(dealer),

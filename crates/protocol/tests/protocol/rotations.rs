@@ -26,7 +26,6 @@ fn signed(body: &DealingBody, signers: [&SigningKey; 2]) -> Act {
 fn a_dealing_has_the_right_size_and_both_signatures() {
     let (point, ephemeral) = (founding_keys(&SMALL).denominations[0].mint, key("ephemeral"));
     let body = DealingBody {
-        reshares: None,
         roster: 0,
         attempt: ATTEMPT,
         dealer: GuardianId(0),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::inherit;
 use harbormint_protocol::{
-    Change, Dealt, Federation, GuardianId, Petition, Plea, RotationTerms, Seating,
+    Change, Dealt, Federation, GuardianId, Petition, RotationTerms, Seating,
 };
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -38,13 +38,13 @@ impl Newcomer {
     }
 
     pub fn order(&self, rotation: RotationTerms) -> Change {
-        Change::ChangeRoster(self.seating.clone().into(), rotation)
+        Change::ReplaceGuardian(self.seating.clone().into(), rotation)
     }
 
     /// Petitions the guardians. Returns whether it has taken over the machine.
     pub fn advance(&mut self, cluster: &mut Cluster, now: Duration) -> bool {
         if cluster.honest().any(|it| cluster.setup(it).federation.roster_number() > self.roster) {
-            cluster.replace(self.seating.leaver().expect("it replaces one"), self.key.clone());
+            cluster.replace(self.seating.seat, self.key.clone());
             return true;
         }
         let (federation, key) = (&cluster.federation, &self.key);
@@ -57,16 +57,15 @@ impl Newcomer {
             .filter_map(|it| it.monitor().amendments().replacements.current.clone())
             .filter(|it| it.number == number);
         match &self.petition {
-            Some((Petition { plea: Plea::Ready, .. }, _)) => {}
+            Some((Petition { helpers: None, .. }, _)) => {}
             _ if answers.any(|it| inherit(federation, &it, key).is_some()) => {
-                self.petition = Some((Petition::sign(key, order, number, Plea::Ready), now));
+                self.petition = Some((Petition::sign(key, order, number, None), now));
             }
             Some((_, at)) if now < *at + HELP_PATIENCE => {}
             _ => {
                 let mut helpers = federation.guardian_ids().sample(&mut self.rng, federation.t());
                 helpers.sort_unstable();
-                self.petition =
-                    Some((Petition::sign(key, order, number + 1, Plea::Ask(helpers)), now));
+                self.petition = Some((Petition::sign(key, order, number + 1, Some(helpers)), now));
             }
         }
         for ((petition, _), guardian) in self.petition.iter().cycle().zip(controls()) {

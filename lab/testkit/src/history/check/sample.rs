@@ -84,8 +84,7 @@ fn check_points(run: &Run, batch: &[Case], points: &[&Points], rng: &mut ChaCha2
             };
             for (_, by, list) in lists.iter().filter(|(.., list)| index < list.len()) {
                 let mint_key = keyset.mint_key(output.denomination);
-                let share_key = |by| run.federation.share_key(keyset.id(), output.denomination, by);
-                let Some(key) = by.map_or(Some(mint_key), share_key) else { continue };
+                let key = by.map_or(mint_key, |by| keyset.share_key(output.denomination, by));
                 owners.push((id, *by));
                 items.push((key, blinded, &list[index]));
             }
