@@ -79,6 +79,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
 - [shops-and-payrolls](shops-and-payrolls.md): paid exactly once, many at a time, and a wallet whose costs stay flat.
 - [review-of-paying-once](review-of-paying-once.md): what a separate review found in the new payments, and which impossible cases stand.
+- [review-of-resizing](review-of-resizing.md): adding and removing guardians, where a false dealing outruns its complaint, and the bounds of the field on AVX2.
 - [review-of-the-bank-and-upgrades](review-of-the-bank-and-upgrades.md): bank files, SIGTERM, staged programs and `doctor`, tried as a new operator would.
 - [review-of-the-bank-for-members](review-of-the-bank-for-members.md): enrolment, cash-out, tellers, statements and pledges, read and tried. A double credit, and what a restore costs.
 - [review-of-the-handover](review-of-the-handover.md): a separate check of replacing a guardian, and a fork by the leaver, f cheats and guardians that missed it.
