@@ -106,13 +106,14 @@ impl Peers {
         self.lacks[usize::from(author)][usize::from(peer)] = Some(now);
     }
 
-    /// Whether some peers are likely to lack this lane: `within` this long, its author has been
-    /// missing, or more peers than could be lying have asked for it.
+    /// Whether some peers are likely to lack this lane. Its author is missing, or came back `within`
+    /// this long and some peer misses it still, or more peers than could be lying have asked for it.
     pub(super) fn is_scarce(&self, author: usize, within: Duration, now: SystemTime) -> bool {
         let is_recent = |at: &SystemTime| crate::elapsed(*at, now) <= within;
         let askers = self.lacks[author].iter().copied().flatten().filter(is_recent).count();
+        let is_missed = self.present().any(|report| report.missing & 1 << author != 0);
         self.is_missing(author as u8)
-            || self.back_at[author].as_ref().is_some_and(is_recent)
+            || is_missed && self.back_at[author].as_ref().is_some_and(is_recent)
             || askers > Committee::of(self.reports.len()).faults()
     }
 
