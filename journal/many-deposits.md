@@ -20,7 +20,7 @@ A call costs 2 ms and each question in it 100 µs. A session has four calls unde
 | one generator | about 1,100 | 9.6 s, and 15 s in another run | 2.2 and 6.3 s | the generator's two threads, which sent late |
 | four generators | about 1,100 | 11 s | 1.2 s | the generators' 2,500 sockets, each held for two transfers |
 
-Every request was answered, and every promise kept. **The workload has not passed yet,** since it allows 3 s and 1 s.
+Every request was answered, and every promise kept. Both runs **failed,** since it allows 3 s and 1 s.
 We first blamed the reserve's syncs, but a folder in memory changed nothing. The reserve took two cores. Its book's one thread was over half busy, and a third of that was signatures and the replanning of one query.
 
-Those are now off that thread, the reserve has four threads for HTTP, and the generator more threads and sockets. None of that has been timed.
+Those are now off that thread, the reserve has four threads for HTTP, and the generator more threads and sockets. With those, [it passes on separate machines](runs/twice-the-rate.md#the-peak-with-loss). It has not run again on one.

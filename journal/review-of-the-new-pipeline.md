@@ -101,3 +101,9 @@ It should put the folders on its disks before the first start, and leave gateway
 | the outside checker's `chain.py` | An era never falls, and rises only after more than f disks are lost. | Stricter. It will also refuse the new era of a replacement, once it reads those. |
 
 The changes to the keeper's and the dashboard's tests, the browser's other tests and the fuzz pins were not read. They are no fault tests.
+
+## After the review
+
+- `returning::a_guardian_with_little_free_time_slows_no_request_later_on_either` failed once batches were ordered ahead: one second's slowest request took 348 ms, and the others' 270.
+  A guardian's lane counted as scarce for 4 s after its return, although all peers heard it. Now it does so only while one of them misses it. The test is unchanged.
+- `wide_lanes` runs at 60 ms where it had 40, with the same load and ratio. A second reader found it as strict: at 40 ms the narrow window no longer binds, so the test compared nothing.

@@ -20,3 +20,28 @@
   So the ceiling depends on how well the mint avoids a slow guardian, and not only on CPU.
 - **With workers, the old stop at 65,000 is gone.** The run failed, since one generator lost 70% of its time and sent late. Guardians' own machines were about 75% busy at the end, and workers 55%.
   The largest waits above the floor were the way from author to verifier (113 ms for 40), the votes (188 for 120) and applying (103 for 40). `tcp_wmem` and `tcp_rmem` were raised to 32 MiB.
+
+## With named verifiers
+
+`far_ramp.toml` on quieter Zen 5 hosts, one run each in turn on the same machines, with 5 gateways and 6 generators. The network was as above, and gateways were not listed. No answer was wrong.
+
+| | p99 passes 1 s at | most served in 5 s | verifications | a guardian's CPU for each served, µs | stolen from the worst guardian |
+|---|---:|---:|---:|---:|---:|
+| `1de76c81` | 26,400 | 25,500 | not counted | 258 | 14% |
+| `bc73ee15` | 34,700 | 33,800 | 5.83 | 206 | 17% |
+| `16179515`, which [names verifiers](../naming-verifiers.md) | 35,400 | 39,100 | 5.17 | 191 | 13% |
+
+That is **1.34 and 1.53 times `1de76c81`, where we aim at 2.** Cores were 90% busy, so CPU now sets the rate. Twice 26,400 would be past the roofline of about 50,000 that we reckoned for these machines.
+From 36,000 to 42,000 the last build served everything, with a p99 of 1.2 to 1.8 s.
+
+## The peak with loss
+
+`8d04cee1`, which also has parity and orders while it verifies. We drew Zen 4, which needs about 1.7 times as long for a request. The network had CUBIC, packets of 1,500 bytes, 0.1% loss, and 80 ms between all sites. One run each.
+
+| workload | stolen from the worst guardian | result |
+|---|---:|---|
+| `deposit_rush`, with one gateway and two generators | 51% | Passed. Deposits had a p99 of 2,644 ms, and reissues 711. |
+| `far_peak` | 28% | **Failed,** with 74% served and no wrong answer. With all up, most seconds had a p99 of 0.9 to 1.4 s. With one dead it served about 12,000 a second, and with a liar too about 10,000. |
+| `working_day`, without its table of round trips | 25% | **Failed.** Every fault took place, but the mint fell behind, and the generators had not finished settling when we ended them. So its answers are unchecked. |
+
+In `far_peak` a guardian took 317 µs for each request sent, and its machine was 85% busy. The machines' tunnel took a tenth of that. The mean wait from author to proposal was 470 ms, and the votes took 334.
