@@ -138,6 +138,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [scaling-out](scaling-out.md): seven guardians with workers, on the way to 100,000 a second, and why whole requests are still ordered.
 - [peak-on-many-machines](runs/peak-on-many-machines.md): the peak with loss, faults, floods and overload.
 - [twice-the-rate](runs/twice-the-rate.md): ramps against `1de76c81`, with workers, and the peak with loss.
+- [where-the-time-goes](runs/where-the-time-goes.md): the reissue at full size beside its limits, and what the machines were doing.
 - [closing-runs](runs/closing-runs.md): the last code on many machines, and why it misses what it misses.
 - [fast-lanes](fast-lanes.md): why rules for thin links shed load on fast ones.
 - [the-core](the-core.md): what a guardian spends outside the curves.

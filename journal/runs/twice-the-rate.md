@@ -34,6 +34,21 @@
 That is **1.34 and 1.53 times `1de76c81`, where we aim at 2.** Cores were 90% busy, so CPU now sets the rate. Twice 26,400 would be past the roofline of about 50,000 that we reckoned for these machines.
 From 36,000 to 42,000 the last build served everything, with a p99 of 1.2 to 1.8 s.
 
+## With parity, and ordering while verifying
+
+`8d04cee1` against `1de76c81` on Zen 5, three runs of each in turn, in thousands a second. The workload and network were as above. No answer was wrong. The first new run failed its check of the generators' lag, at 113 ms.
+
+| | | `8d04cee1` | `1de76c81` | ratio of medians | stolen from the worst guardian, new and old |
+|---|---|---|---|---:|---|
+| all up | p99 passes 1 s at | 39.8, 34.5, 38.5 | 26.3, 25.4, 21.9 | 1.52 | 10 to 21%; 17 to 45% |
+| | most served in 5 s | 38.8, 42.6, 42.3 | 29.3, 29.4, 26.8 | 1.44 | |
+| two dead | p99 passes 1 s at | 26.4, 29.8, 28.7 | 20.3, 20.3, 20.5 | 1.41 | 2 to 19%; 4 to 9% |
+| | most served in 5 s | 23.9, 28.4, 27.2 | 23.4, 22.1, 23.0 | 1.18 | |
+| AVX2 alone, from 2,000 | p99 passes 1 s at | 13.9, 15.7, 15.8 | 9.0, 6.7, 3.3 | 2.3 | 22 to 54%; 38 to 52% |
+| | most served in 5 s | 15.4, 16.7, 18.1 | 11.8, 12.3, 11.9 | 1.40 | |
+
+The 2.3 is flattered: the old code cannot avoid a guardian that loses half of its time. With all up a guardian took 183 µs for each request served, against about 250, and each request was verified 5.17 to 5.19 times. In the other runs it was 5.25 to 5.62.
+
 ## The peak with loss
 
 `8d04cee1`, which also has parity and orders while it verifies. We drew Zen 4, which needs about 1.7 times as long for a request. The network had CUBIC, packets of 1,500 bytes, 0.1% loss, and 80 ms between all sites. One run each.
