@@ -29,6 +29,7 @@ from outside.judge import judge, report
 
 ROOT = Path(__file__).parents[2]
 KILLED = r"[\w-]+: it ended with signal: 9"
+NOTICES_LOSS = "a guardian says that it has lost its disk if that was emptied or rolled back"
 
 
 class Plan(NamedTuple):
@@ -37,26 +38,29 @@ class Plan(NamedTuple):
     is_beyond_f: bool = False
     # Then no new member can be served at the end.
     closes_keyset: bool = False
-    excused_rule: str | None = None
+    excused_rules: tuple[str, ...] = ()
     outages: tuple[Outage, ...] = ()
 
 
-# Each power cut waits for the workload's next kill of all guardians.
+# Each power cut waits for the workload's next kill of all guardians, and each wipe for that of all
+# gateways.
 OUTAGES = (
     Outage(1, 0, "power_cut"),
-    Outage(13, 3, "kill", ["gateway-0"]),
     Outage(19, 4, "kill", ["reserve"]),
     Outage(27, 5, "pause", ["gateway-1", "reserve"]),
     Outage(37, 6, "cut_off", ["gateway-0"]),
-    Outage(46, 1, "wipe_gateways"),
+    Outage(45, 0, "wipe_gateways"),
     Outage(61, 7, "power_cut"),
     Outage(82, 6, "cut_off", ["reserve"]),
     Outage(94, 0, "power_cut"),
-    Outage(122, 1, "wipe_gateways"),
+    Outage(121, 0, "wipe_gateways"),
     Outage(128, 8, "pause", ["gateway-0"]),
-    Outage(146, 2, "kill", ["reserve", "gateway-1"]),
+    Outage(146, 2, "kill", ["reserve"]),
     Outage(177, 0, "power_cut"),
     Outage(189, 0, "power_cut"),
+    Outage(212, 2, "kill", ["reserve"]),
+    Outage(218, 3, "pause", ["gateway-0", "reserve"]),
+    Outage(259, 0, "power_cut"),
 )
 
 PLANS = {
@@ -74,8 +78,9 @@ PLANS = {
         partial(mishaps.return_true_folders, from_s=10, until_s=60),
         is_beyond_f=True,
         # No peer is left who knows better. The guardians say that they wait instead.
-        excused_rule="a guardian says that it has lost its disk if that was emptied or rolled back",
+        excused_rules=(NOTICES_LOSS,),
     ),
+    "signed_restart": Plan(partial(mishaps.sign_restart, at_s=22)),
 }
 
 
@@ -158,7 +163,7 @@ def check(plan: Plan, folder: Path, sample: int) -> list[str]:
     verdicts, figures = judge([folder / "digest"])
     (folder / "verdict.txt").write_text(report(verdicts, figures))
     print(*(f"{name}: {figure}" for name, figure in figures.items()), sep="\n")
-    return [str(it) for it in verdicts if it.breaches and it.rule != plan.excused_rule]
+    return [str(it) for it in verdicts if it.breaches and it.rule not in plan.excused_rules]
 
 
 @contextmanager

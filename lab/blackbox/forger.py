@@ -10,9 +10,21 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 from outside import client, record, validity
+from outside.amendments import SEAT
 from outside.federation import to_sign
 from outside.record import Event, Kind, now_us
-from outside.wire import U64, Acceptance, H, Malformed, Reader, Refusal, Request, decode, listed
+from outside.wire import (
+    U64,
+    Acceptance,
+    H,
+    Malformed,
+    Reader,
+    Refusal,
+    Request,
+    decode,
+    listed,
+    sized,
+)
 
 # It neither cheats nor crashes in the workload.
 HONEST = 5
@@ -87,7 +99,7 @@ class Forger:
     def add_outcome(self, statement: bytes, signatures: list[bytes] = (), **how):
         self.add(Kind.OUTCOME, self.certify(statement, **how) + listed(signatures))
 
-    def replace_history(self, accepted: list[Acceptance], changes: list[bytes], eras=()):
+    def replace_history(self, accepted: list[Acceptance | None], changes: list[bytes], eras=()):
         """Leaves only these receipts, from the opening on, and the head after these changes.
 
         `eras` has the era of each change, if any is not the first."""
@@ -99,8 +111,9 @@ class Forger:
             if era:
                 head = b"hmnt-era" + era.to_bytes(4, "little") + head[12:]
         for position, fact in enumerate(accepted, start + 1):
-            moved = fact.raw[:33] + U64(position) + fact.raw[41:]
-            self.add_outcome(moved, mark=(start + len(changes), head))
+            if fact:
+                moved = fact.raw[:33] + U64(position) + fact.raw[41:]
+                self.add_outcome(moved, mark=(start + len(changes), head))
 
     def add_fetched(self, url: str, body: bytes | None, answer: bytes, suffix: str = ".probe"):
         self.add(Kind.FETCHED, client.fetched(now_us(), url, body, 200, answer), suffix)
@@ -116,6 +129,14 @@ class Forger:
         signers = [bytes([it]) + self.endorse(id, it, "endorsement") for it in range(5)]
         (self.part.folder / "amendments.bin").write_bytes(listed([amendment + listed(signers)]))
         return id
+
+    def seat_newcomer(self) -> tuple[bytes, SigningKey]:
+        """Replaces guardian 0. Returns the amendment's id and the newcomer's key."""
+        keys = iter(SigningKey.generate, None)
+        key = next(it for it in keys if bytes(it.verify_key) < self.federation.identities[1])
+        line, url = sized(b"newcomer"), sized(self.federation.urls[0].encode())
+        newcomer = line + bytes(key.verify_key) + line + line + url
+        return self.amend(bytes([SEAT]) + sized(b"\0") + listed([newcomer])), key
 
     def add_false_checkpoint(self, guardian: int, lie: bytes, truth: bytes, others: list[int]):
         signers = listed([bytes([it]) + self.endorse(truth, it) for it in others])

@@ -5,8 +5,11 @@ import math
 import os
 import shutil
 import signal
+import subprocess
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from threading import Event
 
@@ -81,6 +84,26 @@ def return_true_folders(ended: Event, bench: Bench, from_s: int, until_s: int) -
             data = true.parent / f"data/guardian-{true.name.rpartition('-')[2]}"
             shutil.rmtree(data)
             true.rename(data)
+
+
+def sign_restart(ended: Event, bench: Bench, at_s: int) -> None:
+    """Five operators seal era 0 and sign its restart. Each repeats a step until it is taken."""
+
+    def insist(step: str, keys: Path) -> None:
+        command = [bench.program, "recover", step, "0", "--keys", keys]
+        deadline = time.monotonic() + client.PATIENCE_S
+        while (done := subprocess.run(command, capture_output=True, text=True)).returncode:
+            assert time.monotonic() < deadline, done.stderr
+            # Blocks were being ordered when the disks were lost. This gives up no receipt.
+            if "the reserve has votes for block" in done.stderr and "--accept-risk" not in command:
+                command.append("--accept-risk")
+            time.sleep(0.5)
+
+    ended.wait(at_s)
+    operators = sorted(bench.folder.glob("*/keys/guardian-?"))[: bench.part.federation.t]
+    with ThreadPoolExecutor(len(operators)) as pool:
+        for step in "seal", "restart":
+            list(pool.map(partial(insist, step), operators))
 
 
 def note_harmed_disks(ended: Event, bench: Bench, workload: Path):

@@ -11,7 +11,9 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from threading import Event
 from typing import NamedTuple
@@ -102,23 +104,25 @@ class Outages:
 
     @contextmanager
     def wipe_gateways(self) -> Iterator[None]:
-        with self.kill("gateway"):
-            for file in self.bench.folder.glob("*/gateway-*.receipt*"):
-                file.unlink()
-            yield
+        """Waits until the workload kills all gateways, and takes their receipts away."""
+        _await(lambda: not self.bench.servers("gateway"))
+        for file in self.bench.folder.glob("*/gateway-*.receipt*"):
+            file.unlink()
+        assert not self.bench.servers("gateway"), "gateways were back before they were wiped"
+        yield
 
     @contextmanager
     def power_cut(self) -> Iterator[None]:
-        """Waits until the workload kills all guardians, and makes that a cut of all the power.
+        """Waits until the workload kills all guardians and gateways, and cuts all the power.
 
         A data folder that is not yet on a disk of ours loses nothing, and moves to one.
         """
         guardians, reserve = self._find("guardian", "cheat"), self._find("reserve")
         _await(lambda: not all(map(_exists, guardians)))
-        with self.kill("reserve", "gateway"):
+        with self.kill("reserve"):
             _await(lambda: not any(map(_exists, guardians)))
-            for server in guardians + reserve:
-                self._lose_unsynced(server.path("--data"))
+            with ThreadPoolExecutor(len(self.disks)) as pool:
+                list(pool.map(partial(self._lose_unsynced, reserve[0]), guardians + reserve))
             for guardian in guardians:
                 shutil.rmtree(guardian.path("--run"))
             assert not self._find("guardian", "cheat"), "guardians were back before the power"
@@ -146,7 +150,8 @@ class Outages:
                 )
                 _await(lambda: _server(self.restarted[-1].pid).words[:1] not in ([], ["nsenter"]))
 
-    def _lose_unsynced(self, data: Path) -> None:
+    def _lose_unsynced(self, reserve: Server, server: Server) -> None:
+        data = server.path("--data")
         own = self.disks[data.name]
         if data.is_symlink():
             if random.random() < 1 / 3:
@@ -155,8 +160,14 @@ class Outages:
             own.restore()
         else:
             moved = shutil.move(data, f"{own.path}/{time.monotonic_ns()}")
-            own.sync()
             data.symlink_to(moved)
+            # As the guides say for a move to a new disk. The cut then takes the run file away.
+            words = ["reserve", "confirm", f"--data={data}"]
+            if server != reserve:
+                paths = [f"{it}={server.path(it)}" for it in ("--keys", "--data", "--run")]
+                words = ["guardian", "--confirm-copy", *paths]
+            subprocess.run([reserve.words[0], *words], check=True, stdout=subprocess.DEVNULL)
+            own.sync()
 
     def _find(self, *victims: str) -> list[Server]:
         self._assert_running()

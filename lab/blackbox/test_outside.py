@@ -207,6 +207,38 @@ class DoctoredRecord(unittest.TestCase):
         self.forger.replace_history([self.reissue], [b"\0" + self.reissue.id, b"\3" + id])
         self.assert_broken("from its activation")
 
+    def test_a_seating_begins_one_era_in_which_the_leaver_cannot_sign(self) -> None:
+        heads, signers = "heads follow from the receipts", "refusal is signed by enough"
+        cases = [((0, 0, 1), True, 0, 0), ((0, 0, 1), False, 0, 1)]
+        cases += [((1, 1, 1), True, 1, 0), ((0, 0, 2), True, 1, 0)]
+        for case, (eras, has_newcomer, false_heads, false_signers) in enumerate(cases):
+            self.forger = Forger(original, scratch / f"{self.id()}-{case}", list(keys))
+            id, newcomer = self.forger.seat_newcomer()
+            if has_newcomer:
+                self.forger.keys[0] = newcomer
+            first, last = [it for it in self.forger.accepted if not it.payout][:2]
+            changes = [b"\0" + first.id, b"\3" + id, b"\0" + last.id]
+            self.forger.replace_history([first, None, last], changes, eras)
+            self.assertEqual(self.breaches(heads), false_heads, f"case {case}")
+            self.assertEqual(bool(self.breaches(signers)), false_signers, f"case {case}")
+
+    def test_1_a_second_tag_is_used_twice(self) -> None:
+        requests = self.forger.requests
+        [second] = {requests[it.id].second for it in self.forger.accepted} - {None}
+        [rival] = (
+            id for id, it in requests.items() if it.summary.terms.tag == second and not it.second
+        )
+        self.forger.add_outcome(acceptance(rival, self.forger.end + 1000))
+        self.assert_broken("tag is used at most once")
+
+    def test_a_refusal_and_a_read_with_fewer_than_t_signers(self) -> None:
+        self.forger.add_outcome(self.forger.loser.raw, signers=4)
+        nonce, serial = bytes(32), self.request.notes[0].serial
+        said = b"\4" + nonce + U64(self.forger.end) + listed([serial + b"\1"])
+        answers = listed([said + self.forger.attest(said, it) for it in range(4)])
+        self.forger.add_fetched("http://gateway/check", nonce + listed([serial]), answers)
+        self.assert_broken("refusal has t signers", "says spent has t signers")
+
     def test_4_more_is_spent_than_was_outstanding(self):
         opening = self.forger.part.folder / "opening.bin"
         opening.write_bytes(opening.read_bytes()[:-8] + U64(0))

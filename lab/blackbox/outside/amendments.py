@@ -1,4 +1,4 @@
-"""The chain of docs/amendments.md, as far as rotations of the keys need it."""
+"""The chain of docs/amendments.md, as far as rotations and replacements need it."""
 
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -7,19 +7,21 @@ from .federation import Federation
 from .wire import H, Malformed, Reader
 
 ROTATE, ANNOUNCE, ACTIVATE, RETIRE = range(5, 9)
+REPLACE, SEAT = 11, 12
 
 
 class Amendment(NamedTuple):
     id: bytes
     activates: list[bytes]
     retires: list[bytes]
+    seats: bool
 
 
 def follow(federation: Federation, links: bytes) -> Iterator[Amendment]:
-    """Verifies each link, and gives the federation the keysets that it announces."""
+    """Verifies each link, and gives the federation its keysets and rosters."""
     reader, previous = Reader(links), federation.id
     for _ in range(reader.number(4)):
-        start, activates, retires = reader.at, [], []
+        start, activates, retires, roster = reader.at, [], [], None
         if reader.take(32) != previous:
             raise Malformed("an amendment does not extend the chain")
         for _ in range(reader.number(4)):
@@ -33,13 +35,40 @@ def follow(federation: Federation, links: bytes) -> Iterator[Amendment]:
             elif case == RETIRE:
                 keysets = list(federation.keysets)
                 retires += keysets[: keysets.index(reader.take(8))]
+            elif case == REPLACE:
+                _seating(federation, reader), reader.take(16)
+            elif case == SEAT:
+                roster = _seating(federation, reader)
             else:
                 raise Malformed(f"change {case} is not checked here")
         previous = H("amendment", links[start : reader.at])
         digest = H("endorsement", federation.id + previous)
-        if not federation.have_signed(digest, reader.signers(), federation.t):
+        if not federation.have_signed(
+            digest, reader.signers(), federation.t, federation.rosters[-1:]
+        ):
             raise Malformed("an amendment is not endorsed by t guardians")
-        yield Amendment(previous, activates, retires)
+        if roster:
+            federation.rosters.append(roster)
+        yield Amendment(previous, activates, retires, bool(roster))
+
+
+def _seating(federation: Federation, reader: Reader) -> list[bytes]:
+    """The roster that it makes."""
+
+    def newcomer() -> bytes:
+        _, identity, _, _, url = reader.blob(), reader.take(32), *(reader.blob() for _ in range(3))
+        if url.decode() not in federation.urls:
+            raise Malformed("a newcomer at another address is not checked here")
+        if any(identity in roster for roster in federation.rosters):
+            raise Malformed("a newcomer has had a seat before")
+        return bytes(identity)
+
+    roster = list(federation.rosters[-1])
+    for seat, identity in zip(reader.blob(), reader.many(newcomer), strict=True):
+        roster[seat] = identity
+    if roster != sorted(set(roster)):
+        raise Malformed("a roster's keys do not ascend")
+    return roster
 
 
 def _announce(federation: Federation, reader: Reader) -> None:

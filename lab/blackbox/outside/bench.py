@@ -18,8 +18,9 @@ from .record import Part
 class Bench:
     """A running `harbormint-lab bench`. Its servers are its child processes."""
 
-    def __init__(self, process: subprocess.Popen, folder: Path):
-        self.process, self.folder, self.record = process, folder, folder / "record"
+    def __init__(self, process: subprocess.Popen, program: Path, folder: Path):
+        self.process, self.program = process, program
+        self.folder, self.record = folder, folder / "record"
         self.restarted = ExitStack()
 
     @property
@@ -89,7 +90,7 @@ def running(
     command = [f"{program}-lab", "bench", workload, *folders, "--hold", *map(str, options)]
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=log) as process:
-        bench = Bench(process, folder)
+        bench = Bench(process, program, folder)
         try:
             with bench.restarted:
                 yield bench

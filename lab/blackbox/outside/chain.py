@@ -5,6 +5,7 @@ requests that clients were told of, in that order. A position without a receipt 
 oldest payout that waits, unless an overdraft closed the keyset there or an amendment was carried.
 """
 
+import operator
 from collections.abc import Iterator
 from itertools import combinations, pairwise
 
@@ -32,6 +33,8 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
     beyond_f = "SELECT count(DISTINCT guardian) > (SELECT max(f) FROM openings) FROM lost_disks"
     [(may_restart,)] = database.sql(beyond_f).fetchall()
 
+    seatings = {it for (it,) in database.sql("SELECT link FROM amendments WHERE seats").fetchall()}
+
     def walk(head: bytes, stretch: range, paid: int, carried: dict, eras: list[int]) -> bytes:
         """The head at the end of a stretch, before which so many payouts were acknowledged."""
         for position, era in zip(stretch, eras, strict=True):
@@ -48,14 +51,20 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
             head = stamped(H("head", head + change), era)
         return head
 
-    confirmed, breaches, paid = 0, [], 0
+    confirmed, breaches, paid, seated = 0, [], 0, 0
     for (start, head), (end, signed) in pairwise(marks):
         stretch, head = range(start + 1, end + 1), bytes.fromhex(head)
-        # An era never falls, and only the loss of more than f disks is a cause for a new one.
         first = era_of(head)
-        last = max(first, era_of(bytes.fromhex(signed))) if may_restart else first
+        last = max(first, era_of(bytes.fromhex(signed)))
         for carried in _placings(links, [at for at in stretch if at not in accepted]):
-            splits = _splits(len(stretch), first, last)
+            # An era never falls. Only a seating, or the loss of more than f disks, begins one.
+            seats = [at for at, (link, _) in carried.items() if link in seatings]
+            caps = [max(first, seated + sum(it < at for it in seats)) for at in stretch]
+            splits = (
+                eras
+                for eras in _splits(len(stretch), first, last)
+                if may_restart or all(map(operator.le, eras, caps))
+            )
             if any(walk(head, stretch, paid, carried, eras).hex() == signed for eras in splits):
                 confirmed += end - start
                 break
@@ -64,13 +73,14 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
             breaches.append(f"from position {start} to {end}")
         paid += sum(at not in accepted and at not in closed for at in stretch) - len(carried)
         links = links[len(carried) :]
+        seated += sum(link in seatings for link, _ in carried.values())
         for position, (link, _) in carried.items():
             database.execute("INSERT INTO carried VALUES (?, ?)", [link, position])
     return confirmed, breaches
 
 
 def _splits(length: int, first: int, last: int) -> Iterator[list[int]]:
-    """The eras that so many positions may have, if a signed restart came somewhere among them."""
+    """The eras that so many positions may have, if a new era began somewhere among them."""
     for before in range(length if first != last else 1):
         yield [first] * before + [last] * (length - before)
 

@@ -7,7 +7,6 @@ from urllib.parse import urlsplit
 from blake3 import blake3
 
 from . import proofs, record, reserve, validity
-from .federation import is_signed
 from .record import Part
 from .rows import Rows, gist, short
 from .sample import Issue, Sample
@@ -31,6 +30,7 @@ from .wire import (
 )
 
 CERTIFICATES = "signatures", "every receipt and final refusal is signed by enough guardians"
+REFUSALS = "signatures", "a final refusal has t signers"
 STATEMENTS = "signatures", "every reading, bulletin and report is signed by its guardian"
 JOURNAL = "signatures", "every page and line of the reserve's journal is signed"
 PAID = "signatures", "the reserve signs its word that a payout is made"
@@ -72,7 +72,12 @@ class Chunk:
         self.rows.add("sent", *copy, flaw, short(id), *_facts(request))
         if flaw:
             return
+        if request.second:
+            filed = gist(bytes(32), request.summary.terms.keyset, b"", request.summary.terms.payout)
+            self.rows.add("second_tags", short(id), short(request.second), filed)
         if request.deposit:
+            if not self.federation.certifies(request.deposit, self.federation.rosters[-1:]):
+                self.rows.add("outdated", copy[-1])
             self.rows.add("inputs", short(id), short(request.deposit.fact.transfer), None)
         for note in request.notes:
             self.rows.add("inputs", short(id), short(note.serial), short(note.signature[16:]))
@@ -86,6 +91,7 @@ class Chunk:
         fact = certificate.fact
         arrival = self.clock, self.us, short(fact.id)
         if isinstance(fact, Refusal):
+            self._verify(REFUSALS, len(certificate.attestations) >= self.federation.t)
             self.rows.add("refusals", *arrival, fact.conflict)
             return
         issued = len(signatures), _joined(signatures) if signatures else None
@@ -248,9 +254,8 @@ class Chunk:
 
     def _report(self, asked_us: int, guardian: int, nonce: bytes, report: bytes):
         digest = H("report", self.federation.id + nonce + report[:-64])
-        if self._verify(
-            STATEMENTS, is_signed(self.federation.identities[guardian], digest, report[-64:])
-        ):
+        signers, rosters = [(guardian, report[-64:])], self.federation.rosters
+        if self._verify(STATEMENTS, self.federation.have_signed(digest, signers, 1, rosters)):
             reader = Reader(report)
             where = self.clock, asked_us, self.us, guardian, reader.number(8)
             deposited, redeemed, fees, outstanding = (reader.number(16) for _ in range(4))
@@ -322,7 +327,7 @@ class Chunk:
 
 def _facts(request: Request) -> tuple:
     """The columns of `sent` from `tag` on."""
-    notes, deposit, (inputs_digest, (tag, keyset, outputs, payout, _)), _ = request
+    notes, deposit, (inputs_digest, (tag, keyset, outputs, payout, _)), *_ = request
     denominations = bytes(output.denomination for output in outputs)
     return (
         short(tag),

@@ -41,8 +41,8 @@ def _opening(part: Part) -> dict[str, str]:
     keyset = next(iter(part.federation.keysets))
     terms = keyset.hex(), part.federation.file["charter"]["epochs"]["blocks_max"]
     rows.add("openings", number, parts, *guardians, position, head.hex(), outstanding, *terms)
-    for link, (id, activates, retires) in enumerate(part.amendments):
-        rows.add("amendments", link, id.hex())
+    for link, (id, activates, retires, seats) in enumerate(part.amendments):
+        rows.add("amendments", link, id.hex(), seats)
         for keyset in activates + retires:
             rows.add("keyset_changes", link, keyset.hex(), keyset in retires)
     return rows.as_csv()

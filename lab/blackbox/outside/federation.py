@@ -21,6 +21,9 @@ from .wire import (
 
 PATH_MAX = 12
 
+# Each seat's identity key.
+Roster = list[bytes]
+
 
 def to_sign(digest: bytes) -> bytes:
     return b"\x0aharbormint" + digest
@@ -43,6 +46,8 @@ class Federation:
         charter, keysets = self.file["charter"], self.file["keysets"]
         self.identities = [bytes.fromhex(guardian["identity"]) for guardian in charter["guardians"]]
         self.urls = [guardian["url"] for guardian in charter["guardians"]]
+        # Amendments add the later rosters.
+        self.rosters = [self.identities]
         self.n = len(self.identities)
         self.f = (self.n - 1) // 3
         self.t = self.n - self.f
@@ -68,12 +73,14 @@ class Federation:
         keys = self.keysets[keyset][denomination]
         return bytes.fromhex(keys["mint"] if guardian is None else keys["shares"][guardian])
 
-    def attests(self, statement: bytes, attestation: Attestation) -> bool:
+    def attests(
+        self, statement: bytes, attestation: Attestation, rosters: list[Roster] | None = None
+    ) -> bool:
         node = H("leaf", statement)
         for partner in attestation.path:
             node = _parent(node, partner)
-        is_short = len(attestation.path) <= PATH_MAX
-        return is_short and self._has_signed(attestation.header, node, attestation.signature)
+        header, path, signature = attestation
+        return len(path) <= PATH_MAX and self._has_signed(header, node, signature, rosters)
 
     def has_published(self, bulletin: Bulletin) -> bool:
         level = [H("leaf", statement.raw) for statement in bulletin.statements]
@@ -81,34 +88,49 @@ class Federation:
             level = [*map(_parent, level[::2], level[1::2]), *level[len(level) & ~1 :]]
         return bool(level) and self._has_signed(bulletin.header, level[0], bulletin.signature)
 
-    def certifies(self, certificate: Certificate) -> bool:
+    def certifies(self, certificate: Certificate, rosters: list[Roster] | None = None) -> bool:
+        """Whether enough guardians of one roster have signed. A refusal may be an old gateway's."""
         fact, attestations = certificate
         signers = [attestation.header.guardian for attestation in attestations]
         return (
             len(signers) >= (self.f + 1 if isinstance(fact, Refusal) else self.t)
             and signers == sorted(set(signers))
-            and all(self.attests(fact.raw, attestation) for attestation in attestations)
+            and any(
+                all(self.attests(fact.raw, attestation, [roster]) for attestation in attestations)
+                for roster in rosters or self.rosters
+            )
         )
 
     def endorses(self, heading: Heading, signers: list[tuple[int, bytes]], least: int) -> bool:
-        return self.have_signed(H("checkpoint-heading", self.id + heading.raw), signers, least)
+        digest = H("checkpoint-heading", self.id + heading.raw)
+        return self.have_signed(digest, signers, least, self.rosters)
 
-    def have_signed(self, digest: bytes, signers: list[tuple[int, bytes]], least: int) -> bool:
-        """Whether so many guardians have, in ascending order."""
+    def have_signed(
+        self, digest: bytes, signers: list[tuple[int, bytes]], least: int, rosters: list[Roster]
+    ) -> bool:
+        """Whether so many guardians of one of these rosters have, in ascending order."""
         guardians = [guardian for guardian, _ in signers]
         return (
             len(guardians) >= least
             and guardians == sorted(set(guardians))
-            and all(
-                guardian < self.n and is_signed(self.identities[guardian], digest, signature)
-                for guardian, signature in signers
+            and guardians[-1] < self.n
+            and any(
+                all(is_signed(roster[it], digest, signature) for it, signature in signers)
+                for roster in rosters
             )
         )
 
-    def _has_signed(self, header: Header, root: bytes, signature: bytes) -> bool:
+    def _has_signed(
+        self, header: Header, root: bytes, signature: bytes, rosters: list[Roster] | None = None
+    ) -> bool:
         guardian, position, head = header
         digest = H("bulletin", self.id + bytes([guardian]) + U64(position) + head + root)
-        return guardian < self.n and is_signed(self.identities[guardian], digest, signature)
+        # Each handover begins an era. A newcomer may sign the old era's last head, but a leaver
+        # none of the new one.
+        era = min(header.era, len(self.rosters) - 1)
+        keys = {it[guardian] for it in self.rosters[era : era + 2] if guardian < self.n}
+        keys &= {it[guardian] for it in rosters or self.rosters if guardian < self.n}
+        return any(is_signed(key, digest, signature) for key in keys)
 
 
 def _parent(left: bytes, right: bytes) -> bytes:

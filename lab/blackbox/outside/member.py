@@ -88,7 +88,7 @@ class Member:
 
         self._be_refused(self._draft(_handed_in(b, a), [3]), 201)
         self._be_refused(self._draft(_handed_in(b), [2], tag=honest.tag), 202)
-        c = self._try_salts(c)
+        c = self._try_second_tags(self._try_salts(c), honest.tag)
         _require(self._recover(honest) == [d, e], "a tag did not bring back its notes")
         redemption = self._draft(_handed_in(b, c, d, e), [], payout=12)
         self._succeed(redemption)
@@ -108,6 +108,19 @@ class Member:
         for inputs in (plain, other):
             self._be_refused(self._draft(inputs, sizes, tag=honest.tag), 201)
         _require(self._recover(honest) == [renewed], "a salt kept a tag from its notes")
+        return renewed
+
+    def _try_second_tags(self, owned: Owned, used: SigningKey) -> Owned:
+        """A second tag needs its own key's witness, and is used up like the first."""
+        sizes, second = [owned.note.denomination], SigningKey.generate()
+        self._be_refused(self._draft(_with_second_tag(owned, used), sizes), 202)
+        inputs = _with_second_tag(owned, second)
+        self._be_rejected(self._draft(inputs, sizes, tag=second))
+        self._be_rejected(self._draft(inputs._replace(keys=[owned.key, used]), sizes))
+        (renewed,) = self._succeed(self._draft(inputs, sizes))
+        self.client.read("/find", [_public(second)])
+        self._be_refused(self._draft(_handed_in(renewed), sizes, tag=second), 202)
+        self._be_refused(self._draft(_with_second_tag(renewed, second), sizes), 202)
         return renewed
 
     def overdraw(self, mint_key: Scalar):
@@ -236,6 +249,12 @@ def _handed_in(*owned: Owned, salt: bytes = b"") -> Inputs:
     ]
     raw = (b"\2" if salt else b"\0") + listed(encoded) + salt
     return Inputs(raw, notes_digest(notes, salt), [key for _, key in owned])
+
+
+def _with_second_tag(owned: Owned, second: SigningKey) -> Inputs:
+    extra = secrets.token_bytes(16 + 56) + _public(second)
+    raw = b"\5" + _handed_in(owned).raw[1:] + extra
+    return Inputs(raw, notes_digest([owned.note], extra), [owned.key, second])
 
 
 def _attestation(attestation: Attestation) -> bytes:

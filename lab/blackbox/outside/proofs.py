@@ -54,7 +54,7 @@ class FalseAbsence(NamedTuple):
     receipt: Certificate
 
     def shows_lie(self, federation: Federation) -> bool:
-        said, fact, (notes, _, summary, _) = self.lie.statement, self.receipt.fact, self.request
+        said, fact, (notes, _, summary, *_) = self.lie.statement, self.receipt.fact, self.request
         if not isinstance(said, Reading) or said.position < fact.position:
             return False
         used = {summary.terms.tag} if said.of_tags else {note.serial for note in notes}

@@ -9,11 +9,13 @@ SELECT id, any_value(whole_id) AS whole_id, min(position) AS position FROM recei
 
 CREATE TABLE spends AS SELECT DISTINCT id, key FROM inputs;
 
+CREATE TABLE tags AS SELECT id, tag, filed FROM requests UNION FROM second_tags;
+
 -- Who took each note, transfer and tag, and where in the ledger.
 CREATE TABLE taken AS
 SELECT key, false AS of_tag, id, position, NULL::UUID AS filed FROM spends JOIN accepted USING (id)
 UNION ALL SELECT DISTINCT key, false, NULL::UUID, 0, NULL::UUID FROM spent_before
-UNION ALL SELECT tag, true, id, position, filed FROM requests JOIN accepted USING (id);
+UNION ALL SELECT tag, true, id, position, filed FROM tags JOIN accepted USING (id);
 
 CREATE TABLE outstanding AS
 SELECT position, (SELECT max(outstanding) FROM openings) + sum(gain) OVER (ORDER BY position) AS due
@@ -54,9 +56,10 @@ SELECT w.*, coalesce(CASE said
     WHEN 'refused' THEN a.id IS NULL END, false) AS is_true
 FROM words w LEFT JOIN accepted a USING (id) LEFT JOIN requests USING (id);
 
--- What a client may conclude from each read: "spent" from f+1 guardians, and "unspent" from t.
+-- What each read shows: "spent" from f+1 guardians, as an old gateway gives it, and "unspent" from t.
 CREATE TABLE settled AS
-SELECT nonce, key, present, filed, id, s.position FROM readings JOIN sheets s USING (sheet) GROUP BY ALL
+SELECT nonce, key, present, filed, id, s.position, count(DISTINCT guardian) AS signers
+FROM readings JOIN sheets s USING (sheet) GROUP BY ALL
 HAVING count(DISTINCT guardian) >= CASE WHEN present THEN (SELECT max(f) + 1 FROM openings)
                                         ELSE (SELECT max(guardians - f) FROM openings) END;
 
@@ -95,7 +98,7 @@ SELECT key, count(*) AS uses, uses = 1 AS kept FROM taken WHERE of_tag GROUP BY 
 SELECT id, conflict, CASE conflict
     WHEN 201 THEN id IN (SELECT s.id FROM spends s JOIN taken t USING (key)
                          WHERE NOT of_tag AND t.id IS DISTINCT FROM s.id)
-    WHEN 202 THEN id IN (SELECT r.id FROM requests r JOIN taken t ON t.key = r.tag
+    WHEN 202 THEN id IN (SELECT r.id FROM tags r JOIN taken t ON t.key = r.tag
                          WHERE of_tag AND t.id != r.id) END AS kept
 FROM (SELECT DISTINCT id, conflict FROM refusals WHERE conflict NOT IN (203, 204, 205));
 
@@ -148,6 +151,9 @@ SELECT nonce, key, present AS kept FROM reads WHERE held_us < asked_us;
 SELECT nonce, key, count(*) = 1 AND bool_and(
     coalesce(present = coalesce(believed, present), false) AND (was_taken OR NOT present)) AS kept
 FROM reads GROUP BY nonce, key;
+
+-- 3: a read that says spent has t signers
+SELECT nonce, key, signers, signers >= (SELECT max(guardians - f) FROM openings) AS kept FROM settled WHERE present;
 
 -- 3: an honest guardian's reading is exactly the ledger at its position
 SELECT nonce, guardian, bool_and(present = coalesce(t.position <= r.position, false)
@@ -284,12 +290,13 @@ FROM statuses s ASOF JOIN newest n ON s.us + 2_000_000 >= n.us
 JOIN (SELECT DISTINCT epoch, height FROM checkpoints) c USING (epoch);
 
 -- 6: no note's signature was seen when it was issued, and no serial was shown as a tag
-SELECT key, signature NOT IN (SELECT signature FROM blind_signatures) AND key NOT IN (SELECT tag FROM requests) AS kept
+SELECT key, signature NOT IN (SELECT signature FROM blind_signatures) AND key NOT IN (SELECT tag FROM tags) AS kept
 FROM inputs WHERE signature IS NOT NULL;
 
 -- 7: a valid request is never rejected, and a bad copy gets its error
 -- A retired keyset decides a request by its id alone, so a copy with a false signature may get that refusal.
-SELECT body, flaw, status, error, CASE WHEN status != 200 THEN error = flaw
+-- A deposit must be attested anew once one of its signers is replaced.
+SELECT body, flaw, status, error, CASE WHEN status != 200 THEN error = flaw OR error = 113 AND body IN (FROM outdated)
        ELSE flaw IS NULL OR flaw IN (111, 112) AND id IN (SELECT id FROM refusals WHERE conflict = 205) END AS kept
 FROM responses JOIN calls USING (clock, number) JOIN (SELECT DISTINCT body, id, flaw FROM sent) USING (body)
 WHERE status IN (200, 400, 413);

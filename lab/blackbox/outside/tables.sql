@@ -3,7 +3,7 @@
 
 CREATE TABLE openings (part INT, parts INT, guardians INT, f INT, position UBIGINT, head TEXT, outstanding UBIGINT,
                        keyset TEXT, epoch_blocks UBIGINT);
-CREATE TABLE amendments (link INT, id TEXT);
+CREATE TABLE amendments (link INT, id TEXT, seats BOOL);
 CREATE TABLE keyset_changes (link INT, keyset TEXT, is_retired BOOL);
 CREATE TABLE spent_before (key UUID);
 CREATE TABLE cheats (clock INT, guardian INT, from_us HUGEINT, until_us HUGEINT);
@@ -17,6 +17,9 @@ CREATE TABLE sent (clock INT, us BIGINT, body UUID, flaw INT, id UUID, tag UUID,
                    outputs INT, gain HUGEINT, payout UUID, deposit UUID);
 -- `key` is a note's serial, or a deposit's transfer, which has no signature.
 CREATE TABLE inputs (id UUID, key UUID, signature UUID);
+CREATE TABLE second_tags (id UUID, tag UUID, filed UUID);
+-- Copies whose deposit a guardian has attested that was later replaced.
+CREATE TABLE outdated (body UUID);
 CREATE TABLE calls (clock INT, called_us BIGINT, number UBIGINT, body UUID);
 CREATE TABLE collects (clock INT, us BIGINT, id UUID);
 CREATE TABLE responses (clock INT, number UBIGINT, status INT, error INT);

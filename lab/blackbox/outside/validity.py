@@ -29,7 +29,7 @@ def flaw(federation: Federation, request: Request) -> int | None:
 
 def plain_flaw(federation: Federation, request: Request) -> int | None:
     """The same for checks 1 to 6, which are cheap enough for every request."""
-    notes, deposit, (_, terms), witnesses = request
+    notes, deposit, (_, terms), witnesses, second = request
     brought = deposit.fact.amount if deposit else worth(notes)
     taken = worth(terms.outputs) + (terms.payout.amount if terms.payout else 0)
     due = federation.note_fee * (len(terms.outputs) + bool(deposit))
@@ -37,21 +37,22 @@ def plain_flaw(federation: Federation, request: Request) -> int | None:
         (104, len(notes) <= ITEMS_MAX),
         (105, len(terms.outputs) <= ITEMS_MAX),
         (106, {terms.keyset, *(note.keyset for note in notes)} <= federation.keysets.keys()),
-        (107, len({note.serial for note in notes}) == len(notes)),
+        (107, len({note.serial for note in notes}) == len(notes) and second != terms.tag),
         (103, brought > 0),
         (108, taken <= AMOUNT_MAX),
         (109, due <= brought - taken <= due + federation.note_fee),
         (114, not terms.payout or terms.payout.amount > 0),
         (114, not terms.payout or terms.payout.account != federation.id),
-        (112, len(witnesses) == 1 + (1 if deposit else len(notes))),
+        (112, len(witnesses) == 1 + (1 if deposit else len(notes)) + bool(second)),
         (113, not deposit or federation.certifies(deposit)),
     )
     return next((error for error, passes in checks if not passes), None)
 
 
 def is_witnessed(federation: Federation, request: Request) -> bool:
-    notes, deposit, summary, witnesses = request
+    notes, deposit, summary, witnesses, second = request
     owners = [deposit.fact.claim] if deposit else [note.serial for note in notes]
+    owners += [second] if second else []
     signers, id = [summary.terms.tag, *owners], summary.id(federation.id)
     return len(signers) == len(witnesses) and all(
         is_signed(signer, id, witness) for signer, witness in zip(signers, witnesses, strict=True)

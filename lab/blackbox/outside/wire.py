@@ -12,8 +12,17 @@ DENOMINATIONS = 40
 CONFLICTS = range(201, 206)
 
 # The size of what follows each case of a notice.
-NOTICE_BYTES = 33, 36, 32, 32, 1, 1, 32, 33
+NOTICE_BYTES = 33, 36, 32, 32, 1, 1, 32, 33, 33, 0, 0
 NO_ROOM = 6
+
+# The cases of inputs that are notes: the name of the digest, and the size of what follows them.
+INPUTS = {
+    0: ("notes", 0),
+    2: ("salted", 16),
+    3: ("restoring", 24),
+    4: ("memo", 72),
+    5: ("second-tag", 104),
+}
 
 
 class Malformed(Exception):
@@ -187,11 +196,14 @@ class Request(NamedTuple):
     deposit: Certificate | None
     summary: Summary
     witnesses: list[bytes]
+    second: bytes | None = None
 
 
-def notes_digest(notes: list[Note], salt: bytes = b"") -> bytes:
+def notes_digest(notes: list[Note], extra: bytes = b"") -> bytes:
+    """`extra` is what follows the notes, whose length tells the case."""
+    [name] = (name for name, size in INPUTS.values() if size == len(extra))
     named = [note.keyset + bytes([note.denomination]) + note.serial for note in notes]
-    return H("inputs/salted" if salt else "inputs/notes", listed(named) + salt)
+    return H(f"inputs/{name}", listed(named) + extra)
 
 
 def decode(data: bytes, read: Callable):
@@ -259,14 +271,15 @@ class Reader:
         return Summary(self.take(32), self.terms())
 
     def request(self) -> Request:
-        case = self.case(3)
+        case, second = self.case(6), None
         if case == 1:
             notes, deposit = [], self.certificate(self.deposit)
             digest = H("inputs/deposit", deposit.fact.raw[1:])
         else:
             notes, deposit = self.many(self.note), None
-            digest = notes_digest(notes, self.take(16) if case == 2 else b"")
-        return Request(notes, deposit, Summary(digest, self.terms()), self.arrays(64))
+            extra = self.take(INPUTS[case][1])
+            digest, second = notes_digest(notes, extra), extra[72:] or None
+        return Request(notes, deposit, Summary(digest, self.terms()), self.arrays(64), second)
 
     def acceptance(self) -> Acceptance:
         start = self.at
@@ -339,7 +352,9 @@ class Reader:
         return self.certificate(self.refusal if self.flag() else self.acceptance)
 
     def notices(self) -> list[tuple[int, bytes]]:
-        return self.many(lambda: (case := self.case(8), self.take(NOTICE_BYTES[case])))
+        return self.many(
+            lambda: (case := self.case(len(NOTICE_BYTES)), self.take(NOTICE_BYTES[case]))
+        )
 
     def heading(self) -> Heading:
         raw = self.take(64)

@@ -17,6 +17,8 @@ from outages import Outage
 WORKLOAD = campaign.ROOT / "workloads/promises/upgrade.toml"
 # When each guardian restarts. The mint pauses from the third to the fifth.
 RESTARTS_S = 20, 22, 24, 26, 28, 45, 55
+# The old release's gateways and members still take f+1 signers for these.
+NEWER_RULES = "a final refusal has t signers", "a read that says spent has t signers"
 
 
 def main() -> None:
@@ -35,7 +37,7 @@ def main() -> None:
     for turn, at_s in enumerate(RESTARTS_S, start=options.seed):
         steps.append(Outage(at_s, 0, "upgrade", [f"guardian-{turn % len(RESTARTS_S)}", new]))
     latecomers_needed = Outage(70, 10, "kill", [step.arguments[0] for step in steps[1:3]])
-    plan = campaign.Plan(outages=(*steps, latecomers_needed))
+    plan = campaign.Plan(outages=(*steps, latecomers_needed), excused_rules=NEWER_RULES)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as run_files:
         os.environ["HARBORMINT_RUN"] = run_files
         old = options.old.resolve()
