@@ -12,7 +12,7 @@ from recovery_scenes import load
 from rig import BASE, GATEWAYS, SPARE, local
 from stage import EVERYONE, TINY, Stage, scene
 from wallet_scenes import Wallet, joined
-from wire import H, N, Reader, T, http, signed
+from wire import H, N, Reader, T, http
 
 NEW_PORTS = BASE + 50  # three for each guardian that moves
 
@@ -37,8 +37,8 @@ async def enact(s: Stage, *options: object) -> None:
 
 
 def read_change(r: Reader) -> bytes:
-    def line() -> None:
-        r.take(r.int(4))
+    def line() -> bytes:
+        return bytes(r.take(r.int(4)))
 
     start, kind = r.at, r.int(1)
     r.take({0: 1, 5: 16, 6: 1, 7: 8, 8: 8, 9: 40}.get(kind, 0))
@@ -49,6 +49,9 @@ def read_change(r: Reader) -> bytes:
     if kind == 6:
         r.vec(lambda: (r.take(96), r.rows(96)))
         r.take(8)
+    if kind in (11, 12):
+        r.rows(1), r.vec(lambda: (line(), r.take(32), line(), line(), line()))
+        r.take(16 * (kind == 11))
     return bytes(r.data[start : r.at])
 
 
@@ -63,7 +66,7 @@ async def link(s: Stage, port: int, ids: list[bytes]) -> list[bytes]:
     signers = [
         row[0]
         for row in r.rows(65)
-        if signed(s.mint.ids[row[0]], H("endorsement", s.mint.id, id), row[1:])
+        if s.mint.has_signed(row[0], H("endorsement", s.mint.id, id), row[1:], or_leaver=True)
     ]
     is_sound = previous == ids[-1] and signers == sorted(set(signers)) and len(signers) >= T
     s.ok(60, "a link extends the chain, with t endorsements", is_sound, port, len(ids))

@@ -16,7 +16,6 @@ from wire import (
     ACCEPTED,
     REFUSED,
     SUITE,
-    F,
     H,
     Key,
     N,
@@ -162,7 +161,7 @@ class Market:
         kind = REFUSED if r.int(1) else ACCEPTED
         fact, attestations = r.certificate(kind)
         signers = {it.guardian for it in attestations if s.mint.attests(H("leaf", fact.raw), it)}
-        is_signed = fact.about == spend.id and len(signers) >= (T if kind == ACCEPTED else F + 1)
+        is_signed = fact.about == spend.id and len(signers) >= T
         s.ok(3, "a certificate has enough distinct signers, for this request", is_signed, spend.id)
         if kind == REFUSED:
             spend.refusal = fact.body

@@ -1,5 +1,5 @@
 """What was kept and what was broken, by rule and by promise. The numbers are those of
-docs/promise-list.md."""
+docs/promises.md."""
 
 from collections import Counter, defaultdict
 
@@ -106,6 +106,12 @@ TITLES = dict(
             "the upgrade",
             "certificates and proxies",
             "gateways: listed, and with a bad disk",
+            "a guardian can be replaced",
+            "a staged upgrade",
+            "the bank's entries count once",
+            "tellers",
+            "the reserve's backup",
+            "the shop's backups",
         ],
         1,
     )
@@ -120,6 +126,8 @@ OUT_OF_REACH = {
     94: "needs peak load",
     98: "needs the released program's data",
     100: "needs peak load",
+    102: "needs a program of another protocol version",
+    104: "their calls are not documented",
 }
 # Every rule of these scenes also counts for the promise that the whole scene is about.
 SUBJECTS = {
@@ -143,6 +151,7 @@ SUBJECTS = {
     95: ("index_on_disk", "index_harmed_under_load"),
     96: ("index_on_disk", "index_harmed_under_load"),
     97: ("absences_in_a_quiet_mint",),
+    101: ("replacement_amid_kills",),
 }
 NEED_POWER_CUTS = (3, 32, 47, 51)
 IN_PART = {

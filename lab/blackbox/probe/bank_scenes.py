@@ -1,0 +1,189 @@
+"""Money in and out through a bank, as docs/bank.md has it, and the reserve's backup."""
+
+import asyncio
+import re
+from asyncio import sleep
+from collections import Counter
+from datetime import date, timedelta
+from xml.etree import ElementTree
+
+from device_scenes import in_euros
+from rig import RESERVE, local
+from stage import EVERYONE, Stage, scene
+from wallet_scenes import Wallet
+
+OURS = "DE02120300000000202051"
+IBANS = ["DE89370400440532013000", "DE02100500000054540402", "DE02500105170137075030"]
+
+
+def euros(cents: int) -> str:
+    return f"{cents // 100}.{cents % 100:02}"
+
+
+class Bank:
+    """It books what members pay in, and each file of transfers that it is given."""
+
+    def __init__(self, folder: str) -> None:
+        self.folder, self.balance = folder, 0
+        self.entries: list[str] = []
+        self.paid_out: Counter[str] = Counter()
+
+    def book(self, cents: int, iban: str, text: str, end_to_end: str = "NOTPROVIDED") -> None:
+        side, party = ("CRDT", "Dbtr") if cents > 0 else ("DBIT", "Cdtr")
+        day = date(2027, 1, 1) + timedelta(days=len(self.entries) // 50)
+        amount = f'<Amt Ccy="EUR">{euros(abs(cents))}</Amt><CdtDbtInd>{side}</CdtDbtInd>'
+        self.balance += cents
+        self.entries.append(
+            f"<Ntry>{amount}<Sts><Cd>BOOK</Cd></Sts><BookgDt><Dt>{day}</Dt></BookgDt>"
+            f"<AcctSvcrRef>B{len(self.entries)}</AcctSvcrRef><NtryDtls><TxDtls>"
+            f"<Refs><EndToEndId>{end_to_end}</EndToEndId></Refs>{amount}<RltdPties>"
+            f"<{party}><Pty><Nm>A Member</Nm></Pty></{party}>"
+            f"<{party}Acct><Id><IBAN>{iban}</IBAN></Id></{party}Acct></RltdPties>"
+            f"<RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls></NtryDtls></Ntry>"
+        )
+
+    def upload(self, pain: str) -> None:
+        for transfer in ElementTree.fromstring(pain).iterfind(".//{*}CdtTrfTxInf"):
+            amount, iban, id = (
+                str(transfer.findtext(f".//{{*}}{it}")) for it in ("InstdAmt", "IBAN", "EndToEndId")
+            )
+            self.paid_out[iban] += (cents := round(float(amount) * 100))
+            self.book(-cents, iban, "", id)
+
+    def statement(self, first: int = 0) -> str:
+        """The path of a camt.053 with the entries from this one on."""
+        path = f"{self.folder}/statement-{first}-{len(self.entries)}.xml"
+        with open(path, "w") as file:
+            file.write(
+                '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>'
+                f"<Stmt><Id>{first}-{len(self.entries)}</Id>"
+                f"<Acct><Id><IBAN>{OURS}</IBAN></Id><Ccy>EUR</Ccy></Acct>"
+                "<Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp>"
+                f'<Amt Ccy="EUR">{euros(self.balance)}</Amt><CdtDbtInd>CRDT</CdtDbtInd>'
+                f"<Dt><Dt>2027-01-09</Dt></Dt></Bal>{''.join(self.entries[first:])}"
+                "</Stmt></BkToCstmrStmt></Document>"
+            )
+        return path
+
+
+async def keeper(s: Stage, *words: object) -> tuple[int, str]:
+    s.ok.requests += 1
+    options = ["--data", "reserve", "--url", f"http://{local(RESERVE)}"]
+    code, said = await s.run_command("reserve", *words, *options)
+    return code, said
+
+
+async def insist(s: Stage, *words: object) -> str:
+    """Repeats a command until it succeeds, and returns all that it printed."""
+    answers = []
+
+    async def succeeds() -> bool:
+        answers.append(await keeper(s, *words))
+        return answers[-1][0] == 0
+
+    assert await s.until(succeeds, 90), (words, answers[-1])
+    return answers[-1][1]
+
+
+async def amid_a_kill(s: Stage, *words: object) -> list[str]:
+    """Runs a command twice at once, while servers are killed."""
+    both = asyncio.gather(insist(s, *words), insist(s, *words))
+    await sleep(s.random.uniform(0, 0.3))
+    s.rig.kill(*(victims := s.random.choice([["reserve"]] * 3 + [["reserve", *EVERYONE]])))
+    s.rig.start(*victims)
+    return list(await both)
+
+
+def document(printed: str) -> str:
+    found = re.search(r"(?s)<Document.*</Document>", printed)
+    return found[0] if found else "<Document/>"
+
+
+class Town:
+    """Members who pay in by bank, deposit, and cash out. It counts what each should have."""
+
+    def __init__(self, s: Stage) -> None:
+        self.s, self.bank = s, Bank(s.rig.folder)
+        self.members = {iban: Wallet(s, iban) for iban in IBANS}
+        self.references: dict[str, str] = {}
+        self.accounts: Counter[str] = Counter()
+        self.notes: Counter[str] = Counter()
+        self.cashed_out: Counter[str] = Counter()
+        self.exports: list[str] = []
+
+    async def open(self) -> None:
+        self.s.rig.flags["reserve"] = {"--faucet": None}
+        await self.s.rig.open()
+        await insist(self.s, "bank", OURS, "--name", "Harbor Community")
+        for iban, member in self.members.items():
+            await member("join", self.s.rig.invite)
+            _, said = await member.says("deposit")
+            self.references[iban] = re.findall(r"RF\d\d(?: ?[0-9A-Z]{1,4})+", said)[0]
+
+    async def pay_in(self) -> None:
+        s, bank = self.s, self.bank
+        for iban in IBANS * 4:
+            cents, reference = 1000 + len(bank.entries), self.references[iban]
+            typed = [reference, reference.lower(), f"for {reference.replace(' ', '')} thanks"]
+            bank.book(cents, iban, s.random.choice(typed))
+            self.accounts[iban] += cents
+        await amid_a_kill(s, "import", bank.statement(s.random.randrange(len(bank.entries) - 11)))
+        await self.count("each transfer is credited once")
+
+    async def move(self, iban: str, cents: int, *words: str) -> None:
+        member = self.members[iban]
+        if (await member(words[0], euros(cents), *words[1:]))["exit"]:
+            assert (await member("check"))["exit"] == 0, "it did not finish"
+
+    async def deposit_and_cash_out(self) -> None:
+        for iban in IBANS:
+            cents, out = self.s.random.randrange(2000, 3000), self.s.random.randrange(100, 1000)
+            await self.move(iban, cents, "deposit")
+            await self.move(iban, out, "cash-out", "--to", iban, "--name", "A Member")
+            self.accounts[iban] -= cents
+            self.notes[iban] += cents - out
+            self.cashed_out[iban] += out
+
+    async def export(self) -> None:
+        s, name = self.s, f"file-{len(self.exports)}"
+        first, second = map(document, await amid_a_kill(s, "export", name))
+        s.ok(103, "an export that is repeated prints the same file", first == second, name)
+        self.bank.upload(first)
+        self.exports.append(f"{s.rig.folder}/{name}.xml")
+        with open(self.exports[-1], "w") as file:
+            file.write(first)
+        is_due = self.bank.paid_out == self.cashed_out
+        s.ok(103, "each cash-out is paid once", is_due, self.bank.paid_out, self.cashed_out)
+        await insist(s, "import", self.bank.statement())
+
+    async def count(self, rule: str, promise: int = 103) -> None:
+        for iban, member in self.members.items():
+            held = (await member("account", "--all")).get("amount"), await member.spendable()
+            due = self.accounts[iban], self.notes[iban]
+            self.s.ok(promise, rule, held == due, iban, held, due)
+
+    async def reconcile(self, promise: int) -> None:
+        code, said = await keeper(self.s, "reconcile", self.bank.statement())
+        self.s.ok(promise, "the bank holds what the books say", code == 0, said[-200:])
+        code, said = await self.s.run_command("audit", self.s.rig.invite)
+        self.s.ok(50, "the audit gives the documented verdict", code == 0, "a bank", said[-200:])
+
+
+async def not_yet(_: Stage) -> bool:
+    return False
+
+
+@scene(ground=in_euros, before=not_yet, limit=600)
+async def bank_amid_kills(s: Stage) -> None:
+    """Members pay in by bank and cash out. Statements overlap, and each import and export runs
+    twice at once, while the reserve and the guardians are killed."""
+    await (town := Town(s)).open()
+    for _ in range(6):
+        await town.pay_in()
+        await town.deposit_and_cash_out()
+        await town.export()
+    await town.count("in the end each member has its due")
+    await town.reconcile(103)
+    town.bank.balance -= 1
+    code, _ = await keeper(s, "reconcile", town.bank.statement())
+    s.ok(103, "a missing cent is noticed", code == 1)
