@@ -166,7 +166,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [last-runs](runs/last-runs.md): the tests ten times under load, and the long checks after bug 873.
 - [last-caveats](runs/last-caveats.md): five caveats that had no verdict.
 - [long-runs](runs/long-runs.md): the bugs' first scripts, the storms, the fault workloads and an upgrade under load.
-- [A record against 179 promises](runs/record-against-179-promises.md): the separate tests behind [their table](../docs/promises.md).
+- [A record against 179 promises](runs/record-against-179-promises.md): the separate tests behind [their table](runs/promises-at-5a532f41.md), and [the first list](runs/first-list-of-promises.md).
 - [contradictions](contradictions.md): 26 places where the documents disagreed, and how each stands.
 - [refused-work](refused-work.md): features and speed work that landed a release late, and the bugs that they found.
 - [merging-the-late-work](merging-the-late-work.md): how that work met 430 commits of fixes, and what stayed out.

@@ -43,7 +43,7 @@ All but the sixth have more than f faulty at times. We placed the stalls of the 
 The last run was made to see whether service returns while the two still lie. It does.
 The outside checker verified one request's notes in ten, and applied its rules to all.
 
-| [promise](../docs/promises.md) | what the records show |
+| [promise](runs/promises-at-5a532f41.md) | what the records show |
 |---|---|
 | P1, P2, P24 | Each note is spent once, a race has one winner, and a refusal is final. |
 | P3, P4, N1, N3 | Each receipt survives the kills, and gives valid signatures. |

@@ -10,7 +10,7 @@ turned away too. Through a slow link, a backlog of 600 was never paid.
 **The fix.** The new payouts go oldest first, in one call, and each lane and address has its own room. Two things remained.
 
 - That one call could hold 8,192 payouts, or 1.3 MB, and had 15 s. A narrow link never carried it, and the same went out again. Now a delivery that fails is followed by one of 128, and if that passes, the next is a quarter as long as the first. A prompt answer doubles it.
-- One gateway could bring 14,000 unpaid payouts, where [the promise](../../docs/promise-list.md) says about 10,000. A first fix made the room 21,000, of which one address got half, so several could still leave twice what was promised.
+- One gateway could bring 14,000 unpaid payouts, where [the promise](../runs/first-list-of-promises.md) says about 10,000. A first fix made the room 21,000, of which one address got half, so several could still leave twice what was promised.
   Now anybody may bring redemptions until 10,000 wait. A seventh as much again is kept for addresses that hold fewer places than are free, so 11,428 is the most.
 
 **The tests.** cheats: `a_backlog_is_paid_through_a_slow_and_narrow_link_to_the_reserve`, which fails if deliveries do not shrink, and the rest of `payouts::`.

@@ -1,7 +1,7 @@
-# What Harbormint promises
+# The first list of promises
 
 Sixty promises, from the brief and from the documents at commit `4fccf01`. The list is frozen: rewording a document does not change it, and each change is marked *Amended*.
-Each has its quotation, its source, and how to check it from outside. [The probe](../lab/blackbox/probe/README.md) reports by these numbers.
+Each has its quotation, its source, and how to check it from outside. The probe reports by these numbers.
 *The brief* is the statement of requirements that the project was built to meet. Paths are from the top of the project.
 
 **Terms.** n = 7, f = 2, t = 5. *Within f* means at most f guardians are faulty at once (dead, frozen, cut off, cheating, or recovering a disk),
@@ -11,7 +11,7 @@ A *receipt* is t valid signatures on one acceptance, and a *final refusal* is t 
 
 ## A. The brief, as the brief states it
 
-[Security](security.md#what-is-not-promised) has their limits.
+Security has their limits.
 
 **P1. A note is spent at most once.** "Each note is spent at most once." (the brief)
 Check: no serial is an input of two accepted requests, or twice in one. After all faults and a restart, replay every spent note.
@@ -91,7 +91,7 @@ Check: nothing refused is ever accepted. Every refusal has a real conflict. The 
 **P25. Retries agree.** "Sending a request again, at any later time, gives the same outcome and the same shares." (`docs/protocol.md`)
 Check: send every accepted request again after all faults, and compare the bytes.
 
-**P26. Bad input changes nothing.** "A bad copy is rejected and leaves no trace." (`docs/architecture.md`) "The first that fails names the [error](protocol.md#errors)." (`docs/protocol.md`)
+**P26. Bad input changes nothing.** "A bad copy is rejected and leaves no trace." (`docs/architecture.md`) "The first that fails names the error." (`docs/protocol.md`)
 Check: forged notes, blank witnesses, bad points, sums and frames get a 1xx error, never shares, and stop no process. No valid request gets one.
 
 **P27. Fees.** "A refused request pays nothing, and an accepted one pays once, however often it is sent." "due ≤ fee ≤ due + note_fee" (`docs/protocol.md`)
@@ -113,7 +113,7 @@ Check: flip, truncate or remove the files of each subfolder, or the whole subfol
 
 **P32. Service returns unaided.** "Service returns unaided once five vote, even after a power cut at all seven." "A guardian is built to be killed at any moment" (`docs/operating.md`, `deploy/harbormint-guardian.service`)
 Check: after any kills, freezes and partitions, with the folders as they are, all go live and members are served within 60 s. No process exits without cause.
-*Amended:* a guardian whose machine has rebooted needs the reserve, unless t others vote. It also needs f+1 open guardians, or an answer from all n. Operators' words stand in for either. Without that, guardians restored from backups would [let a note be spent twice](security.md#old-disks).
+*Amended:* a guardian whose machine has rebooted needs the reserve, unless t others vote. It also needs f+1 open guardians, or an answer from all n. Operators' words stand in for either. Without that, guardians restored from backups would let a note be spent twice.
 
 **P33. Beyond f disks it halts, and keeps what is left.** "If more than f lose their disks at once, the mint halts rather than risk a fork." (`docs/architecture.md`) "Keep every folder that is left, and try to rescue the others." (`docs/operating.md`)
 Check: empty or damage three to seven folders. Nothing that has a receipt is denied or spent again. No guardian destroys what may be the last copy. With the true folders back, service returns. After all are rolled back together, which none can know, none crashes at every start.
@@ -147,7 +147,7 @@ Check: go over the rate, the body's size, the frame's size and 256 items, and ge
 **P41. `/ready` and `status` tell the truth.** "`/ready` (200 when it is live)"; a gateway's is "200 while the gateway has sessions with t guardians" (`docs/protocol.md`) "`harbormint status` says what it is waiting for." (`docs/operating.md`) "It exits with 1 if the guardian does not serve" (`harbormint status --help`)
 Check: when nothing has been ordered for 15 s although requests wait, no `status` says that ordering works or exits with 0, and no guardian's `/ready` is 200. In health they say so.
 
-**P42. The alerts fire.** "[The alert rules](../deploy/alerts.yml) are for Prometheus." (`docs/operating.md`) "harbormint_health_voting < harbormint_health_quorum" (`deploy/alerts.yml`)
+**P42. The alerts fire.** "The alert rules are for Prometheus." (`docs/operating.md`) "harbormint_health_voting < harbormint_health_quorum" (`deploy/alerts.yml`)
 Check: each metric that a rule names exists. The expression is true in its trouble (no quorum, reserve down or short, a conviction), and false in health.
 
 **P43. Restarts and upgrades.** "The mint stays open." "Gateways keep no state, and can be restarted at any time." "Programs of different versions refuse each other, and say so" (`docs/operating.md`)

@@ -1,6 +1,6 @@
 # Checks of the promises
 
-[The probe](../../lab/blackbox/probe/README.md), which shares no code with the mint, holds real processes to [the promises](../../docs/promise-list.md).
+[The probe](../../lab/blackbox/probe/README.md), which shares no code with the mint, holds real processes to [the promises](first-list-of-promises.md).
 The first section has its runs against the present list of 100. All later sections are about the code up to `977a911`, and the 60 promises that the documents made at `4fccf01`.
 At that commit it found 14 broken.
 

@@ -1,6 +1,6 @@
 # A record against 179 promises
 
-[The promises](../../docs/promises.md) has each one as it stands. These are the runs behind that table.
+[A table](promises-at-5a532f41.md) has each one as it stood. These are the runs behind that table.
 
 ## At `2f2188b`
 

@@ -1,4 +1,4 @@
-"""Holds a record against the promises of docs/promise-list.md, from the raw bytes alone. Usage:
+"""Holds a record against the promises of docs/promises.md, from the raw bytes alone. Usage:
 check.py FOLDER"""
 
 import bisect
