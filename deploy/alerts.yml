@@ -1,4 +1,4 @@
-# Prometheus rules, for the jobs of prometheus.yml. docs/operating.md says what to do about each.
+# Prometheus rules, for the jobs of prometheus.yml. docs/operator-reference.md says what to do about each.
 
 groups:
   # A guardian has waited 3 s before it shows an outage, so these wait no longer. Two jobs may scrape their metrics.

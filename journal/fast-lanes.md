@@ -61,4 +61,4 @@ We have no run of the old code in such a minute.
 
 - We suspected the 64 KiB that a socket may hold unsent, which is one large packet. With 256 KiB and 1 MiB nothing changed.
 - We suspected the lane's window in bytes, since guardians also shed for `lane`. That was the queue in front of the pacer.
-- A program can ask for a larger send buffer, but only up to `net.core.wmem_max`, which is often less than what it gets unasked. So this stays [a setting of the machine](../docs/operating.md#beyond-one-machine).
+- A program can ask for a larger send buffer, but only up to `net.core.wmem_max`, which is often less than what it gets unasked. So this stays [a setting of the machine](../docs/operator-reference.md#beyond-one-machine).

@@ -11,7 +11,7 @@ The five logged "this disk is empty or old", marked their folders, and waited fo
 which do not know them, if they are from a later term. The program is right in that: those keys did sign them, and this is just how [an old folder](../rollbacks.md) is noticed.
 The guide was wrong. Since [bug 94](bug-94-empty-start-spoils-the-folder.md) it said to put back all folders, and called the bystanders' true.
 
-**The fix** is to [the guide](../../docs/operating.md#lost-history). Copy every folder first, and start only copies, so that no attempt is the last. Put back only the folders that have not run beside a restored guardian, and give the others empty ones.
+**The fix** is to [the guide](../../docs/recovering.md#lost-history). Copy every folder first, and start only copies, so that no attempt is the last. Put back only the folders that have not run beside a restored guardian, and give the others empty ones.
 
 Five such folders and two empty ones are just what a mint has after all have crashed and two have lost their disks. That is within f, so nothing that was final is lost, and the two vote only once they have recovered.
 No running guardian holds anything of the false history. That is so for any number of restored guardians and bystanders. The restored guardians' keys have still signed two histories, so the folders that were set aside must stay off.

@@ -6,7 +6,7 @@
 
 **The cause.** Permits go to those who come first, and last as long as their links. One accepted request earns one.
 
-**The way round.** [List the gateway](../../docs/operating.md#listed-gateways). It then needs no permit.
+**The way round.** [List the gateway](../../docs/operator-reference.md#listed-gateways). It then needs no permit.
 
 **What could mend it.** The link with the least weight could make way. But a link cannot move back to TCP, so that would let strangers cut others' connections. It was not built.
 

@@ -333,7 +333,7 @@ Before they halted, the guardians of `lost_history` gave 28 answers from the old
 
 ### What failed
 
-[Operators are told](../../docs/operating.md#payouts-that-wait) that reissues are not affected when there is no room for payouts. `reserve_away` allows the slowest 1% of them 1 s.
+[Operators are told](../../docs/recovering.md#payouts-that-wait) that reissues are not affected when there is no room for payouts. `reserve_away` allows the slowest 1% of them 1 s.
 
 **Before a mend,** the redemptions that wait tried again 5,000 times a second and more, over HTTP/2 connections that the bench's members share.
 The median reissue then took 5 s instead of 0.3, and the slowest 1% of the run over 17 s. Runs of seeds 1001 to 1004 all failed.

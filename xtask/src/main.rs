@@ -88,6 +88,7 @@ fn lint_code() -> Outcome {
     let mut documentation = cargo("doc --workspace --no-deps --locked --profile lint");
     step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
     unlocked::check()?;
+    step("links", command("python3").arg(root().join("xtask/links.py")))?;
     step("counts", &mut command(root().join("xtask/counts")))
 }
 

@@ -415,6 +415,6 @@ fn copy_name(name: &[u8], len: u64, hash: blake3::Hash) -> Vec<u8> {
 }
 
 fn report(file: &str, copy: &str) {
-    tracing::error!(%file, %copy, "moved a file aside: see the guide before you delete it. If the mint stays closed, run \
+    tracing::error!(%file, %copy, "moved a file aside: see docs/recovering.md before you delete it. If the mint stays closed, run \
          `harbormint recover`");
 }

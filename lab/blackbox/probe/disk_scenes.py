@@ -1,4 +1,4 @@
-"""Disks that fill up or rot, as "Damaged files" of docs/operating.md has them."""
+"""Disks that fill up or rot, as "Damaged files" of docs/recovering.md has them."""
 
 import asyncio
 import errno

@@ -1,4 +1,4 @@
-"""A restart that loses receipts: "A signed restart" of docs/operating.md, with `--accept-loss`."""
+"""A restart that loses receipts: "A signed restart" of docs/recovering.md, with `--accept-loss`."""
 
 import asyncio
 import os

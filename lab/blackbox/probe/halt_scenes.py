@@ -1,4 +1,4 @@
-"""A mint that has lost history, and the way back, as "Lost history" of docs/operating.md has it."""
+"""A mint that has lost history, and the way back, as "Lost history" of docs/recovering.md has it."""
 
 import asyncio
 import glob

@@ -1,4 +1,4 @@
-"""Lost packets, QUIC and the way back to TCP: "Links" of docs/operating.md.
+"""Lost packets, QUIC and the way back to TCP: "Links" of docs/operator-reference.md.
 
 The scene has a network namespace of its own, from which no route leads out. Servers dial each
 other at a mirror, which sends each packet back with its two addresses swapped, or harms it."""

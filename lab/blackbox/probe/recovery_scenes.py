@@ -1,4 +1,4 @@
-"""The gate, the signed restart and the pinned reserve, by the steps of docs/operating.md."""
+"""The gate, the signed restart and the pinned reserve, by the steps of docs/recovering.md."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Workers, as "A worker" of docs/operating.md has them."""
+"""Workers, as "A worker" of docs/operator-reference.md has them."""
 
 import asyncio
 import os

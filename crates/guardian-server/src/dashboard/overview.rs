@@ -265,7 +265,7 @@ fn gravest(
         false => why,
     });
     let paused = "The reserve has gone back, so deposits and redemptions wait: see \"A reserve that \
-                  went back\" in the guide for operators.";
+                  went back\" in docs/recovering.md.";
     let unready = unready.or(status.pause.map(|_| paused.into()));
     let closed = guardians.iter().filter(|peer| peer.closed_port.is_some()).count();
     let reachable = ready.saturating_sub(closed);

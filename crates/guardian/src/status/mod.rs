@@ -194,7 +194,7 @@ impl fmt::Display for Phase {
             Self::Halted { receipt_position } => write!(
                 f,
                 "halted: its ledger has lost history, and lacks the request with a receipt for \
-                 position {receipt_position}. See \"Lost history\" in the guide for operators"
+                 position {receipt_position}. See \"Lost history\" in docs/recovering.md"
             ),
         }
     }

@@ -168,7 +168,7 @@ impl Readiness {
                 "If the others do so too, the mint serves nobody.".into()
             }
             Some(Outage::KeysetClosed) => "More was spent than was issued, so a keyset is closed: \
-                see \"An overdraft\" in the guide for operators."
+                see \"An overdraft\" in docs/recovering.md."
                 .into(),
             Some(Outage::Unknown) => "It is not known yet whether ordering works.".into(),
             Some(Outage::NoQuorum) if heard > voting => {

@@ -128,7 +128,7 @@ fn a_payout_at_the_reserve_halts_all_until_the_right_disks_are_back() {
     });
 }
 
-/// Step 3 of "Lost history" in `docs/operating.md`.
+/// Step 4 of "Lost history" in `docs/recovering.md`.
 #[test]
 fn five_untouched_folders_lead_back_if_those_that_ran_beside_the_restored_are_emptied() {
     with_federation(7, async |local, member| {

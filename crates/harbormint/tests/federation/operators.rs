@@ -142,7 +142,7 @@ fn setup_refuses_addresses_that_cannot_work() {
 
 #[test]
 fn the_guide_says_what_to_do_about_each_alert() {
-    let guide = include_str!("../../../../docs/operating.md");
+    let guide = include_str!("../../../../docs/operator-reference.md");
     let rules = include_str!("../../../../deploy/alerts.yml").lines();
     for alert in rules.filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         let name = format!("`{alert}`");

@@ -1,4 +1,4 @@
-//! Operators reopen a mint with `harbormint recover`, by "A signed restart" in `docs/operating.md`.
+//! Operators reopen a mint with `harbormint recover`, by "A signed restart" in `docs/recovering.md`.
 //!
 //! A V-number names the wrong variant of the rules, in `lab/models`, that a story refutes.
 

@@ -1,4 +1,4 @@
-//! A federation that is founded and kept by hand, as `docs/operating.md` says.
+//! A federation that is founded and kept by hand, as the manual says.
 
 use std::{
     collections::BTreeSet,

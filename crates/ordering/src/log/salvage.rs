@@ -163,6 +163,6 @@ fn report_loss(start: u64, offset: u64) {
         byte = offset - start,
         "a record in the copy of this file is beyond repair. That matters only if no guardian has \
          it, and the mint stays closed: then put a backup of any guardian's ordering-log/ files in \
-         damaged-ordering-log/, as \"Damaged files\" in the guide says"
+         damaged-ordering-log/, as \"Damaged files\" in docs/recovering.md says"
     );
 }

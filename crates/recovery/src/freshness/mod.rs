@@ -436,7 +436,7 @@ impl fmt::Display for Wait {
                 return write!(
                     f,
                     "its ledger has seated a new guardian, and the reserve must countersign that. \
-                     If this lasts, see \"Replacing a guardian\" in the guide for operators"
+                     If this lasts, see \"A replacement is stuck\" in docs/recovering.md"
                 );
             }
             Self::Halt => write!(f, "it has halted, since its ledger has lost history"),
@@ -447,8 +447,8 @@ impl fmt::Display for Wait {
         }?;
         write!(
             f,
-            ". If this lasts, run `harbormint recover`, and see \"A guardian waits\" in the guide \
-             for operators"
+            ". If this lasts, run `harbormint recover`, and see \"A guardian waits\" in \
+             docs/recovering.md"
         )
     }
 }

@@ -1,4 +1,4 @@
-// What a wallet does when the mint has given up a part of its ledger. See "After a loss" in `docs/wallet.md`.
+// What a wallet does when the mint has given up a part of its ledger. See "After an accepted loss" in `docs/wallet.md`.
 
 import { ACCEPTED_LOSS_POSITIONS } from "../../limits.ts";
 import { worth } from "../../protocol/notes.ts";

@@ -244,7 +244,7 @@ impl<E: Runtime> CursorWatch<E> {
                     pinned = status.pin.head.length,
                     journal_length,
                     "the reserve has gone back: deposits and redemptions wait. \
-                     See \"A reserve that went back\" in the guide for operators"
+                     See \"A reserve that went back\" in docs/recovering.md"
                 ),
                 (Some(_), None) => tracing::warn!("deposits and redemptions go on"),
                 _ => {}
