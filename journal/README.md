@@ -15,6 +15,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **The design**
 
 - [signature-scheme](signature-scheme.md): why a note bears a threshold blind BLS signature.
+- [security-arguments](security-arguments.md): why each promise holds, and all its tests.
 - [bulletins](bulletins.md): one kind of signed message for all that a guardian says.
 - [recovery-tags](recovery-tags.md): how the ledger finds a request again.
 - [a-tree-without-circles](a-tree-without-circles.md): giving each stage its own state, and what a count of circles missed.

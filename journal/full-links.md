@@ -62,3 +62,29 @@ A path that grows longer by over 120 ms is taken for a queue for up to 4 s. The 
 - Answers to fetches do not pass pushes. With queues of 120 ms that would gain little, and we did not measure it.
 - Batches, segments and checkpoints still have a fetcher each. The first two now bound what is under way on the whole link.
 - A cheat's heavy lane can still cost a leader on a slow link its term ([65](bugs/bug-65-hindered-repair.md)).
+
+## The rules as built, in release 0.5
+
+A lane may run one **window** ahead of what is final. The window is twice the bytes that about the last 16 blocks have ordered from that lane.
+It is at least 8 MiB, and at most what the guardian's [memory](../docs/operator-reference.md#memory) allows.
+
+
+A link that is too slow is overload. Each report acknowledges the last batch from each author, who times those acknowledgements
+([`flow.rs`](../crates/ordering/src/replica/flow.rs)). What a batch waits beyond the shortest round trip, on its way to the quickest quorum, is the **backlog**.
+
+A guardian has three answers to full links:
+
+1. **It bounds what is unacknowledged.** This begins when its backlog exceeds 60 ms, and more is under way than a quorum has lately taken in a round trip and 500 ms.
+   It then turns requests away while its lane has more under way than a quorum takes in a round trip and 120 ms. For a lane of over 4 MB/s, that ends as soon as the backlog has gone.
+2. **It bounds what is unordered.** This begins when one peer's link is late, and its own batches are also committed late.
+   The bound is what gets committed in three round trips and 600 ms.
+3. **It waits longer.** This applies when it has lately had a backlog, or f+1 peers report one.
+   It waits twice the backlog before it fetches a batch, asks for no batch twice, and raises its timeouts to six times the backlog, up to 4 s.
+
+f cheats can raise no backlog above an honest guardian's. A fetch takes a lane's stretch whole only once. Further requests for that lane
+begin at 128 KiB, and grow with each prompt answer ([`congestion.rs`](../crates/ordering/src/replica/congestion.rs)).
+
+### A guardian that is behind
+
+It fetches final blocks from all peers that report having them, with about 8 MiB asked of each at a time. A peer lets only two answers, and three chunks of a segment, wait for the link, so its pushes are not held up.
+When a lane has no room for more pushes, the guardian says so in its reports, and the author leaves it out. So each batch crosses its link once.

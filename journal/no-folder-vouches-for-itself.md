@@ -55,3 +55,49 @@ In each case, two histories leave the same bits. A test asserts the default.
 
 **What the models leave out.** Seven guardians are checked beyond f only without run files and words. A roll call is one step. There are no views, pruning or refusals.
 Halts (F1 to F4) and block keys (K1 to K5) have models of their own. K5 is a limit: a run file can open a fork that began before the block keys.
+
+## The rules as built, in release 0.5
+
+Guardians that go back to backups together pass each other's probes. So every start also needs a witness that no backup carries back
+([`freshness`](../crates/recovery/src/freshness/mod.rs)). No timeout opens the gate, and first folders and upgrades meet it too.
+
+| witness | opens the gate when | covers |
+|---|---|---|
+| the *run file*, on a tmpfs | the folder is no copy, and has the last answered block and the last votes that the file names. An operator's word writes this file too | kills and upgrades, even of all at once |
+| a fresh block | a block that was made after this start has become final without its vote, and twelve views more | any start while t others vote |
+| a *roll call* | no block comes, the folder has its anchor and holds the reserve's [*rows*](../docs/reserve.md#rows), and its ledger has all that f+1 open guardians show, or all n | reboots and power cuts |
+
+Without a fresh block, the run file and the rows must both be satisfied if both are at hand. A guardian that waits fetches, serves and applies final blocks,
+answers probes and roll calls, and sends the batch that leads to a fresh block. It signs no vote, milestone, row or answer, so it cannot make a true folder look old.
+An empty ledger passes only if the reserve says that the mint has never been open, and either the folder is the one that the ceremony made, or a roll call finds no ledger.
+
+**Rows.** When a guardian votes to finalize a block that changes more than the pin, it sends the reserve that vote and its newest certificate
+([`recording`](../crates/recovery/src/recording/mod.rs)). It answers from the block once the reserve has stored that vote, or else the block's certificate. No row waits for the one before.
+If a call fails or takes half a second, it tries a new connection. Half a second later it goes on without the reserve, until a call is prompt again.
+
+Each row names the rows that it may replace, and the reserve rejects any other. So a process that was resumed from a snapshot finds a row that it has not sent.
+It names that row only if its folder holds it, and otherwise returns to the gate.
+"Holds" goes by hash: the ledger [files a key for each block](../crates/ledger/src/books/block_keys.rs), so one look-up answers for a block that is long pruned, or was jumped over.
+A row from before the keys began cannot be compared. It keeps a roll call from opening the gate until t rows have passed that point.
+
+**Copies.** The rows can be stale, so they open no copy of a folder. Nor does a run file, which may be left over from before the guardian ran elsewhere.
+A copy is known by its [*anchor*](../crates/anchor/src/lib.rs), an empty file whose inode and time of birth the folder records. The guardian replaces that when its gate opens,
+before each answer that no row covers, and otherwise once a second while the ledger changes. So a backup that is written over the folder in place is a copy too.
+An operator can [confirm](../docs/recovering.md#a-copied-folder) a copy. Once the reserve has shown a copy that its era is sealed, it is the original of the next era, and its inventory still says that it is a copy.
+
+**Halts.** If history is lost [all the same](../docs/security.md#old-disks), a receipt that the ledger lacks *halts* the guardians
+([`lost_history`](../crates/guardian/src/recovery_io/lost_history/mod.rs)). A halted guardian neither votes nor answers. Only another folder or a signed restart ends that.
+
+### Eras
+
+A [signed restart](../docs/recovering.md#a-signed-restart) ends an *era*, which is one run of the consensus engine. Operators leave their *approvals* on a [board](../docs/reserve.md#the-board) at the reserve.
+It countersigns a *seal* or a *restart* that t of them approve. The list of those steps proves the era to anyone who has the federation file
+([`era.rs`](../crates/protocol/src/era.rs)). Guardians get it from the reserve or from each other, and give it back to a reserve that has forgotten it.
+
+A guardian's era never changes while it runs. It saves a new step in `state/`, and starts again within its process ([`era`](../crates/guardian/src/recovery_io/era/mod.rs)).
+
+- **After a seal** it empties its run file, and its gate never opens. It fetches the highest final block that anyone shows, and signs an *inventory* of what it holds.
+- **After a restart** its votes, and any blocks and checkpoints above the chosen block, go to the quarantine. A new engine builds on that block, and signs under the era's hash.
+  Lanes, blocks, checkpoints and positions go on, so a guardian that is behind catches up as usual. One that heard of the seal from the very run of the reserve in which the restart was approved, and has not rebooted since, opens with no roll call.
+- **After a handover,** which [seats a newcomer](../docs/amendments.md#how-a-guardian-is-replaced), the same happens with another roster. There is no seal, since the ledger itself has ended the era, and guardians approve it by themselves.
+  One that was open before it keeps its run file, and so needs no roll call.

@@ -91,3 +91,13 @@ It now fetches for open blocks only while at most two final ones wait.
 
 Another test had passed by the luck of its jitter. A leader on 50 Mbit/s that learned of a heavy lane in two parts, of which the first was short, fetched the rest one batch at a time and lost its term.
 An answer of 1 MiB never counted as prompt there. Allowing for its size mended that draw, and had the whole lane come twice in another. So a second stretch now leaves out what the first is still bringing.
+
+## When the leader waits, as built
+
+| if | until |
+|---|---|
+| its term has just begun | one of its views is final |
+| the batch is over 250 ms old, or far more of the lane is unattested than usual, or peers have lacked the lane | that has passed |
+| votes have waited for batches of that lane that were over 250 ms old | twenty times as long has passed, beyond the first 250 ms |
+| a vote has waited for one that was 500 ms old | five minutes have passed |
+| the author is convicted | for good, or until the next start if its invalid batch left no proof |

@@ -14,7 +14,7 @@ could leave 512 answers of 1 MiB in our memory. `Dispute` and `News` bought sign
 ## What we chose
 
 One [policer](../crates/transport/src/peer/policer/mod.rs) in front of all channels, above the network's `Sender` and
-`Receiver`, so that it outlives a change of transport. [Message costs](../docs/security.md#what-a-peer-can-send) has its limits.
+`Receiver`, so that it outlives a change of transport. [Message costs](../docs/limits.md#what-a-peer-can-send) has its limits.
 
 - **Prices are fixed, not timed.** Timing a handler would charge an honest peer for our own stalls, and the simulator could
   not repeat a run. We did not build it.

@@ -57,3 +57,16 @@ stuck disks look like. With more than f at fault in all, no rule tells these apa
 
 An idle mint shows no fault that only work would meet. Nor do guardians see each other's shares: cheats that withhold
 them while a third guardian is down halt a mint that reads as open.
+
+## The rules as built, in release 0.5
+
+Being live is not enough: a guardian can be live and connected while nothing is ordered. So `/ready`,
+`harbormint status`, the dashboard and the alerts go by progress
+([`readiness/judge.rs`](../crates/guardian/src/readiness/judge.rs)).
+
+A guardian is *ready* if it is live, hears t guardians vote or sees its batches ordered all the same, and neither its own batches nor the final
+blocks nor its disk have stood still for 3 s. It must also keep up with its peers. It says so in its reports to peers, and to gateways. *Ordering works*
+while t are ready. When a peer's batch is overdue, a guardian with none of its own sends an empty one, a
+*canary*, so that it judges by what it has seen itself. An idle mint sends none. A guardian that hears fewer than t, as behind a cut link, sends one each second.
+A guardian that turns new requests away is not ready, but its peers count it, since it signs what they admit.
+A gateway calls the mint *open* while t guardians sign, f+1 of them admit requests, and its own requests get their shares. So that it need not believe fewer, guardians admit only while f+1 have room on their disks.

@@ -10,7 +10,7 @@ With all disks lost, `setup first-folder --never-opened` was believed at a mint 
 
 ## The rules, and those that lost
 
-An exhaustive model in `lab/models` chose the rules before any code was written. [The architecture](../docs/architecture.md#the-gate) has them.
+An exhaustive model in `lab/models` chose the rules before any code was written. [The architecture](../docs/architecture.md#the-freshness-check) has them.
 Each variant below looked right, and the model broke it. The tests in `federation/gate.rs` tell these stories to real processes.
 
 | variant | how it fails |

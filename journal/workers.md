@@ -54,3 +54,14 @@ In one run of each they added 100, 190, 60, 31 and 94%, and by the most served o
 
 The host was not steady. Just before each run, whole jobs on all threads took 683, 645, 545, 547, 478 and 476 µs a request. That flatters the later workers, and their sharing real cores with each other does the opposite.
 Seven guardians would have left room for only three workers each, and on a faster field the gateways and the load fill their cores first.
+
+## The rules as built, in release 0.5
+
+Most of a guardian's work is two pure functions: verify these entries, and check and sign these outputs. The guardian hands them to its
+[pool](../crates/worker/src/pool.rs), which packs them into *jobs*. A worker has room for about one job a core, and gets the next when it reports one.
+A job costs the same pairings however small it is, so lanes and established sessions share jobs of about 150 requests. Jobs shrink to 20 while most cores are idle, unless other programs take those cores. They shrink to 45 if one would take over 50 ms.
+A job that is not full starts 10 to 40 ms after the previous one, so it does not wait in a quiet mint ([`queue.rs`](../crates/worker/src/queue.rs)). Shares come back sealed, and open only for an accepted request.
+
+A worker on another machine dials the clients' port, and proves a key that the operator has listed. It is sent the key shares and then jobs, and answers nobody else.
+A late job goes to another worker, and the late worker gets only copies until it is prompt again ([`fleet.rs`](../crates/worker/src/fleet.rs)).
+The guardian takes a worker's word for the cryptography, and checks the limits and sums again.

@@ -4,7 +4,7 @@
 //! A leaver may cheat beside f present cheats, and carry on the old era with guardians that have
 //! missed the handover. So once the newcomer is ready, guardians answer only while the reserve says
 //! that their era is still open. Each *pledges* that in its lane, and the seating waits until too few
-//! are left to make a quorum of an old era. `docs/security.md` has the argument.
+//! are left to make a quorum of an old era. `journal/pledges.md` has the argument.
 
 use std::{collections::BTreeMap, sync::Arc};
 

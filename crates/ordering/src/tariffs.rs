@@ -1,7 +1,7 @@
 //! What a peer may send on each of ordering's channels.
 //!
 //! Votes and certificates have no price. The engine verifies a true one once, however often it
-//! comes, and a false one mutes its sender. `docs/security.md` has what these rest on.
+//! comes, and a false one mutes its sender. `docs/limits.md` has what these rest on.
 
 use std::time::Duration;
 

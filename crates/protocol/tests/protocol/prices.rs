@@ -1,4 +1,4 @@
-//! Gateways pass on what guardians charge, so both need the prices in `docs/security.md`.
+//! Gateways pass on what guardians charge, so both need the prices in `docs/limits.md`.
 
 use harbormint_protocol::price;
 
