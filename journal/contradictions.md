@@ -27,7 +27,7 @@ Where the program falls short of a promise, the promise stays, and the page poin
 | X19 | whether an old data folder may be started | It catches up. [The guide](../docs/operating.md) now says so, and why an empty one is safer: bugs [207](bugs/bug-207-unheard-rollback.md) and [203](bugs/bug-203-images-without-rows.md). |
 | X20 | what a gateway stores | A receipt, the amendments and perhaps a key. Architecture and operating now agree. |
 | X21 | whether sessions use QUIC, and fixed keys | [The protocol](../docs/protocol.md#talking-to-guardians) now has both. For the move to QUIC it points to the code. |
-| X22 | whether security lists every message | [Its tables](../docs/security.md#what-a-message-can-cost) now have the missing queries and calls. |
+| X22 | whether security lists every message | [Its tables](../docs/limits.md) now have the missing queries and calls. |
 | X23 | whether each change to [the list of promises](runs/first-list-of-promises.md) is marked | The list is unchanged. P35, P36 (180 bytes, where the guide has 240) and P55 still differ from the pages. P29 and P47 are **open** for [an ended era](bugs/bug-580-ended-era-escapes-proof.md) and [a transfer with no verdict](bugs/bug-230-rejected-transfer-is-made.md). For P50, the audit now [says when its sum is not exact](bugs/bug-681-shortfall-not-exact.md). |
 | X24 | whether both wallets use the same names | The library has three of its own, since renaming would break programs. [The wallet's page](../docs/wallet.md#operations) now points to them. |
 | X25 | whether a long request's QR code is cut | It is not. [The protocol](../docs/protocol.md#qr-codes) now has that exception. |
