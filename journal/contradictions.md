@@ -15,7 +15,7 @@ Where the program falls short of a promise, the promise stays, and the page poin
 | X7 | how a guardian with a lost disk learns of amendments | Mended: it [asks the mint](bugs/bug-225-who-follows-amendments.md), as both pages say. **Open:** if all have moved, it [needs `--reserve-url`](bugs/bug-443-survivor-and-reserve-moved.md). |
 | X8 | whether the federation's file changes | Its id never does. [Amendments](../docs/amendments.md) now names `setup move` as the one thing that changes the file. |
 | X9 | what the head chains | [The protocol](../docs/protocol.md#requests) now has the fourth change, a carried amendment, and says what receipts leave out. |
-| X10 | when a wallet goes past its gateways | Only for payments, and never with a proxy. Operating and security now say what [the wallet's page](../docs/wallet.md#routes-and-proxies) does. |
+| X10 | when a wallet goes past its gateways | Only for payments, and never with a proxy. Operating and security now say what [the wallet's page](../docs/wallet-commands.md#routes-and-proxies) does. |
 | X11 | whether the promises hold against every gateway | No gateway can take or forge anything. A browser waits until it has an honest one, and [security](../docs/security.md#against-whom) now says so. |
 | X12 | whether the faucet's refusal is final | It is recorded while there is room. **Open** after a flood: [bug 230](bugs/bug-230-rejected-transfer-is-made.md). The reserve's page points to it. |
 | X13 | whether status 1 means that nothing was paid | Mended: a half-paid redemption [exits with 3](bugs/bug-543-half-paid-with-status-1.md). The wallet's page names the final refusals that exit with 1. |

@@ -81,3 +81,31 @@ Calls to the reserve are now repeated for 15 s, four pages are read ahead, and `
 | **A file that the auditor names, with one entry for each movement** | Chosen. It only grows, so an audit that is killed keeps what it had. |
 
 The file ends before the first payout that has no good receipt, since a later audit may know the roster that signed it. The audit's memory still grows with the journal.
+
+## Why no theft is hidden
+
+The steps are those of [the audit](../docs/audit.md#what-it-does). Suppose that thieves hold copies of t keys, and can at any time make a receipt with any id, position and payout. Up to f reports are false or missing, and the reserve is honest.
+Then the audit does not say "fully backed" if any forged payout was made before it began. One that is made while it runs may show only in the next.
+
+The ledger settles redemptions oldest first, as the reserve acknowledges them, and keeps a hash chain of those. So books are **settled** up to the position before their oldest unpaid
+redemption, or up to their own if none waits. A report **matches** if the journal's payouts up to there, in the order of their positions, make the same chain, and no payout is known to have paid for no note.
+To clear the mint it takes t reports that are settled past every payout of step 2. More than f of those are honest. If one of those payouts is forged, it is in the journal's chain and not in theirs,
+and no later receipt can take it out. So more than f do not match.
+
+In a sound mint every honest report matches: a redemption is settled only after it is paid, and the journal is read after the report.
+
+## Why no lost deposit is hidden
+
+Totals do not say *which* deposits are credited, so one that is not claimed yet could stand in for one that the reserve has lost. The ledger therefore lists each deposit that it credits.
+The audit reads that list as far as more than f reports go, and believes a page once more than f guardians have signed it. It does not clear the mint without all of those pages.
+
+It also reads on until it has the whole lists of t guardians, as they were at some time during the audit. An honest one of any t signed the receipt of each deposit from before that, so the list reaches it. And some honest guardian had credited all of that list
+before the journal was read, so a sound mint's journal lacks none of it. Deposits that are never claimed are not on the list, and change nothing.
+
+## Payouts that do not match
+
+A payout that the ledger lacks, forged or of a history that a restart gave up, would pass in the sums for one that the reserve has lost and must make again.
+So if the reports do not match, the reserve has gone back, or a shortfall shows while payouts wait, the audit asks where the ledger has accepted each payout's request, and believes more than f equal answers.
+A payout counts at that position. One that the ledger lacks has paid for no note. Guardians answer for about 1,000 payouts a second, among all who ask.
+
+If too few guardians agree, the audit says that more may be missing, and [`recover adopt`](../docs/recovering.md#a-reserve-that-went-back) signs nothing.

@@ -402,7 +402,7 @@ None is known to lose or make money.
 **Hostile clients** ([journal](fair-shares.md))
 
 - At 15,000 a second, four floods at once [take the slowest 1% over a second](../docs/benchmarks.md#floods). All are still served.
-- Members behind one address share its rate limit. A command-line wallet that it stops takes [its payments](../docs/wallet.md#routes-and-proxies) to the guardians directly, unless it uses a proxy.
+- Members behind one address share its rate limit. A command-line wallet that it stops takes [its payments](../docs/wallet-commands.md#routes-and-proxies) to the guardians directly, unless it uses a proxy.
 - Half of the free time is shared by address. So a flood from k addresses leaves as little as 1/(2k+2) of it to a wallet that comes directly, or to a
   new gateway until its first request is accepted. A [listed gateway](../docs/operator-reference.md#listed-gateways) waits so only for its handshake. A client that shares its address with a flood gets one connection's part, and its calls can be turned out
   of memory with the flood's.

@@ -43,7 +43,7 @@ Or they forged a payout to the mint's own account, which lowered what was owed a
 
 All of these let a sum stand for a set. So the ledger now keeps a hash chain of the redemptions that it has settled, and a report carries it. The audit makes the same chain of the journal's payouts,
 and clears the mint only on t reports that are settled past every payout which it first read, and only if no more than f fail to match.
-[audit.md](../../docs/audit.md#why-no-theft-is-hidden) has the threat model and the argument, in a paragraph each.
+[audit.md](../fees-and-audit.md#why-no-theft-is-hidden) has the threat model and the argument, in a paragraph each.
 
 The kept reports and the later ones that vouched for them are gone: each round stands alone. The other fixes stay, but "fully backed" no longer rests on any sum of payouts.
 They give a verdict where the audit would only wait, and the size of the loss. A report also has the sum of its unpaid redemptions, so that a theft among the settled shows in full while others wait.

@@ -14,7 +14,7 @@ As in [bug 12](bug-12-audit-believes-a-liar.md), a sum stood for a set. The audi
 ## The fix
 
 The ledger lists the deposits that it credits, and guardians sign pages of that list. The audit believes a page that more than f have signed, and counts what the journal lacks of it as owed.
-[audit.md](../../docs/audit.md#why-no-lost-deposit-is-hidden) has the argument. The store holds the list in groups of 64, since a look-up for each deposit would fit only 1,000 a second into the time that a guardian gives its pages.
+[audit.md](../fees-and-audit.md#why-no-lost-deposit-is-hidden) has the argument. The store holds the list in groups of 64, since a look-up for each deposit would fit only 1,000 a second into the time that a guardian gives its pages.
 
 | what we did not build | why |
 |---|---|

@@ -1,4 +1,4 @@
-/** The numbers are those of `docs/protocol.md`, `docs/wallet.md` and `docs/reserve.md`. */
+/** The numbers are those of `docs/protocol.md`, `docs/wallet-commands.md` and `docs/reserve.md`. */
 export const Code = {
   malformed: 101,
   unknownKeyset: 106,

@@ -1,4 +1,4 @@
-"""Payments with keys, and payrolls: "Keys" and "Many payments" of docs/wallet.md."""
+"""Payments with keys, and payrolls: "Keys" and "Many payments" of docs/wallet-commands.md."""
 
 import asyncio
 import csv
