@@ -20,9 +20,9 @@ use crate::{
 };
 
 const OURS: &str = "DE02120300000000202051";
-const THEIRS: &str = "DE89370400440532013000";
+pub const THEIRS: &str = "DE89370400440532013000";
 
-fn euros(charter: &mut Charter) {
+pub fn euros(charter: &mut Charter) {
     charter.unit = Some(Unit { code: "EUR".into(), decimals: 2 });
 }
 
@@ -42,11 +42,11 @@ fn entry(way: &str, amount: &str, reference: &str, transfers: &str) -> String {
     )
 }
 
-fn credit(amount: &str, reference: &str, text: &str) -> String {
+pub fn credit(amount: &str, reference: &str, text: &str) -> String {
     entry("CRDT", amount, reference, &transfer(amount, "NOTPROVIDED", text))
 }
 
-fn write_statement(shell: &Shell, closing: &str, entries: &str) {
+pub fn write_statement(shell: &Shell, closing: &str, entries: &str) {
     let file = format!(
         "<Document><BkToCstmrStmt><Stmt><Acct><Id><IBAN>{OURS}</IBAN></Id></Acct><Bal><Tp><CdOrPrtry>\
          <Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{closing}</Amt><CdtDbtInd>CRDT</CdtDbtInd>\
@@ -75,24 +75,24 @@ fn listed(list: &str, words: &str) -> String {
 }
 
 /// The keeper's shell, and a member who is enrolled.
-struct Office {
-    shell: Shell,
+pub struct Office {
+    pub shell: Shell,
     options: String,
-    address: String,
-    reference: String,
-    cash_out: String,
+    pub address: String,
+    pub reference: String,
+    pub cash_out: String,
 }
 
 impl Office {
-    fn line(&self, rest: &str) -> String {
+    pub fn line(&self, rest: &str) -> String {
         format!("reserve {rest} {}", self.options)
     }
 
-    fn keeper(&self, rest: &str) -> String {
+    pub fn keeper(&self, rest: &str) -> String {
         self.shell.succeed(&self.line(rest))
     }
 
-    fn statement(&self, entries: &str) -> String {
+    pub fn statement(&self, entries: &str) -> String {
         write_statement(&self.shell, "0.00", entries);
         self.keeper("import 053.xml")
     }
@@ -102,13 +102,13 @@ impl Office {
         self.keeper("import 054.xml")
     }
 
-    fn balance(&self) -> u64 {
+    pub fn balance(&self) -> u64 {
         self.shell.wallet("ada", "account").unwrap()["amount"].as_u64().unwrap()
     }
 }
 
 impl Office {
-    fn open(local: &Local) -> Self {
+    pub fn open(local: &Local) -> Self {
         let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
         let (shell, options) = (Shell::new(), format!("--url {url} --data {}", data.display()));
         shell.wallet("ada", &format!("join {}", invite(local))).unwrap();
@@ -121,12 +121,12 @@ impl Office {
         Self { shell, options, address, reference, cash_out }
     }
 
-    fn refused(&self, rest: &str) -> String {
+    pub fn refused(&self, rest: &str) -> String {
         self.shell.fail(&self.line(rest))
     }
 
     /// Exports to `NAME.xml`, and returns the id of the first payout.
-    fn export(&self, name: &str) -> String {
+    pub fn export(&self, name: &str) -> String {
         let file = self.keeper(&format!("export {name}"));
         fs::write(self.shell.path(format!("{name}.xml")), &file).unwrap();
         file.split("<EndToEndId>").nth(1).unwrap().split('<').next().unwrap().into()
@@ -137,7 +137,7 @@ fn with_office(test: fn(&Office)) {
     with_charter(4, euros, async |local, _| test(&Office::open(local)));
 }
 
-async fn adopt_the_journal(local: &Local, member: &Member) {
+pub async fn adopt_the_journal(local: &Local, member: &Member) {
     until_all(local, |it| it.pause.is_some());
     (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
     until_adopted(local, member).await;

@@ -43,6 +43,7 @@ mod relay;
 mod reserve_copies;
 mod reserve_files;
 mod reserve_lost;
+mod reserve_restored;
 mod restart;
 mod sealing;
 mod servers;
