@@ -13,8 +13,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use harbormint_testkit::{
     bench::{
-        Hosts, Machine, Packets, Part, Report, Results, Run, Seed, Setup, Workload, claim_rights,
-        highest_rate, is_first_release,
+        Hosts, Machine, Packets, Part, Report, Results, Run, Seed, Setup, Window, Workload,
+        claim_rights, highest_rate, is_first_release,
     },
     local::{Ports, companion},
 };
@@ -122,6 +122,10 @@ struct Reporting {
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
 
+    /// Show where the time went in these seconds of the run [default: the measured phases].
+    #[arg(long, value_name = "FROM..TO")]
+    window: Option<Window>,
+
     /// Do not fail because requests were sent late. For runs that show behaviour and not speed.
     // Gain: a busy machine fails no test of behaviour. Off, since a generator that lags flatters
     // the latencies. Turn it on in tests, and never for a figure. The gain was not measured by
@@ -135,7 +139,7 @@ struct Reporting {
 struct Machines {
     /// What this machine plays: `reserve`, `guardian-N`, `worker-N-K`, `gateway-N`, `generator-N`,
     /// `strangers-N`.
-    #[arg(long, value_delimiter = ',', conflicts_with_all = ["report", "html"])]
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["report", "html", "window"])]
     #[arg(requires_all = ["seed", "guardian_hosts", "gateway_hosts", "reserve_host"])]
     parts: Vec<Part>,
 
@@ -170,7 +174,7 @@ struct Machines {
     /// Add no delay, loss or limit from the workload, because the network has its own.
     // Gain: the delay is not paid twice (not measured). Off, since machines in one room have too
     // little of their own. Turn it on if the guardians are really far apart. It has no journal
-    // entry, but docs/benchmarks.md has its use.
+    // entry, but docs/benchmarking.md has its use.
     #[arg(long, requires = "parts")]
     real_network: bool,
 
@@ -333,6 +337,9 @@ impl Merge {
 impl Reporting {
     fn report(&self, results: &Results) -> Report {
         let mut report = Report::of(results);
+        if let Some(window) = self.window.clone() {
+            report.focus_on(results, window);
+        }
         if self.excuse_lag {
             report.excuse_lag();
         }

@@ -63,6 +63,8 @@ fn the_smoke_workload_passes_and_leaves_only_what_was_asked_for() {
     assert!(report["guardian_cpu_us_per_request"].as_f64() > Some(0.0));
     assert!(report["stage_cpu_us_per_request"]["sign"].as_f64() > Some(0.0));
     assert!(report["steps"]["all"]["mean_ms"].as_f64() > Some(0.0), "a probe is missing");
+    assert_eq!(report["steps"]["guardians"].as_array().map(Vec::len), Some(5));
+    assert!(report["machines"][0]["computing"].as_f64() > Some(0.0));
     assert!(fs::read_to_string(folder.path().join("page.html")).unwrap().contains("kill [3]"));
     assert_eq!(fs::read_dir(folder.path().join("work")).unwrap().count(), 0);
     succeeds(&mut harbormint(&folder, "verify-history record --full"));

@@ -65,6 +65,11 @@ impl Folder {
         self.0.join(format!("scratch-{generator}"))
     }
 
+    /// The file whose fsync is timed.
+    pub fn fsync_probe(&self) -> PathBuf {
+        self.0.join("fsync-probe")
+    }
+
     /// A guardian's data folder as it was when the first phase began.
     pub fn stale(&self, guardian: GuardianId) -> PathBuf {
         self.0.join(format!("stale-{guardian}"))

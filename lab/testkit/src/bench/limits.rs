@@ -18,7 +18,7 @@ pub const HOT_NOTES: u64 = 16_384;
 pub const SAMPLED_REQUESTS: u64 = 200;
 
 /// About this many requests of a run have their steps traced.
-pub const TRACED_REQUESTS: f64 = 2_000.0;
+pub const TRACED_REQUESTS: f64 = 10_000.0;
 
 /// How far back the plan looks for a reissue, before it settles for the very first.
 pub const SEARCH_REQUESTS_MAX: usize = 1000;

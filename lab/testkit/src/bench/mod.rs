@@ -11,9 +11,10 @@
 //! - `strangers` floods guardians with questions that anyone may ask.
 //! - `payments` is apart from all that: it times one member's shop, payroll and wallet.
 //! - `cores` is a benchmark of its own, which leaves out the curves.
+//! - `vitals` notes what each machine did with its cores, disk and link.
 //! - `report` turns the [`Results`] of all parts into figures and a verdict.
 //!
-//! `docs/benchmarks.md` gives the commands, and `workloads/README.md` the meaning of each figure.
+//! `docs/benchmarking.md` gives the commands, and `workloads/README.md` the meaning of each figure.
 
 #![expect(clippy::disallowed_methods, reason = "the machines of a run agree on time by wall clock")]
 
@@ -36,6 +37,7 @@ mod servers;
 mod setup;
 mod strangers;
 mod tls;
+mod vitals;
 mod watch;
 mod workload;
 
@@ -44,7 +46,7 @@ pub use first_release::is_first_release;
 pub use harbormint_wan::claim_rights;
 pub use links::Packets;
 pub use payments::Payments;
-pub use report::Report;
+pub use report::{Report, Window};
 pub use results::Results;
 pub use run::Run;
 pub use search::highest_rate;

@@ -12,7 +12,7 @@ use harbormint_steps::Step;
 use harbormint_wan::Counts;
 use serde::{Deserialize, Serialize};
 
-use super::{Part, Setup, load::Tally, workload::FaultKind};
+use super::{Part, Setup, load::Tally, vitals::Vitals, workload::FaultKind};
 use crate::{attackers::Deeds, history::Verdict};
 
 /// The raw findings of some parts of a run, of which a [`Report`](super::Report) is made.
@@ -66,6 +66,8 @@ pub struct ServerResults {
     pub packets: Option<Counts>,
     pub rejoins: Vec<Rejoin>,
     pub passages: Vec<Passage>,
+    /// Of every machine, also one that only generates load.
+    pub machines: Vec<Vitals>,
     pub failures: Vec<String>,
 }
 
@@ -149,8 +151,8 @@ pub struct Rejoin {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Passage {
     pub at_s: f64,
-    /// Where, unless at a gateway.
-    pub guardian: Option<GuardianId>,
+    /// At which guardian or gateway.
+    pub part: Part,
     pub step: Step,
     pub subject: u64,
 }
@@ -279,6 +281,8 @@ impl ServerResults {
         self.is_loss_external |= other.is_loss_external;
         self.rejoins.extend(other.rejoins);
         self.passages.extend(other.passages);
+        self.machines.extend(other.machines);
+        self.machines.sort_by(|a, b| a.parts.cmp(&b.parts));
         self.failures.extend(other.failures);
         for (number, theirs) in other.faults {
             // Each machine finds the leader for itself. If they differ, it was another workload.

@@ -27,6 +27,7 @@ use super::{
     progress::say,
     results::{ClientResults, ServerResults},
     servers::Servers,
+    vitals::Vitals,
     watch::Watch,
 };
 use crate::local::{Local, Node, enlist_worker, write_keys};
@@ -162,17 +163,22 @@ impl Run {
         servers: &mut Servers,
     ) -> Result<(ClientResults, ServerResults)> {
         let drained = &AtomicU8::new(0);
+        let seconds = self.setup.workload.seconds().ceil() as usize;
         thread::scope(|scope| {
             let play =
                 |generator: Generator| generator.play(clock, || _ = drained.fetch_add(1, Relaxed));
             let playing: Vec<_> =
                 generators.into_iter().map(|g| scope.spawn(move || play(g))).collect();
+            let vitals = scope.spawn(|| {
+                Vitals::watch(&self.machine.parts, clock, seconds, &self.folder.fsync_probe())
+            });
             servers.follow(clock, || drained.load(Relaxed) == self.setup.generators);
             let mut clients = ClientResults::default();
             for generator in playing {
                 clients.merge(generator.join().unwrap_or_else(|panic| resume_unwind(panic))?);
             }
-            Ok((clients, servers.results(clock)))
+            let machines = vec![vitals.join().unwrap_or_else(|panic| resume_unwind(panic))];
+            Ok((clients, ServerResults { machines, ..servers.results(clock) }))
         })
     }
 }

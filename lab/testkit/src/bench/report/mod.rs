@@ -1,11 +1,16 @@
 //! The figures of a run, and the verdict on it.
 
+mod breakdown;
 mod burst;
 mod cost;
 mod html;
+mod machines;
+mod path;
+mod ramp;
 mod rejoin;
 mod steps;
 mod table;
+mod tail;
 mod verdict;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -14,11 +19,13 @@ use harbormint_protocol::GuardianId;
 use harbormint_wan::Counts;
 use serde::Serialize;
 
-use self::{burst::Burst, cost::Cost, steps::Steps};
+pub use self::breakdown::Window;
+use self::{breakdown::Breakdown, burst::Burst, cost::Cost, ramp::Ramp};
 use super::{
     Part, Results,
     load::{Count, Waits},
     results::{Rejoin, Struck, Traffic, Usage},
+    vitals::Vitals,
     workload::Kind,
 };
 use crate::attackers::Deeds;
@@ -62,7 +69,9 @@ pub struct Report {
     pub gateway_cpu_us_per_request: Option<f64>,
     #[serde(flatten)]
     cost: Cost,
-    steps: Option<Steps>,
+    #[serde(flatten)]
+    breakdown: Breakdown,
+    ramp: Option<Ramp>,
     packets: Option<Counts>,
     pub gateway_open_files: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
@@ -75,6 +84,7 @@ pub struct Report {
     flood_payouts: BTreeMap<GuardianId, u64>,
     deeds: BTreeMap<GuardianId, Deeds>,
     timeline: Vec<Moment>,
+    machine_timelines: Vec<Vitals>,
 }
 
 /// A flood as it happened.
@@ -121,7 +131,7 @@ impl Report {
         let gateways = || servers.usage.iter().filter(|u| matches!(u.part, Part::Gateway(_)));
         let busiest = cost::busiest(&servers.usage);
         let stages = busiest.iter().flat_map(|(usage, _)| &usage.stage_cpu_s);
-        let blames = blame_s(results);
+        let (blames, timeline) = (blame_s(results), timeline(results));
         let rejoins = || servers.rejoins.iter();
         let rejoin_s = |r: &Rejoin| r.rejoined_s.map_or(NEVER, |back| back - r.restarted_s);
 
@@ -164,7 +174,8 @@ impl Report {
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),
             cost: Cost::of(results),
-            steps: Steps::of(results),
+            breakdown: Breakdown::of(results, workload.measured()),
+            ramp: Ramp::of(results, &timeline),
             packets: servers.packets,
             gateway_open_files: gateways().map(|usage| usage.open_files as f64).reduce(f64::min),
             generator_lag_p99_ms: quantile_ms(&tally.lag, 0.99),
@@ -176,11 +187,17 @@ impl Report {
             floods: floods(results),
             flood_payouts: clients.flood_payouts.clone(),
             deeds: servers.deeds.clone(),
-            timeline: timeline(results),
+            timeline,
+            machine_timelines: servers.machines.clone(),
         };
         report.failures = verdict::failures(results, &report);
         report.passed = report.failures.is_empty();
         report
+    }
+
+    /// Shows where the time went in `window`, in place of the measured phases.
+    pub fn focus_on(&mut self, results: &Results, Window(window): Window) {
+        self.breakdown = Breakdown::of(results, vec![window]);
     }
 }
 
@@ -260,6 +277,18 @@ fn quantile_ms(waits: &Waits, fraction: f64) -> Option<f64> {
 
 fn ratio(part: f64, whole: f64) -> Option<f64> {
     (whole > 0.0).then(|| part / whole)
+}
+
+fn mean(figures: impl Iterator<Item = f64>) -> Option<f64> {
+    let (sum, count) = figures.fold((0.0, 0.0), |(sum, count), it| (sum + it, count + 1.0));
+    ratio(sum, count)
+}
+
+/// The figure that this fraction of the others do not exceed. Of seven, 0.9 gives the sixth.
+fn quantile(figures: impl Iterator<Item = f64>, fraction: f64) -> Option<f64> {
+    let mut figures: Vec<_> = figures.collect();
+    let rank = (figures.len().checked_sub(1)? as f64 * fraction) as usize;
+    Some(*figures.select_nth_unstable_by(rank, f64::total_cmp).1)
 }
 
 fn worst(figures: impl Iterator<Item = f64>) -> Option<f64> {

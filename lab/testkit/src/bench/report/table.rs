@@ -75,7 +75,8 @@ impl fmt::Display for Report {
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
         writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
         write!(f, "{}", self.cost)?;
-        self.steps.iter().try_for_each(|steps| write!(f, "{steps}"))?;
+        write!(f, "{}", self.breakdown)?;
+        self.ramp.iter().try_for_each(|ramp| write!(f, "{ramp}"))?;
 
         writeln!(f, "\n  {:<14}{:>12}{:>12}{:>12}", "", "sent", "answered", "try later")?;
         for (kind, count) in &self.kinds {

@@ -1,12 +1,16 @@
 //! Made-up runs whose figures are known, and a way to miss each expectation.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+use harbormint_steps::Step;
+use serde_json::{Value, json};
 
 use super::*;
 use crate::bench::{
     Seed, Setup,
     load::{Arrival, Ending},
-    results::{Blame, Bytes, ClientResults, ServerResults},
+    results::{Blame, Bytes, ClientResults, Passage, ServerResults},
+    vitals::Load,
     workload::{FaultKind, tests::minimal},
 };
 
@@ -333,4 +337,108 @@ fn a_rejoin_is_held_to_its_worst_second_until_ten_seconds_after_going_live() {
         fails_with(&with_spike(second, 0.27), "rejoin_worst_second is 1.3");
     }
     assert!(Report::of(&with_spike(18.0, 1.0)).passed);
+}
+
+#[test]
+fn a_ramp_ends_before_three_late_seconds_in_a_row() {
+    let ramp = |is_slow: fn(usize) -> bool, turned_away: &[usize]| {
+        let mut results = run("", |at_s| Some(if is_slow(at_s as usize) { 1.5 } else { 0.001 }));
+        assert!(Report::of(&results).ramp.is_none());
+        results.setup.workload.phases[0].end_rate = Some(1e6);
+        for (second, counts) in results.clients.tally.seconds.iter_mut().enumerate() {
+            counts.sent += second as u64;
+        }
+        for second in turned_away.iter().chain(turned_away) {
+            results.clients.tally.tried(*second as f64, 0.01, true);
+        }
+        let ramp = &serde_json::to_value(Report::of(&results)).unwrap()["ramp"];
+        let window = &ramp["under_ceiling"]["window_s"][0];
+        json!([ramp["ceiling_per_s"], ramp["is_ceiling_reached"], window["start"], window["end"]])
+    };
+    assert_eq!(ramp(|at| [2, 3, 7, 8, 9].contains(&at), &[]), json!([106, true, 2.0, 7.0]));
+    assert_eq!(ramp(|at| at == 4, &[3, 5]), json!([102, true, 0.0, 3.0]));
+    assert_eq!(ramp(|at| at >= 8, &[]), json!([107, false, 3.0, 8.0]));
+    assert_eq!(ramp(|_| true, &[]), json!([null, true, null, null]));
+}
+
+/// A request of four guardians, with 0 as its author, 1 as the leader and 2 as the t-th to reply.
+/// Each step takes 10 ms, but that verifier 3, the votes and guardian 2 take so many more.
+fn traced(subject: u64, at_s: f64, [verifying, voting, lagging]: [u32; 3]) -> Vec<Passage> {
+    let at =
+        |ms: u32, part, step| Passage { at_s: at_s + f64::from(ms) / 1e3, part, step, subject };
+    let (guardian, gateway) = (|it| Part::Guardian(GuardianId(it)), Part::Gateway(0));
+    let verified =
+        |by, ms: u32| at(30 + ms, guardian(by), Step::Verified(Duration::from_millis(ms.into())));
+    let final_ms = 50 + verifying + voting;
+    let mut passages = vec![
+        at(0, gateway, Step::Submitted),
+        at(10, guardian(0), Step::Offered),
+        at(20, guardian(0), Step::Batched),
+        verified(1, 5),
+        verified(3, 10 + verifying),
+        at(30, guardian(1), Step::Proposed),
+        at(final_ms + lagging + 42, gateway, Step::Answered),
+    ];
+    for (id, late) in [(0, 0), (1, 1), (2, 2 + lagging), (3, 5000)] {
+        let ms = final_ms + late;
+        passages.extend([
+            at(ms, guardian(id), Step::Committed),
+            at(ms + 10, guardian(id), Step::Decided(subject)),
+            at(ms + 20, guardian(id), Step::Sent),
+            at(ms + 30, gateway, Step::Heard(GuardianId(id))),
+        ]);
+    }
+    passages
+}
+
+#[test]
+fn the_slowest_are_put_down_to_whom_they_waited_for_and_to_that_machine_then() {
+    let mut results = run("", |_| Some(0.1));
+    let servers = &mut results.servers;
+    servers.passages.extend((0..297).flat_map(|subject| traced(subject, 1.0, [0; 3])));
+    servers.passages.extend(traced(297, 3.0, [500, 0, 0]));
+    servers.passages.extend(traced(298, 5.0, [0, 400, 0]));
+    servers.passages.extend(traced(299, 7.0, [0, 0, 300]));
+    servers.passages.extend(traced(300, 7.0, [0; 3]).into_iter().take(3));
+    servers.machines.extend((0..4).map(|id| {
+        let load =
+            |second| Load { stolen: f64::from(id) * 10.0 + second as f64, ..Load::default() };
+        let seconds = (0..20).map(|second| (second, load(second))).collect();
+        Vitals { parts: [Part::Guardian(GuardianId(id))].into(), cores: 8, seconds }
+    }));
+    let (kind, guardians) = (FaultKind::Slow, vec![GuardianId(2), GuardianId(3)]);
+    servers.faults.insert(0, Struck { kind, guardians, away: false, start_s: 6.0, end_s: 9.0 });
+    // Through a file, as across machines.
+    let results: Results = serde_json::from_slice(&serde_json::to_vec(&results).unwrap()).unwrap();
+
+    let mut report = Report::of(&results);
+    let pick = |rows: &Value, pointers: &str| -> Vec<String> {
+        let cell = |row: &Value, pointer| match row.pointer(pointer).unwrap() {
+            Value::Number(number) => format!("{:.0}", number.as_f64().unwrap()),
+            other => other.as_str().unwrap_or("-").into(),
+        };
+        let row = |row| Vec::from_iter(pointers.split(' ').map(|it| cell(row, it))).join("|");
+        rows.as_array().unwrap().iter().map(row).collect()
+    };
+    let steps = &serde_json::to_value(&report).unwrap()["steps"];
+    assert_eq!(pick(&json!([steps]), "/requests /left_out /all/p50_ms"), ["300|1|92"]);
+    assert_eq!(
+        pick(&steps["slowest"]["causes"], "/step /part /excess_ms /machine/stolen /fault"),
+        [
+            "last verifier's job|guardian-3|500|33|-",
+            "proposal and two votes|guardian-1|400|15|-",
+            "proposal and two votes|guardian-2|300|27|slow",
+        ]
+    );
+    let applied = json!([steps["guardians"][3]]);
+    let spread = pick(&applied, "/step /half_ms /ninety_percent_ms /last_ms /mostly_last");
+    assert_eq!(spread, ["has applied the block|61|62|5060|guardian-3"]);
+
+    report.focus_on(&results, "4..7".parse().unwrap());
+    let focused = json!([report]);
+    assert_eq!(
+        pick(&focused, "/steps/requests /steps/all/p50_ms /machines/1/stolen"),
+        ["1|492|15"]
+    );
+    assert!(["7..4", "4", "4..x", "-1..4"].iter().all(|it| it.parse::<Window>().is_err()));
 }

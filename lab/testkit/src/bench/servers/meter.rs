@@ -7,6 +7,8 @@ use std::{
     path::Path,
 };
 
+use procfs::{process::Process, ticks_per_second};
+
 use crate::bench::{
     Part,
     results::{Bytes, Usage},
@@ -98,17 +100,13 @@ impl Meter {
 
 /// The CPU time that a process has used, user and system.
 pub fn cpu_s(pid: u32) -> Option<f64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // The second field is the program's name, which may hold spaces. Times are the 14th and 15th.
-    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-    let ticks: f64 = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
-    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
+    let stat = Process::new(pid.cast_signed()).ok()?.stat().ok()?;
+    Some((stat.utime + stat.stime) as f64 / ticks_per_second() as f64)
 }
 
 fn peak_rss_mb(pid: u32) -> Option<f64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
-    Some(kib.trim().parse::<f64>().ok()? * 1024.0 / 1e6)
+    let kib = Process::new(pid.cast_signed()).ok()?.status().ok()?.vmhwm?;
+    Some(kib as f64 * 1024.0 / 1e6)
 }
 
 /// What the process has written to and read from its connections with guardians and their clients.

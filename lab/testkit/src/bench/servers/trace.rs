@@ -6,7 +6,7 @@ use harbormint_steps::{Event, Step, VARIABLE};
 
 use super::Servers;
 use crate::{
-    bench::{clock::Clock, limits::TRACED_REQUESTS, results::Passage},
+    bench::{Part, clock::Clock, limits::TRACED_REQUESTS, results::Passage},
     local::Node,
 };
 
@@ -30,10 +30,14 @@ impl Servers<'_> {
             // An older program leaves no file, and one that is killed may leave half a line.
             let lines = fs::read_to_string(self.trace_file(node)).unwrap_or_default();
             let events = lines.lines().filter_map(|line| serde_json::from_str(line).ok());
-            let guardian = if let Node::Guardian(guardian) = node { Some(guardian) } else { None };
+            let part = match node {
+                Node::Guardian(guardian) => Part::Guardian(guardian),
+                Node::Gateway(number) => Part::Gateway(number as u8),
+                _ => continue,
+            };
             passages.extend(events.map(|Event { time, step, subject }| Passage {
                 at_s: clock.at(time),
-                guardian,
+                part,
                 step,
                 subject,
             }));
