@@ -24,7 +24,8 @@ pub const LEGS: [Leg; 8] = [
     Leg("t-th reply", 8, 9),
     Leg("gateway's job", 9, 10),
 ];
-pub const BESIDE: [Leg; 2] = [Leg("author to verifier", 2, 3), Leg("last verifier's job", 3, 4)];
+pub const SPREADING: Leg = Leg("author to verifier", 2, 3);
+pub const BESIDE: [Leg; 2] = [SPREADING, Leg("last verifier's job", 3, 4)];
 pub const WHOLE: Leg = Leg("all, at the gateway", 0, PLACES - 1);
 
 /// What several guardians do for each request, and its place in [`Times`]. Only those that verify
@@ -36,7 +37,8 @@ pub const MILESTONES: [(&str, usize); 5] = [
     ("has applied the block", 7),
     ("has replied", 8),
 ];
-/// Which of them is the block's finality.
+/// Which of them are the batch's arrival and the block's finality.
+pub const ARRIVAL: usize = 0;
 pub const FINAL: usize = 2;
 
 const PLACES: usize = 1 + LEGS.len() + BESIDE.len();

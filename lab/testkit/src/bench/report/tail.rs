@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     mean,
-    path::{BESIDE, FINAL, LEGS, Leg, PROPOSAL, Path, VOTES, WHOLE},
+    path::{ARRIVAL, BESIDE, FINAL, LEGS, Leg, PROPOSAL, Path, SPREADING, VOTES, WHOLE},
     quantile,
     table::figure,
 };
@@ -89,20 +89,22 @@ impl Tail {
 
 /// The step at which a request lost most, and whom it waited for there.
 ///
-/// Ordering waits for others. If the last verifier explains half of its excess, that verifier is
-/// named. A late block is the leader's, unless most guardians had it much sooner than the replier.
+/// Ordering waits for the last verifier, whose step is named if it explains half of the excess.
+/// A batch or a block that most guardians got late is put down to its author or its leader.
 fn culprit(path: &Path, typical: &Typical) -> Option<(Leg, Part)> {
     let excess = |leg: Leg| path.ms(leg) - typical[leg.0];
     let worst_of =
         |legs: &[Leg]| legs.iter().copied().max_by(|a, b| excess(*a).total_cmp(&excess(*b)));
     let (worst, beside) = (worst_of(&LEGS)?, worst_of(&BESIDE)?);
-    let ender = |Leg(.., to): Leg| path.parts[to];
-    if [PROPOSAL, VOTES].contains(&worst) && excess(beside) >= excess(worst) / 2.0 {
-        return Some((beside, ender(beside)));
-    }
-    let behind_ms = path.times[VOTES.2] - quantile(path.milestones[FINAL].values().copied(), 0.5)?;
-    let is_late_for_all = worst == VOTES && behind_ms < excess(worst) / 2.0;
-    Some((worst, ender(if is_late_for_all { PROPOSAL } else { worst })))
+    let is_explained = [PROPOSAL, VOTES].contains(&worst) && excess(beside) >= excess(worst) / 2.0;
+    let leg @ Leg(_, from, to) = if is_explained { beside } else { worst };
+    let was_late_for_most = |milestone: usize| {
+        let most_ms = quantile(path.milestones[milestone].values().copied(), 0.5);
+        most_ms.is_some_and(|most_ms| path.times[to] - most_ms < excess(leg) / 2.0)
+    };
+    let is_senders =
+        leg == SPREADING && was_late_for_most(ARRIVAL) || leg == VOTES && was_late_for_most(FINAL);
+    Some((leg, path.parts[if is_senders { from } else { to }]))
 }
 
 impl Cause {

@@ -362,14 +362,19 @@ fn a_ramp_ends_before_three_late_seconds_in_a_row() {
 }
 
 /// A request of four guardians, with 0 as its author, 1 as the leader and 2 as the t-th to reply.
-/// Each step takes 10 ms, but that verifier 3, the votes and guardian 2 take so many more.
-fn traced(subject: u64, at_s: f64, [verifying, voting, lagging]: [u32; 3]) -> Vec<Passage> {
+/// Each step takes 10 ms, but that the batch, verifier 3, the votes and guardian 2 take so many more.
+fn traced(
+    subject: u64,
+    at_s: f64,
+    [spreading, verifying, voting, lagging]: [u32; 4],
+) -> Vec<Passage> {
     let at =
         |ms: u32, part, step| Passage { at_s: at_s + f64::from(ms) / 1e3, part, step, subject };
     let (guardian, gateway) = (|it| Part::Guardian(GuardianId(it)), Part::Gateway(0));
-    let verified =
-        |by, ms: u32| at(30 + ms, guardian(by), Step::Verified(Duration::from_millis(ms.into())));
-    let final_ms = 50 + verifying + voting;
+    let verified = |by, ms: u32| {
+        at(30 + spreading + ms, guardian(by), Step::Verified(Duration::from_millis(ms.into())))
+    };
+    let final_ms = 50 + spreading + verifying + voting;
     let mut passages = vec![
         at(0, gateway, Step::Submitted),
         at(10, guardian(0), Step::Offered),
@@ -395,11 +400,12 @@ fn traced(subject: u64, at_s: f64, [verifying, voting, lagging]: [u32; 3]) -> Ve
 fn the_slowest_are_put_down_to_whom_they_waited_for_and_to_that_machine_then() {
     let mut results = run("", |_| Some(0.1));
     let servers = &mut results.servers;
-    servers.passages.extend((0..297).flat_map(|subject| traced(subject, 1.0, [0; 3])));
-    servers.passages.extend(traced(297, 3.0, [500, 0, 0]));
-    servers.passages.extend(traced(298, 5.0, [0, 400, 0]));
-    servers.passages.extend(traced(299, 7.0, [0, 0, 300]));
-    servers.passages.extend(traced(300, 7.0, [0; 3]).into_iter().take(3));
+    servers.passages.extend((0..396).flat_map(|subject| traced(subject, 1.0, [0; 4])));
+    servers.passages.extend(traced(397, 3.0, [0, 500, 0, 0]));
+    servers.passages.extend(traced(398, 5.0, [0, 0, 400, 0]));
+    servers.passages.extend(traced(399, 7.0, [0, 0, 0, 300]));
+    servers.passages.extend(traced(400, 9.0, [200, 0, 0, 0]));
+    servers.passages.extend(traced(401, 7.0, [0; 4]).into_iter().take(3));
     servers.machines.extend((0..4).map(|id| {
         let load =
             |second| Load { stolen: f64::from(id) * 10.0 + second as f64, ..Load::default() };
@@ -421,13 +427,14 @@ fn the_slowest_are_put_down_to_whom_they_waited_for_and_to_that_machine_then() {
         rows.as_array().unwrap().iter().map(row).collect()
     };
     let steps = &serde_json::to_value(&report).unwrap()["steps"];
-    assert_eq!(pick(&json!([steps]), "/requests /left_out /all/p50_ms"), ["300|1|92"]);
+    assert_eq!(pick(&json!([steps]), "/requests /left_out /all/p50_ms"), ["400|1|92"]);
     assert_eq!(
         pick(&steps["slowest"]["causes"], "/step /part /excess_ms /machine/stolen /fault"),
         [
             "last verifier's job|guardian-3|500|33|-",
             "proposal and two votes|guardian-1|400|15|-",
             "proposal and two votes|guardian-2|300|27|slow",
+            "author to verifier|guardian-0|200|9|-",
         ]
     );
     let applied = json!([steps["guardians"][3]]);
