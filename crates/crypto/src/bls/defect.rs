@@ -10,12 +10,17 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use blst::*;
 
-#[cfg(target_arch = "x86_64")]
-use super::ifma::{self, Ifma};
 use super::{
     backend::Backend,
     curve::{CurvePoint, G2, Scalar, Z},
-    miller,
+    field::{BlstField, Field},
+    lanes::{Curve, Functions},
+    miller::{self, DIGITS},
+};
+#[cfg(target_arch = "x86_64")]
+use super::{
+    field::Avx2Field,
+    ifma::{Ifma, IfmaField},
 };
 
 /// How far a signature is from being right: a value of the pairing that is one if it is right.
@@ -24,32 +29,34 @@ use super::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Defect(blst_fp12);
 
-/// A member of G2 other than infinity. From its first batch on, it and its clones keep its lines.
+/// A member of G2 other than infinity. From its first batch on, it and its clones keep its functions.
 #[derive(Clone)]
 pub struct Prepared {
     pub point: G2,
-    lines: Arc<Lines>,
+    kept: Arc<Kept>,
 }
 
 #[derive(Default)]
-struct Lines {
+struct Kept {
     #[cfg(target_arch = "x86_64")]
-    ifma: OnceLock<Option<ifma::Lines>>,
-    blst: OnceLock<miller::Lines>,
+    ifma: OnceLock<Functions<IfmaField>>,
+    #[cfg(target_arch = "x86_64")]
+    avx2: OnceLock<Functions<Avx2Field>>,
+    blst: OnceLock<Functions<BlstField>>,
 }
 
 impl Defect {
     /// `Π e(point, key)`.
     pub fn of(backend: Backend, pairs: &[(CurvePoint, &Prepared)]) -> Self {
-        let by_ifma = match backend {
+        Self(match backend {
             #[cfg(target_arch = "x86_64")]
-            Backend::Ifma(_) => by_ifma(pairs),
-            _ => None,
-        };
-        let pairs = pairs.iter().map(|(point, key)| {
-            (*point, key.lines.blst.get_or_init(|| miller::Lines::new(&key.point)))
-        });
-        Self(by_ifma.unwrap_or_else(|| miller::product(pairs)))
+            Backend::Ifma(curve) => Ifma::detect()
+                .expect("its curve exists")
+                .finish_pairing(&miller_values(curve, pairs, |it| &it.ifma)),
+            #[cfg(target_arch = "x86_64")]
+            Backend::Avx2(curve) => miller::finish(&miller_values(curve, pairs, |it| &it.avx2)),
+            Backend::Blst(curve) => miller::finish(&miller_values(curve, pairs, |it| &it.blst)),
+        })
     }
 
     /// The same by blst alone, which keeps nothing. Single checks use it, and so are a second opinion.
@@ -96,17 +103,19 @@ impl Prepared {
 
 impl From<G2> for Prepared {
     fn from(point: G2) -> Self {
-        Self { point, lines: Arc::default() }
+        Self { point, kept: Arc::default() }
     }
 }
 
-#[cfg(target_arch = "x86_64")]
-fn by_ifma(pairs: &[(CurvePoint, &Prepared)]) -> Option<blst_fp12> {
-    let ifma = Ifma::detect()?;
-    let pairs = pairs.iter().map(|(point, key)| {
-        Some((point.0, key.lines.ifma.get_or_init(|| ifma.lines(&key.point.0)).as_ref()?))
-    });
-    Some(ifma.pair(&pairs.collect::<Option<Vec<_>>>()?))
+fn miller_values<F: Field>(
+    curve: &Curve<F>,
+    pairs: &[(CurvePoint, &Prepared)],
+    kept: impl Fn(&Kept) -> &OnceLock<Functions<F>>,
+) -> [blst_fp12; DIGITS] {
+    let pairs = pairs
+        .iter()
+        .map(|(point, key)| (*point, kept(&key.kept).get_or_init(|| curve.functions(&key.point))));
+    curve.miller_values(pairs)
 }
 
 fn by_blst(pairs: &[(CurvePoint, &Prepared)]) -> blst_fp12 {
@@ -147,14 +156,9 @@ mod tests {
             let (points, keys) = (awkward_points(rng, 130), random_keys(rng, 9));
             let keys = keys.iter().chain([Prepared::base(), Prepared::base_for_mapped()]);
             let pairs: Vec<_> = points.into_iter().zip(keys.cycle()).collect();
-            // The longest take more than one loop, and reach the bounds of each.
-            for pairs in
-                pairs[..30].chunks(1).chain([0, 2, 21, 63, 64, 130].map(|len| &pairs[..len]))
-            {
+            for pairs in pairs[..30].chunks(1).chain([0, 2, 21, 130].map(|len| &pairs[..len])) {
                 assert!(Defect::of(backend, pairs) == Defect::plainly(pairs));
             }
-            let by_blst = pairs.iter().all(|(_, key)| key.lines.blst.get().is_some());
-            assert_eq!(by_blst, backend.name() != "avx512-ifma");
         });
     }
 

@@ -26,19 +26,13 @@ pub struct Fp12 {
 }
 
 /// The lanes of a second factor, with the negative that i² makes of its imaginary part.
-pub struct Factor {
+struct Factor {
     re: Fp,
     im: Fp,
     minus_im: Fp,
 }
 
 impl Fp12 {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn one() -> Self {
-        let (one, zero) = (Fp::splat(&ONE), linear!(0 * Fp::splat(&ONE)));
-        Self { re: zero.select(1, &one), im: zero }
-    }
-
     /// blst keeps the even powers of w first, and then the odd ones.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn load(element: &blst_fp12) -> Self {
@@ -67,15 +61,6 @@ impl Fp12 {
         });
         let [re, im] = Self::dot(&shifted, &coefficients, None);
         Self { re: re.carry(), im: im.carry() }
-    }
-
-    /// Multiplies by 1 + a·w² + b·w³, given `[a, b]`. The bound of each part grows by 2p.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_line(&self, line: &[Factor; 2]) -> Self {
-        let wrapped = self.times_xi();
-        let [re, im] =
-            Self::dot(&[self.times_w(2, &wrapped), self.times_w(3, &wrapped)], line, None);
-        Self { re: linear!(1 * self.re, 1 * re), im: linear!(1 * self.im, 1 * im) }
     }
 
     /// The square of an element whose order divides p⁴ − p² + 1 (Granger and Scott, 2010).
@@ -147,18 +132,5 @@ impl Fp12 {
     fn shuffle(&self, lanes: [u64; 8], other: &Self) -> Self {
         let lanes = vector(lanes);
         Self { re: self.re.shuffle(lanes, &other.re), im: self.im.shuffle(lanes, &other.im) }
-    }
-}
-
-impl Factor {
-    /// In every lane, the number whose parts are in `lane` of `parts` and in the one after it.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn broadcast(parts: &Fp, negatives: &Fp, lane: u64) -> Self {
-        Self {
-            re: parts.broadcast(lane),
-            im: parts.broadcast(lane + 1),
-            minus_im: negatives.broadcast(lane + 1),
-        }
     }
 }

@@ -1,54 +1,19 @@
-//! A product of optimal ate pairings. Nothing in it is secret.
+//! The last steps of a product of optimal ate pairings. Nothing in it is secret.
 
-use std::array;
+use blst::{blst_fp12, blst_fp12_frobenius_map, blst_fp12_inverse};
 
-use blst::{blst_fp12, blst_fp12_frobenius_map, blst_fp12_inverse, blst_p1_affine};
+use super::fp12::Fp12;
+use crate::bls::miller::{DIGITS, Step, steps};
 
-use super::{
-    field::{Fp, linear},
-    fp12::{Factor, Fp12},
-    lines::Lines,
-};
-use crate::bls::miller::{Step, steps};
-
-/// Any point on the curve, and a key's lines.
-pub type Pair<'a> = (blst_p1_affine, &'a Lines);
-
-/// Between two squarings a loop takes two lines of each pair, and each adds 2p to a bound of 256p.
-const LOOP_PAIRS_MAX: usize = 63;
-
-/// `Π e(point, key)`.
+/// The same as [`miller::finish`](crate::bls::miller::finish).
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn product(pairs: &[Pair]) -> blst_fp12 {
-    let loops = pairs.chunks(LOOP_PAIRS_MAX).map(|pairs| miller_loop(pairs));
-    // The curve's parameter is −Z, and the conjugate will do for the inverse.
-    final_exponentiation(&loops.fold(Fp12::one(), |a, b| a.mul(&b)).conjugate()).store()
-}
-
-/// All pairs share the squarings. At infinity, which is (0, 0), every line is one.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn miller_loop(pairs: &[Pair]) -> Fp12 {
-    let spread = |point: &blst_p1_affine| array::from_fn(|lane| [point.x, point.y][lane / 2 % 2]);
-    let points: Vec<_> = pairs.iter().map(|(point, _)| Fp::load(spread(point))).collect();
-    let (mut product, mut values) = (Fp12::one(), Vec::with_capacity(pairs.len()));
-    for (index, step) in steps().enumerate() {
-        if index % 2 == 0 {
-            values.clear();
-            for ((_, lines), point) in pairs.iter().zip(&points) {
-                let value = lines.0[index / 2].mul(point);
-                values.push((value, linear!(-1 * value; + 2 p)));
-            }
-        }
-        if step == Step::Double {
-            product = product.mul(&product);
-        }
-        let first = 4 * (index as u64 % 2);
-        for (value, negative) in &values {
-            let part = |lane| Factor::broadcast(value, negative, lane);
-            product = product.mul_line(&[part(first), part(first + 2)]);
-        }
+pub fn finish(values: &[blst_fp12; DIGITS]) -> blst_fp12 {
+    let mut product = Fp12::load(&values[0]);
+    for value in &values[1..] {
+        product = (0..4).fold(product, |it, _| it.mul(&it)).mul(&Fp12::load(value));
     }
-    product
+    // The curve's parameter is −Z, and the conjugate will do for the inverse.
+    final_exponentiation(&product.conjugate()).store()
 }
 
 /// Raises to 3·(p¹² − 1)/r, as blst does, where r is the group's order.
@@ -67,7 +32,7 @@ fn final_exponentiation(f: &Fp12) -> Fp12 {
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn to_the_z(base: &Fp12) -> Fp12 {
-    steps().fold(*base, |power, step| match step {
+    (0..DIGITS).flat_map(steps).fold(*base, |power, step| match step {
         Step::Double => power.cyclotomic_square(),
         Step::Add => power.mul(base),
     })

@@ -9,6 +9,7 @@
 //! | `sign.rs`, with `ladder.rs` and `chain.rs` | checking and signing: the only ones that see a key |
 //! | `hash.rs`, `roots.rs` | hashing to the curve, and hints |
 //! | `weights.rs`, `buckets.rs`, `totals.rs` | the random sums of a batch of signatures |
+//! | `miller.rs`, `tower.rs` | the pairings of those sums, but for their last steps |
 //! | `rows.rs` | combining shares |
 
 mod affine;
@@ -20,6 +21,7 @@ mod hash;
 mod invert;
 mod jacobian;
 mod ladder;
+mod miller;
 mod roots;
 mod rows;
 mod sign;
@@ -27,6 +29,7 @@ mod subgroup;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod tower;
 mod weights;
 
 pub use affine::Affine;
@@ -34,6 +37,7 @@ use blst::blst_fp;
 pub use buckets::Term;
 pub use hash::Hint;
 use jacobian::Jacobian;
+pub use miller::Functions;
 pub use weights::{PLACES, Weight};
 
 use super::{
