@@ -17,6 +17,7 @@ pub mod ed25519;
 mod fma;
 pub mod hashes;
 mod instructions;
+mod sha;
 pub mod tweak;
 
 pub use committee::{Committee, GUARDIANS_MAX, GUARDIANS_MIN};

@@ -14,7 +14,7 @@ use std::ptr;
 use blst::*;
 use zeroize::{Zeroize, Zeroizing};
 
-use super::{CompressedPoint, DST, EncodedKey, EncodedPoint, fp};
+use super::{CompressedPoint, DST, EncodedKey, EncodedPoint};
 
 /// The curve's parameter is minus this. The group's order is Z⁴ − Z² + 1.
 pub const Z: u64 = 0xd201_0000_0001_0000;
@@ -313,23 +313,6 @@ impl G2 {
         // SAFETY: references only.
         unsafe { blst_p2_affine_is_inf(&self.0) }
     }
-}
-
-/// The two elements that RFC 9380 maps to the curve for `message`.
-pub fn hash_to_field(message: &[u8; 32]) -> [blst_fp; 2] {
-    let mut bytes = [0; 128];
-    // SAFETY: each pointer comes with its own length.
-    unsafe {
-        blst_expand_message_xmd(
-            bytes.as_mut_ptr(),
-            128,
-            message.as_ptr(),
-            32,
-            DST.as_ptr(),
-            DST.len(),
-        );
-    }
-    [&bytes[..64], &bytes[64..]].map(fp::reduce)
 }
 
 /// The bits of an encoding's first byte that mean "compressed", "infinity" and "the larger y".

@@ -6,12 +6,19 @@
 //! A [`Hint`] is y₀ + y₁, and which candidates those belong to. Then y₀ − y₁ = (g(x₀) − g(x₁))/hint.
 //! Signs are fixed afterwards, so roots that square right give the standard hash, whoever made the hint.
 
-use std::iter;
+use std::{array, iter};
 
 use blst::blst_fp;
 
 use super::{Affine, Curve, constants::*, fast};
-use crate::bls::field::{Fe, Field, Lanes, loose, tight};
+use crate::{
+    bls::{
+        DST,
+        field::{Fe, Field, Lanes, loose, tight},
+        fp,
+    },
+    sha::sha256_each,
+};
 
 crate::byte_array! {
     /// Spares whoever hashes a serial to the curve its two square roots. A wrong one only costs time.
@@ -58,6 +65,31 @@ impl<F: Field> Constants<F> {
 }
 
 impl<F: Field> Curve<F> {
+    /// The two elements of each message: `hash_to_field` by `expand_message_xmd`, in sections 5.2 and 5.3.1.
+    pub fn elements(&self, messages: &[&[u8; 32]]) -> Vec<[blst_fp; 2]> {
+        // Each hash begins with zeros or not, has 32 bytes that vary, and ends with a counter and the suite.
+        let hash = |zeros: usize, values: &[[u8; 32]], counter: &[u8]| {
+            let end = [counter, DST, &[DST.len() as u8]].concat();
+            let fill = |index: usize, bytes: &mut [u8]| {
+                bytes[..zeros].fill(0);
+                bytes[zeros..][..32].copy_from_slice(&values[index]);
+                bytes[zeros + 32..].copy_from_slice(&end);
+            };
+            fast!(self, sha256_each(values.len(), zeros + 32 + end.len(), fill))
+        };
+        let seeds = hash(64, &Vec::from_iter(messages.iter().map(|it| **it)), &[0, 128, 0]);
+        let (mut mixed, mut blocks) = (seeds.clone(), vec![[[0; 32]; 4]; messages.len()]);
+        for counter in 1..=4 {
+            for (index, block) in hash(0, &mixed, &[counter]).into_iter().enumerate() {
+                mixed[index] = array::from_fn(|at| seeds[index][at] ^ block[at]);
+                blocks[index][usize::from(counter) - 1] = block;
+            }
+        }
+        let halves =
+            |it: &[[u8; 32]; 4]| [&it[..2], &it[2..]].map(|it| fp::reduce(it.as_flattened()));
+        blocks.iter().map(halves).collect()
+    }
+
     /// The point of each pair of `elements`. Hints that are missing or wrong are made afresh.
     pub fn map(&self, elements: &[[blst_fp; 2]], hints: &mut [Option<Hint>]) -> Vec<Affine<F>> {
         assert_eq!(elements.len(), hints.len());

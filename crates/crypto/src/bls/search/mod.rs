@@ -11,7 +11,7 @@ use rand_chacha::ChaCha20Rng;
 use super::{
     EncodedPoint, Hint, PublicKey,
     backend::{Backend, on},
-    curve::{CurvePoint, hash_to_field},
+    curve::CurvePoint,
     defect::{Defect, Prepared},
     field::Field,
     lanes::{Affine, Curve, PLACES, Term, Weight},
@@ -142,8 +142,8 @@ impl<'a, F: Field> Batch<'a, F> {
         }
         let (messages, base) = match messages {
             Messages::Serials(serials, hints) => {
-                let elements: Vec<_> =
-                    indices.iter().map(|it| hash_to_field(serials[*it])).collect();
+                let elements =
+                    curve.elements(&Vec::from_iter(indices.iter().map(|it| serials[*it])));
                 let mut sorted: Vec<_> = indices.iter().map(|index| hints[*index]).collect();
                 let mapped = curve.map(&elements, &mut sorted);
                 indices.iter().zip(sorted).for_each(|(index, hint)| hints[*index] = hint);

@@ -12,7 +12,7 @@ mod points;
 #[cfg(test)]
 mod tests;
 
-use std::array;
+use std::{array, mem::take};
 
 pub use avx2::Avx2Field;
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
@@ -21,9 +21,9 @@ pub use ifma::IfmaField;
 use points::{Affine, Curve, Extended, fast};
 use rand_chacha::ChaCha20Rng;
 use rand_core::Rng;
-use sha2::{Digest, Sha512};
 
-use super::{Signed, plain_batch, prefixed};
+use super::{PREFIX, Signed, plain_batch, prefixed};
+use crate::sha::sha512_each;
 
 /// Each z has this many bits, and each other scalar this many. A window's digit takes one more.
 const SHORT_BITS: u32 = 127;
@@ -31,6 +31,10 @@ const LONG_BITS: u32 = 253;
 
 /// That of the group. A signature's s must be below it.
 const ORDER: Words = [0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60];
+
+/// Modulo that order.
+const TWO_TO_THE_384: Words =
+    [0x3982_2129_a02a_6271, 0xb64a_7f43_5e4f_dd95, 0x7ed9_ce5a_30a2_c131, 0x0210_6215_d086_329a];
 
 /// # Panics
 ///
@@ -41,7 +45,14 @@ pub fn all_valid<F: Field>(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
     }
     let curve = Curve::<F>::detect().expect("the caller has chosen the back end");
     let (mut short, mut long, mut total) = (Vec::new(), Vec::new(), [0; 8]);
-    for Signed { key, message, signature } in items {
+    let fill = |index: usize, bytes: &mut [u8]| {
+        let Signed { key, message, signature } = &items[index];
+        bytes[..32].copy_from_slice(&signature.0[..32]);
+        bytes[32..64].copy_from_slice(&key.0);
+        bytes[64..].copy_from_slice(&prefixed(message));
+    };
+    let hashes = fast!(curve, sha512_each(items.len(), 64 + PREFIX.len() + 32, fill));
+    for (Signed { key, signature, .. }, hash) in items.iter().zip(&hashes) {
         let ([r, s], _) = signature.0.as_chunks() else {
             unreachable!("a signature has two halves")
         };
@@ -49,15 +60,16 @@ pub fn all_valid<F: Field>(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
         if s.iter().rev().ge(ORDER.iter().rev()) {
             return false;
         }
-        let hash =
-            Sha512::new().chain_update(r).chain_update(key.0).chain_update(prefixed(message));
-        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+        // Folded below 2³⁸⁵, k times z still fits in 512 bits, so it is reduced only once.
+        let mut k: [u64; 8] = array::from_fn(|i| u64::from_le_bytes(hash.as_chunks().0[i]));
+        let top = [take(&mut k[6]), take(&mut k[7])];
+        add_product(&mut k, top, &TWO_TO_THE_384);
         let z = [rng.next_u64(), rng.next_u64() >> (128 - SHORT_BITS)];
         short.push((words(r), [z[0], z[1], 0, 0]));
         let mut zk = [0; 8];
-        add_product(&mut zk, z, words(k.as_bytes()));
+        add_product(&mut zk, z, &k);
         long.push((words(&key.0), words(reduce(zk).as_bytes())));
-        add_product(&mut total, z, s);
+        add_product(&mut total, z, &s);
     }
     let total = -reduce(total);
     long.push((words(&ED25519_BASEPOINT_COMPRESSED.0), words(total.as_bytes())));
@@ -140,11 +152,12 @@ fn digit(scalar: &Words, window: u32, width: u32) -> i64 {
     own + below - (own >> (width - 1) << width)
 }
 
-/// Adds `a · b` as integers. There is room for 2¹²⁸ of them.
-fn add_product(sum: &mut [u64; 8], a: [u64; 2], b: Words) {
+/// Adds `a · b` as integers. The sum must stay below 2⁵¹².
+#[inline]
+fn add_product(sum: &mut [u64; 8], a: [u64; 2], b: &[u64]) {
     for (at, a) in a.into_iter().enumerate() {
         let mut carry = 0;
-        for (word, b) in sum[at..].iter_mut().zip(b.into_iter().chain([0; 4])) {
+        for (word, b) in sum[at..].iter_mut().zip(b.iter().copied().chain([0; 4])) {
             (*word, carry) = a.carrying_mul_add(b, *word, carry);
         }
     }

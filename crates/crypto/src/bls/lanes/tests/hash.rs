@@ -5,7 +5,7 @@ use rand_core::Rng;
 
 use crate::bls::{
     backend::{Backend, on},
-    curve::{CurvePoint, G1, hash_to_field},
+    curve::{CurvePoint, G1},
     fixtures::*,
     fp,
     lanes::Hint,
@@ -20,7 +20,7 @@ fn hashes(backend: Backend, elements: &[[blst_fp; 2]], hints: &mut [Option<Hint>
 fn hashes_are_those_of_blst_whatever_the_hints() {
     repeat(|backend, rng| {
         let messages: Vec<[u8; 32]> = (0..60 + rng.next_u32() % 8).map(|_| bytes(rng)).collect();
-        let elements: Vec<_> = messages.iter().map(hash_to_field).collect();
+        let elements = on!(backend, curve => curve.elements(&Vec::from_iter(&messages)));
         let expected: Vec<_> = messages.iter().map(G1::hash).collect();
         let mut right = vec![None; messages.len()];
         assert!(hashes(backend, &elements, &mut right) == expected);
@@ -53,7 +53,7 @@ fn hashes_are_those_of_blst_whatever_the_hints() {
 fn a_right_hint_that_we_would_not_have_made_is_followed() {
     repeat(|backend, rng| {
         let message = bytes(rng);
-        let (elements, mut hints) = ([hash_to_field(&message)], [None]);
+        let (elements, mut hints) = (on!(backend, curve => curve.elements(&[&message])), [None]);
         hashes(Backend::all().last().unwrap(), &elements, &mut hints);
         let Hint(mut hint) = hints[0].unwrap();
         let flags = hint[0] & 0xc0;
