@@ -38,6 +38,8 @@ class Plan(NamedTuple):
     is_beyond_f: bool = False
     # Then no new member can be served at the end.
     closes_keyset: bool = False
+    # The last release's gateways cannot read them.
+    has_second_tags: bool = True
     excused_rules: tuple[str, ...] = ()
     outages: tuple[Outage, ...] = ()
 
@@ -141,7 +143,7 @@ def run(
                 mishaps.expect_closed_keyset(running)
                 probe.copy_pages(running.part)
             else:
-                probe.visit(running.part)
+                probe.visit(running.part, plan.has_second_tags)
         for logs in list(folder.glob("*/logs")):
             shutil.copytree(logs, folder / "logs")
     if not plan.is_beyond_f:

@@ -70,7 +70,7 @@ class Member:
         self.keyset = list(federation.keysets)[-1]
         self.account = SigningKey.generate()
 
-    def live(self):
+    def live(self, has_second_tags: bool):
         deposit = self._deposit(12)
         claim = self._draft(deposit, [2, 2, 2])
         a, b, c = self._succeed(claim)
@@ -88,7 +88,9 @@ class Member:
 
         self._be_refused(self._draft(_handed_in(b, a), [3]), 201)
         self._be_refused(self._draft(_handed_in(b), [2], tag=honest.tag), 202)
-        c = self._try_second_tags(self._try_salts(c), honest.tag)
+        c = self._try_salts(c)
+        if has_second_tags:
+            c = self._try_second_tags(c, honest.tag)
         _require(self._recover(honest) == [d, e], "a tag did not bring back its notes")
         redemption = self._draft(_handed_in(b, c, d, e), [], payout=12)
         self._succeed(redemption)

@@ -55,10 +55,10 @@ def revisit(part: Part, pool: Executor):
     list(pool.map(partial(_revisit, part, client.gateways(part)), part.chunks(".events")))
 
 
-def visit(part: Part):
+def visit(part: Part, has_second_tags: bool = True):
     """Uses the mint as a member would, and copies what the guardians and the reserve publish."""
     with Writer(part, "visit", ".probe") as writer:
-        Member(part.federation, Client(writer, client.gateways(part))).live()
+        Member(part.federation, Client(writer, client.gateways(part))).live(has_second_tags)
     expect_ready(part)
     copy_pages(part)
 

@@ -2,15 +2,18 @@
 
 import asyncio
 import re
+import shutil
 from asyncio import sleep
 from collections import Counter
 from datetime import date, timedelta
 from xml.etree import ElementTree
 
 from device_scenes import in_euros
+from recovery_scenes import approve, recover
 from rig import RESERVE, local
 from stage import EVERYONE, Stage, scene
-from wallet_scenes import Wallet
+from wallet_scenes import Wallet, bech32m, joined
+from wire import Key, T
 
 OURS = "DE02120300000000202051"
 IBANS = ["DE89370400440532013000", "DE02100500000054540402", "DE02500105170137075030"]
@@ -169,6 +172,18 @@ class Town:
         self.s.ok(50, "the audit gives the documented verdict", code == 0, "a bank", said[-200:])
 
 
+async def adopt(s: Stage) -> None:
+    """The keeper pays in the shortfall that `recover` names, and five operators approve."""
+
+    async def top_ups() -> list[str]:
+        return re.findall(
+            r"harbormint reserve (credit .*) --data", (await recover(s, 0, "adopt"))[1]
+        )
+
+    await insist(s, *(await s.until(top_ups, 60))[0].split())
+    await approve(s, s.some(T), "adopt")
+
+
 async def not_yet(_: Stage) -> bool:
     return False
 
@@ -187,3 +202,59 @@ async def bank_amid_kills(s: Stage) -> None:
     town.bank.balance -= 1
     code, _ = await keeper(s, "reconcile", town.bank.statement())
     s.ok(103, "a missing cent is noticed", code == 1)
+
+
+@scene(ground=in_euros, before=not_yet, limit=600)
+async def reserve_restored(s: Stage) -> None:
+    """The reserve's folder is lost. Its backup lacks credits, deposits, cash-outs and an export.
+    The keeper and the operators follow the guides, and nobody gains or loses."""
+    await (town := Town(s)).open()
+    for is_before_backup in True, False:
+        await town.pay_in()
+        held = town.accounts.copy()
+        await town.deposit_and_cash_out()
+        await town.export()
+        if is_before_backup:
+            await s.run_command("reserve", "backup", "reserve.backup", "--data", "reserve")
+    addresses = {iban: (await it("account"))["address"] for iban, it in town.members.items()}
+    s.rig.kill("reserve")
+    shutil.rmtree(f"{s.rig.folder}/reserve")
+    await s.run_command("reserve", "restore", "reserve.backup", "--data", "reserve")
+    s.rig.start("reserve")
+
+    await insist(s, "import", town.bank.statement(), "--from-records")
+    for iban, address in addresses.items():
+        lost = euros(held[iban] - town.accounts[iban])
+        await insist(s, "debit", address, lost, "--from-records", "--reference", iban)
+    await adopt(s)
+    await insist(s, "resume-exports", *town.exports)
+    await town.count("after a restore each member has its due", 105)
+    await town.pay_in()
+    await town.deposit_and_cash_out()
+    await town.export()
+    await town.reconcile(105)
+
+
+@scene(notes=0, limit=600)
+async def reserve_loses_its_key(s: Stage) -> None:
+    """The reserve is gone with its key and every backup, and five operators name a new one."""
+    member, account = await joined(s, "member", 10_000), Key().public
+    await member("redeem", 1_000, "--to", address := bech32m("hmaddr", account))
+    s.rig.kill("reserve")
+    shutil.rmtree(f"{s.rig.folder}/reserve")
+    _, key = await s.run_command("reserve", "--data", "reserve", "--print-identity")
+    s.rig.flags["reserve"] = {"--take-over": True}
+    s.rig.start("reserve")
+    await approve(s, s.some(T), "replace-reserve", f"{key.strip()},http://{local(RESERVE)}")
+    await approve(s, s.some(T), "restart", "0")
+    s.ok(105, "the mint opens with a new reserve", not await s.rig.unready())
+    await adopt(s)
+    if (await member("redeem", 9_000, "--to", address))["exit"]:
+        await member("check")
+
+    async def is_paid() -> bool:
+        return bool(await s.balance(account) == 10_000)
+
+    s.ok(105, "a new reserve makes each payout once, old or new", await s.until(is_paid, 60))
+    code, said = await s.run_command("audit", s.rig.invite)
+    s.ok(50, "the audit gives the documented verdict", code == 0, "a new reserve", said[-200:])

@@ -19,9 +19,10 @@ FAULTS = {
         lossy_links slow_disk_and_two_deaths absences_in_a_quiet_mint backups_under_load
         flips_at_all_seven idle_on_the_peers_port power_cut_after_kill overdraft
         reserve_moves_and_mint_ends wallets copies_* dishonest_shops restore_notices
-        power_cut_killed_wallet""",
+        power_cut_killed_wallet second_tags *market_day* reserve_restored""",
     "pauses": """shop_through_disasters crashes absences old_disks damage mixtures hung_reserve
-        workers_fail rotations_past_cheats absences_in_a_quiet_mint change_from_a_slow_mint""",
+        workers_fail rotations_past_cheats absences_in_a_quiet_mint change_from_a_slow_mint
+        replacement_amid_kills""",
     "network": """shop_through_disasters crashes old_disks mixtures lossy_links false_alarm
         far_reserve discreet_wallet""",
     "power": "power_cut_* *_without_power index_on_disk",
@@ -29,22 +30,23 @@ FAULTS = {
         backups_under_load signed_restarts restart_with* reserve_from_a_backup guardians_move
         reserve_moves_and_mint_ends audits *_lost_everywhere *_disks_lost first_start_empty
         pause_and_return power_cut_catching_up rotations_amid_kills rotations_without_power
-        overdraft audits_amid_kills wrong_folder absences_in_a_quiet_mint""",
+        overdraft audits_amid_kills wrong_folder absences_in_a_quiet_mint reserve_restored
+        reserve_loses_* replacement_amid_kills second_tags""",
     "bad disks": """damage three_flipped_bits passing_read_error bad_sector full_* stalled_disks
         flips_at_all_seven index_* rotten_reserve slow_disk_and_two_deaths unwritable_logs
         quarantine reserve_rules other_format payouts_that_seem_to_fail""",
     "clocks": "clock*",
     "cheats": """shop_through_disasters crashes absences *cheats* *_leader two_liars_in_bursts
         false_certificates pause_and_return audit_of_* wallets copies_* two_tills replayed_page
-        dishonest_shops""",
+        dishonest_shops replacement_amid_kills *market_day*""",
     "floods": """*_flood crowds_* junk_* call_burst made_up_collects small_queries
         idle_on_the_peers_port""",
-    "bad input": """crashes old_disks damage absences mixtures hostile_points false_ballots shop_*
-        odd_sales locked_payments wary_wallet reserve_rules doors_and_limits requests_in_person
-        discreet_wallet amounts_in_a_unit certificates_and_proxies wallet_words stuck_deposit
-        workers_fail""",
-    "copies": """shop_through_disasters copies_* two_devices two_tills restore* requests_in_person
-        wallet_words""",
+    "bad input": """crashes old_disks damage absences mixtures hostile_points false_ballots
+        shop_amid_kills shop_without_power shop_doors odd_sales locked_payments wary_wallet
+        reserve_rules doors_and_limits requests_in_person discreet_wallet amounts_in_a_unit
+        certificates_and_proxies wallet_words stuck_deposit workers_fail""",
+    "copies": """shop_through_disasters copies_* two_devices two_tills restores_in_use
+        restore_notices requests_in_person wallet_words *market_day*""",
 }
 
 # A row of the page. Its last cell is the result, which is drawn anew, and then any remark.

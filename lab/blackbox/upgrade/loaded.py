@@ -37,7 +37,9 @@ def main() -> None:
     for turn, at_s in enumerate(RESTARTS_S, start=options.seed):
         steps.append(Outage(at_s, 0, "upgrade", [f"guardian-{turn % len(RESTARTS_S)}", new]))
     latecomers_needed = Outage(70, 10, "kill", [step.arguments[0] for step in steps[1:3]])
-    plan = campaign.Plan(outages=(*steps, latecomers_needed), excused_rules=NEWER_RULES)
+    plan = campaign.Plan(
+        outages=(*steps, latecomers_needed), has_second_tags=False, excused_rules=NEWER_RULES
+    )
     with tempfile.TemporaryDirectory(dir="/dev/shm") as run_files:
         os.environ["HARBORMINT_RUN"] = run_files
         old = options.old.resolve()
