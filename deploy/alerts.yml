@@ -159,6 +159,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Over 85% of the memory that the guardian may have is in use." }
 
+      - alert: CertificateNotRenewed
+        expr: harbormint_tls_renewal_failing == 1
+        for: 2h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot renew its certificate. Its log says why." }
+
       - alert: CertificateExpiring
         expr: harbormint_tls_expiry_timestamp_seconds - time() < 10 * 86400
         labels: { severity: ticket }

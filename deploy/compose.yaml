@@ -1,5 +1,5 @@
 # One operator's servers. Start those that you run by name: docker compose up -d guardian gateway
-# docs/installing.md says what goes in ./public and ./tls.
+# docs/servers.md says what goes in ./public and ./tls.
 name: harbormint
 
 x-server: &server

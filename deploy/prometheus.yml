@@ -21,6 +21,7 @@ scrape_configs:
     scrape_interval: 1s
     metrics_path: /metrics/outages
     static_configs: [{ targets: ["localhost:7402"] }]
+  # This is also the port of `harbormint serve`, which needs no job for its web wallet.
   - job_name: gateway
     scrape_interval: 5s
     static_configs: [{ targets: ["localhost:7431"] }]

@@ -103,6 +103,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 
 - [ceremony](ceremony.md): making the keys without a dealer.
 - [dashboard](dashboard.md): what a guardian shows, and to whom.
+- [founding-in-six-commands](founding-in-six-commands.md): three steps of `setup`, and a certificate that renews itself.
 - [operating](operating.md): packages, the options that all servers share, and trying the guide.
 - [readiness](readiness.md): saying truthfully whether the mint serves.
 - [fees-and-audit](fees-and-audit.md): fees, rate limits, and checking that the notes are backed.

@@ -1,32 +1,20 @@
 // A member's money comes from a bank, buys at a stall, and goes back, by the screens and the keeper's commands.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { decodeQR } from "qr/decode.js";
+import { Bank, OURS, THEIRS } from "./bank.ts";
 import { TIMEOUT_MS } from "./federation.ts";
 import { Phone, photograph } from "./phone.ts";
 import { townWith } from "./suite.ts";
 
-const OURS = "DE02120300000000202051";
-const THEIRS = "DE89370400440532013000";
-
 describe("with a bank", () => {
   const { mint, newPage, newPhone, keeper } = townWith("--unit", "EUR", "--decimals", "2");
-  let entries = "";
-
-  function book(way: string, amount: string, details: string): void {
-    entries += `<Ntry><Amt Ccy="EUR">${amount}</Amt><CdtDbtInd>${way}</CdtDbtInd><Sts>BOOK</Sts>
-      <BookgDt><Dt>2027-01-08</Dt></BookgDt><AcctSvcrRef>${entries.length}</AcctSvcrRef>
-      <NtryDtls><TxDtls>${details}</TxDtls></NtryDtls></Ntry>`;
-  }
+  const bank = new Bank(join(mint.folder, "statement.xml"));
 
   async function reconcile(closing: string): Promise<void> {
-    const statement = `<Document><BkToCstmrStmt><Stmt><Acct><Id><IBAN>${OURS}</IBAN></Id></Acct>
-      <Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">${closing}</Amt>
-      <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-08</Dt></Dt></Bal>${entries}</Stmt></BkToCstmrStmt></Document>`;
-    writeFileSync(join(mint.folder, "statement.xml"), statement);
+    bank.writeStatement(closing);
     assert.match(await keeper("reconcile", "statement.xml"), /with 0.00 EUR to spare/);
   }
 
@@ -49,7 +37,7 @@ describe("with a bank", () => {
     assert.equal(await codeOn(ada), code);
     await photograph(ada.page, "bank-deposit");
 
-    book("CRDT", "50.00", `<RmtInf><Ustrd>${reference}</Ustrd></RmtInf>`);
+    bank.credit("50.00", reference);
     await reconcile("50.00");
     await ada.go();
     await photograph(ada.page, "bank-arrival");
@@ -80,7 +68,7 @@ describe("with a bank", () => {
 
     const file = await keeper("export", "monday");
     assert.match(file, />12.50<.*\n.*Zoë &lt;b&gt;&amp; Co.*DE89370400440532013000/);
-    book("DBIT", "12.50", `<Refs>${/<EndToEndId>\w+<\/EndToEndId>/.exec(file)![0]}</Refs>`);
+    bank.debit("12.50", file);
     await reconcile("37.50");
   });
 

@@ -1,136 +1,141 @@
-// docs/installing.md and the founding in docs/operating.md, with the package's configuration files. Four guardians
-// share one machine, so paths and ports are moved, and the test stands in for systemd and certbot.
+// docs/installing.md, with its commands as they stand there and the package's files. Five machines share this one, so
+// paths and ports are moved. The test stands in for systemd, and Pebble for Let's Encrypt.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { X509Certificate, createHash, randomInt } from "node:crypto";
-import { once } from "node:events";
-import { cpSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { X509Certificate, createHash } from "node:crypto";
+import { existsSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { connect } from "node:tls";
-import { promisify } from "node:util";
-import { LocalFederation, PROGRAM, until } from "./federation.ts";
+import { Bank, THEIRS } from "./bank.ts";
+import { LocalFederation } from "./federation.ts";
+import { Machine, freePorts, startPebble } from "./machine.ts";
 import { Phone, launch } from "./phone.ts";
 
-const execute = promisify(execFile);
-/** An address of this machine at which the guide's ports are free. */
-const HOST = `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}`;
-const [RESERVE, GATEWAY, WALLET] = [7410, 8443, 7443];
-const url = (port: number) => `https://${HOST}:${port}`;
+const PAGE = readFileSync("../docs/installing.md", "utf8");
 
-test("the guide leads from the ceremony to a phone that pays, through a renewal", async (suite) => {
-  const machine = new LocalFederation();
-  suite.after(() => machine.stop());
-  const etc = join(machine.folder, "etc/harbormint");
-  const certificate = join(etc, "tls/fullchain.pem");
-  mkdirSync(join(etc, "tls"), { recursive: true });
+/** The commands of the page's step with this number, with our values for its examples. */
+function step(number: number, values: Record<string, string> = {}): string {
+  const block = new RegExp(`^${number}\\. (?:(?!^\\d+\\. )[^])*?\`\`\`sh\n([^]*?)\`\`\``, "m");
+  return Object.entries(values).reduce(
+    (text, [example, ours]) => text.replaceAll(example, ours),
+    block.exec(PAGE)![1]!,
+  );
+}
 
-  const openssl = (line: string) => execute("openssl", line.split(" "), { cwd: join(etc, "tls") });
-  const key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout";
-  await openssl(`req -x509 -subj /CN=authority ${key} ca.key -out ca.pem`);
-  await openssl(`req -subj /CN=mint -addext subjectAltName=IP:${HOST} ${key} privkey.pem -out csr`);
-  const certify = async (days: number) => {
-    const signed = "-in csr -copy_extensions copy -CA ca.pem -CAkey ca.key -out fullchain.pem";
-    await openssl(`x509 -req ${signed} -days ${days}`);
-    return new X509Certificate(readFileSync(certificate));
-  };
-  const { publicKey } = await certify(30);
-  process.env["SSL_CERT_FILE"] = join(etc, "tls/ca.pem");
+test("the manual leads from the package to a deposit, a sale, a cash-out and books that agree", async (suite) => {
+  const town = new LocalFederation();
+  suite.after(() => town.stop());
+  const port = await freePorts(suite);
+  const [RESERVE, SERVE, ACME, METRICS] = [port, port + 1, port + 2, port + 3];
+  const directory = await startPebble(suite, town.folder, ACME, port + 4);
 
-  const run = async (cwd: string, line: string, ...more: string[]) =>
-    (await execute(PROGRAM, [...line.split(" "), ...more], { cwd })).stdout.trim();
-  const start = (server: string, root = machine.folder, edit = (text: string) => text) => {
-    const text = edit(readFileSync(`../deploy/config/${server}.toml`, "utf8"))
-      .replaceAll('"/', `"${root}/`)
-      .replaceAll(/\[::]|127\.0\.0\.1/g, HOST)
-      .replace(":443", `:${WALLET}`);
-    mkdirSync(join(root, `var/lib/harbormint-${server}`), { recursive: true });
-    writeFileSync(join(root, `${server}.toml`), text);
-    return machine.spawn(server, "--config", join(root, `${server}.toml`));
-  };
-
-  const reserve = start("reserve");
-  await until(async () => (await served(RESERVE)) !== undefined);
-  const identity = await run(machine.folder, "reserve --config reserve.toml --print-identity");
-
-  const operators = ["St. Mary’s Credit Union", "Quay", "Pier", "Dock"].map((name, number) => {
-    const root = join(machine.folder, String(number));
-    return { name, root, home: join(root, "var/lib/harbormint"), port: 7500 + 3 * number };
+  const keeper = new Machine(suite, town, "keeper", { reserve: RESERVE, serve: SERVE });
+  keeper.configure("reserve", { listen: `127.0.0.1:${RESERVE}`, listen_metrics: "127.0.0.1:0" });
+  keeper.configure("serve", {
+    listen: `127.0.0.1:${SERVE}`,
+    listen_metrics: `127.0.0.1:${METRICS}`,
+    listen_acme: `127.0.0.1:${ACME}`,
+    acme_directory: directory,
+    threads: "2",
   });
-  const codes: string[] = [];
-  for (const { name, home, port } of operators) {
-    mkdirSync(home, { recursive: true });
-    codes.push(await run(home, `setup code --address ${HOST}:${port} --name`, name));
-  }
-  const terms = `--mint Cash --note-fee 0 --reserve ${identity},${url(RESERVE)}`;
-  const open = async ({ root, home, port }: (typeof operators)[number]) => {
-    await run(home, `setup run --listen ${HOST}:${port} ${terms}`, ...codes);
-    mkdirSync(join(root, "etc/harbormint"), { recursive: true });
-    for (const file of ["guardian.keys", "federation.json"])
-      renameSync(join(home, file), join(root, "etc/harbormint", file));
-    const listen = ["peers", "clients", "http"].map(
-      (it, i) => `listen_${it} = "${HOST}:${port + i}"`,
-    );
-    start("guardian", root, (text) => [text, "threads = 2", ...listen].join("\n"));
-  };
-  await Promise.all(operators.map(open));
-  cpSync(join(operators[0]!.root, "etc/harbormint/federation.json"), join(etc, "federation.json"));
-  reserve.kill();
-  await once(reserve, "exit");
-  const servers = [
-    start("reserve", machine.folder, (text) => text.replace("#mints", "mints")),
-    start("gateway", machine.folder, (text) => `${text}threads = 2`),
-    start("web-wallet"),
-  ];
-  const allServe = async (serial?: string) => {
-    assert(servers.every((server) => (server.exitCode ?? server.signalCode) === null));
-    const serials = await Promise.all([RESERVE, GATEWAY, WALLET].map(served));
-    return serials.every((it) => it && it === (serial ?? it));
-  };
-  await until(allServe);
+  const operators = ["St. Mary’s Credit Union", "Quay", "Pier", "Dock"].map((name, number) => {
+    const first = port + 8 + 3 * number;
+    const machine = new Machine(suite, town, String(number), { guardian: first + 2 });
+    const [listen_peers, listen_clients, listen_http] = [0, 1, 2].map(
+      (i) => `127.0.0.1:${first + i}`,
+    ) as [string, string, string];
+    machine.configure("guardian", { listen_peers, listen_clients, listen_http, threads: "2" });
+    return { machine, values: { "Harbor Co-op": name, "guardian.harbor.example": listen_peers } };
+  });
 
-  const invite = (gateway: string) =>
-    run(etc, `setup invite --gateway ${gateway} --web-wallet ${url(WALLET)}`);
-  await assert.rejects(invite("http://mint.local"), /blocks http:\/\/mint.local/);
-  await assert.rejects(invite(url(RESERVE)), /cannot read \/federation/);
-  const link = await invite(url(GATEWAY));
+  const domain = { "mint.harbor.example": "localhost" };
+  const reserve = await keeper.run(step(3, domain));
+  assert.equal(await keeper.run(step(3, domain)), reserve);
+  await assert.rejects(keeper.run(step(3)), /this machine serves localhost/);
 
+  // Each operator is cut short once, before any code has come. Later all paste the same chat.
+  const founders = await Promise.all(
+    operators.map(async ({ machine, values }) => {
+      const command = step(5, { ...values, "--reserve KEY,URL": reserve });
+      const printed: string = await machine.run(command).catch((error) => error.stdout);
+      return { machine, command, code: /^ {2}(hm\w+)$/m.exec(printed)![1]! };
+    }),
+  );
+  const chat = founders.map(({ code }) => `Mine is ${code}.\n`).join("");
+  const answer = (number: number, word: string) =>
+    founders[number]!.machine.run(founders[number]!.command, `${chat}\n${word}\n`);
+  const [, ...said] = await Promise.all([
+    assert.rejects(answer(0, "no"), /the guardian is not started/),
+    ...[1, 2, 3].map((number) => answer(number, "Yes")),
+  ]);
+  const wary = founders[0]!.machine;
+  assert.deepEqual(wary.started, []);
+  await assert.rejects(answer(0, "yes"), /its ceremony is over/);
+  said.push(await wary.run("harbormint setup run --service", "yes\n"));
+  const fingerprints = new Set(said.map((it) => /^ {2}(\w{64})$/m.exec(it)![1]!));
+  assert.equal(fingerprints.size, 1);
+
+  const open = (FINGERPRINT: string) =>
+    keeper.run(step(7, { FINGERPRINT, ...operators[1]!.values }));
+  await assert.rejects(open("0".repeat(64)), /has another fingerprint/);
+  assert(!existsSync(keeper.path("/etc/harbormint/federation.json")));
+  const link = await open([...fingerprints][0]!);
+  assert.equal(await open([...fingerprints][0]!), link);
+  assert(link.startsWith(`https://localhost:${SERVE}/#hminvite1`), link);
+  const invite = `harbormint setup invite --federation etc/harbormint/federation.json --web-wallet https://localhost:${SERVE} --gateway`;
+  await assert.rejects(keeper.run(`${invite} http://mint.local`), /blocks http:\/\/mint.local/);
+  await assert.rejects(keeper.run(`${invite} https://localhost:${RESERVE}`), /read \/federation/);
+
+  const [profile, naming] = step(8, {
+    "mint.harbor.example:7410": `localhost:${RESERVE}`,
+    "/var/": keeper.path("/var/"),
+  }).split("\n");
+  const asKeeper = (command: string) => keeper.run(`${profile}\n${command}`);
+  await asKeeper(naming!);
+
+  const { publicKey } = new X509Certificate(
+    readFileSync(keeper.path("/etc/harbormint/tls/fullchain.pem")),
+  );
   const pin = createHash("sha256").update(publicKey.export({ type: "spki", format: "der" }));
   const browser = await launch(
-    HOST,
+    "localhost",
     `--ignore-certificate-errors-spki-list=${pin.digest("base64")}`,
   );
   suite.after(() => browser.close());
-  const [ada, bo] = await Promise.all([Phone.member(browser, link), Phone.member(browser, link)]);
+  const [ada, stall] = await Promise.all([Phone.open(browser, link), Phone.open(browser, link)]);
+  for (const phone of [ada, stall]) {
+    await phone.press("Join the mint");
+    await phone.holds("0.00 EUR");
+  }
   await ada.go("Deposit");
-  const credit = `reserve credit ${await ada.read("Your account")} 500 --url ${url(RESERVE)}`;
-  await run(machine.folder, `${credit} --data var/lib/harbormint-reserve`);
-  await ada.go("Deposit");
-  await ada.type("Amount", "500");
-  await ada.press("Deposit");
+  const bank = new Bank(keeper.path("statement.xml"));
+  bank.credit("50.00", await ada.read("Reference"));
+  bank.writeStatement("50.00");
+  await asKeeper(step(10));
+  await ada.go(/^50.00 EUR has come/);
+  for (const button of ["All of it", "Deposit", "Deposit it"]) await ada.press(button);
   await ada.sees("Done");
 
-  const { serialNumber } = await certify(60);
-  servers.forEach((server) => server.kill("SIGHUP"));
-  await until(() => allServe(serialNumber));
-  const metrics = await (await fetch(`http://${HOST}:7431/metrics`)).text();
-  const expiry = Number(/^harbormint_tls_expiry_timestamp_seconds (\d+)/m.exec(metrics)![1]);
-  assert.equal(Math.round((expiry - Date.now() / 1000) / 86_400), 60);
+  await stall.take(await ada.pay(await stall.ask("12.50")));
+  await stall.press("Receive it");
+  await stall.sees("Paid");
+  await stall.go("Redeem");
+  await stall.type("Amount", "12.34");
+  await stall.page.getByLabel("To my bank").check();
+  await stall.type("Your IBAN", THEIRS);
+  await stall.type("The account holder's name", "Stall 4");
+  await stall.press("Redeem");
+  await stall.press("Redeem it");
+  await stall.sees(/transfers it to your bank account/);
 
-  await bo.receive(await ada.send("120"), "Done");
-  await Promise.all([ada.holds("380"), bo.holds("120")]);
-  const audit = JSON.parse(await run(etc, "audit --json --timeout 180", link.split("#")[1]!));
-  assert.deepEqual([audit.backed, audit.current.owed], [true, 500]);
+  await asKeeper(step(12));
+  const transfers = readFileSync(keeper.path("transfers.xml"), "utf8");
+  assert.match(transfers, new RegExp(`>12.34<.*\n.*Stall 4.*${THEIRS}`));
+  bank.debit("12.34", transfers);
+  bank.writeStatement("37.65");
+  await assert.rejects(asKeeper(step(13)), { code: 1 });
+  bank.writeStatement("37.66");
+  assert.match(await asKeeper(step(13)), /with 0.00 EUR to spare/);
+  const audit = `harbormint audit --json --timeout 180 ${link.split("#")[1]}`;
+  assert.equal(JSON.parse(await keeper.run(audit)).backed, true);
+  assert.deepEqual(Phone.errors, []);
 });
-
-/** The serial number of the certificate at this port, if a server is there. */
-async function served(port: number): Promise<string | undefined> {
-  const socket = connect({ host: HOST, port, rejectUnauthorized: false });
-  return once(socket, "secureConnect")
-    .then(
-      () => socket.getPeerCertificate().serialNumber,
-      () => undefined,
-    )
-    .finally(() => socket.destroy());
-}

@@ -5,7 +5,7 @@ use std::{env, path::Path};
 use crate::{Outcome, command, step};
 
 /// Debian's packages, each with a command that succeeds if it is not needed.
-const PACKAGES: [(&str, &str); 5] = [
+const PACKAGES: [(&str, &str); 6] = [
     ("ca-certificates", "test -d /etc/ssl/certs"),
     (
         "chromium",
@@ -13,6 +13,7 @@ const PACKAGES: [(&str, &str); 5] = [
     ),
     ("iproute2", "PATH=$PATH:/usr/sbin:/sbin; type ip"),
     ("npm", "type npm"),
+    ("pebble", "type pebble-challtestsrv"),
     ("python3-venv", "python3 -c 'import ensurepip'"),
 ];
 

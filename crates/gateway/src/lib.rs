@@ -19,4 +19,4 @@ mod server;
 
 pub use config::{Config, GuardianAddress};
 pub use rate::RateLimit;
-pub use server::{serve, serve_on, serve_with_tap};
+pub use server::{Extras, serve, serve_on, serve_with};

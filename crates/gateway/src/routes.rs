@@ -81,6 +81,7 @@ pub fn site(
     screen: Screen,
     limiter: Option<Limiter>,
     tls: Option<Tls>,
+    more_metrics: impl Fn() -> String + Send + Sync + 'static,
 ) -> io::Result<Site> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
     let desk = Arc::new(Desk {
@@ -103,7 +104,7 @@ pub fn site(
     let shown = desk.clone();
     let metrics = move || {
         is_ready.set(shown.check_ready().is_ok().into());
-        registry.encode()
+        more_metrics() + &registry.encode()
     };
     let mut router = Router::new()
         .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))

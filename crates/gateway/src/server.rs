@@ -2,7 +2,8 @@
 
 use std::{fs, io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 
-use harbormint_client::{Quorum, Runtime, Tap};
+use axum::Router;
+use harbormint_client::{Quorum, Runtime};
 use harbormint_protocol::Federation;
 use harbormint_runtime as runtime;
 use harbormint_transport::{
@@ -19,17 +20,30 @@ use crate::{
     screen::Screen,
 };
 
-/// Runs a gateway for ever, unless it cannot start. It is safe to kill at any moment.
-pub fn serve(config: Config) -> io::Result<()> {
-    serve_with_tap(config, None)
+/// What the program that runs a gateway serves beside it.
+pub struct Extras {
+    /// On the gateway's port, at paths that it does not have.
+    pub pages: Router,
+    /// More lines for `/metrics`.
+    pub metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
-/// [`serve`], showing `tap` all that passes between the gateway and the guardians.
-pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
+impl Default for Extras {
+    fn default() -> Self {
+        Self { pages: Router::new(), metrics: Box::new(String::new) }
+    }
+}
+
+/// Runs a gateway for ever, unless it cannot start. It is safe to kill at any moment.
+pub fn serve(config: Config) -> io::Result<()> {
+    serve_with(config, Extras::default())
+}
+
+/// [`serve`], with more pages and metrics.
+pub fn serve_with(config: Config, extras: Extras) -> io::Result<()> {
     let federation = Arc::new(read_federation(&config)?);
     let (rate, receipt_file) = (config.rate(), config.receipt_file());
     let mut client = harbormint_client::Config::new(federation.clone());
-    client.tap = tap;
     if let Some(file) = &config.key_file {
         let key = key_file::read_or_make(file)?;
         tracing::info!(key = %key.public(), "operators can list this gateway with --gateway-keys");
@@ -44,7 +58,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     }
 
     runtime::without_disk(network_threads(client.workers), |context| async move {
-        run(context, config.http.open(config.listen)?, client, rate, receipt_file).await
+        run(context, config.http.open(config.listen)?, client, rate, receipt_file, extras).await
     })?
 }
 
@@ -55,7 +69,7 @@ pub async fn serve_on(
     client: harbormint_client::Config,
     rate: Option<RateLimit>,
 ) -> io::Result<()> {
-    run(context, entrance, client, rate, None).await
+    run(context, entrance, client, rate, None, Extras::default()).await
 }
 
 async fn run(
@@ -64,6 +78,7 @@ async fn run(
     mut client: harbormint_client::Config,
     rate: Option<RateLimit>,
     mut receipt_file: Option<PathBuf>,
+    extras: Extras,
 ) -> io::Result<()> {
     if let Some(file) = &receipt_file {
         let (checked, read) =
@@ -93,7 +108,9 @@ async fn run(
     }
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
-    let site = routes::site(context, quorum, screen, rate.map(Limiter::new), entrance.tls.clone())?;
+    let (limiter, tls) = (rate.map(Limiter::new), entrance.tls.clone());
+    let mut site = routes::site(context, quorum, screen, limiter, tls, extras.metrics)?;
+    site.router = site.router.merge(extras.pages);
     match http::serve(entrance, site, capacity, move |address, http| {
         Arc::new(budgets.payer(address, http))
     })

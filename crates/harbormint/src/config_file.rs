@@ -1,17 +1,18 @@
 //! `--config`, with which each server takes its options from a file.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use clap::{Arg, ArgAction, Command, value_parser};
+use clap::{Arg, ArgAction, Args, Command, value_parser};
 use toml::{Table, Value};
 
 use crate::files;
 
 /// The subcommands that have the option, and the variable that stands for it.
-const SERVERS: [(&str, &str); 6] = [
+const SERVERS: [(&str, &str); 7] = [
     ("guardian", "HARBORMINT_CONFIG"),
     ("worker", "HARBORMINT_WORKER_CONFIG"),
+    ("serve", "HARBORMINT_SERVE_CONFIG"),
     ("gateway", "HARBORMINT_GATEWAY_CONFIG"),
     ("reserve", "HARBORMINT_RESERVE_CONFIG"),
     ("shop", "HARBORMINT_SHOP_CONFIG"),
@@ -41,6 +42,16 @@ pub fn apply(mut program: Command) -> Result<Command> {
     Ok(program.mut_subcommand(name, |_| server))
 }
 
+/// A server's options as its file alone gives them. Our own environment is not that server's.
+pub fn read<T: Args>(path: &Path) -> Result<T> {
+    let (text, server) = (files::read(path)?, T::augment_args(Command::default()));
+    let read = || {
+        let server = set_defaults(server.mut_args(|it| it.env(None)), &toml::from_slice(&text)?)?;
+        anyhow::Ok(T::from_arg_matches(&server.try_get_matches_from(["harbormint"])?)?)
+    };
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
 fn set_defaults(mut server: Command, file: &Table) -> Result<Command> {
     for (key, value) in file {
         let is_meant =
@@ -66,7 +77,7 @@ fn as_flag(value: &Value) -> String {
 
 #[cfg(test)]
 mod tests {
-    use clap::{Args, FromArgMatches};
+    use clap::FromArgMatches;
     use harbormint_guardian_server::Config;
 
     use super::*;

@@ -56,6 +56,20 @@ pub fn rewrite(path: &Path, contents: &[u8]) -> Result<()> {
     rewrite().with_context(|| cannot("write", path))
 }
 
+/// Creates or replaces a file, which belongs to its folder's owner even if root writes it.
+pub fn replace_for_folder(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
+    let replace = || {
+        let new = draft(path, contents, mode)?;
+        if rustix::process::geteuid().is_root() {
+            fchown(&new, Some(fs::metadata(folder(path))?.uid()), None)?;
+            new.as_file().sync_all()?;
+        }
+        new.persist(path)?;
+        sync_folder(path)
+    };
+    replace().with_context(|| cannot("write", path))
+}
+
 /// Creates or replaces a file that anyone may read.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     replace(path, &serde_json::to_vec_pretty(value)?, 0o644).with_context(|| cannot("write", path))

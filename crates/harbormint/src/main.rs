@@ -1,5 +1,6 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
+mod acme;
 mod amend;
 mod audit;
 mod config_file;
@@ -13,6 +14,7 @@ mod pages;
 mod proof;
 mod recover;
 mod reserve;
+mod serve;
 mod setup;
 mod shop;
 mod show_receipt;
@@ -65,6 +67,7 @@ enum Command {
     Doctor(doctor::Command),
     Amend(amend::Command),
     Recover(recover::Command),
+    Serve(Box<serve::Command>),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
     WebWallet(web_wallet::Command),
@@ -88,6 +91,7 @@ fn run() -> Result<ExitCode> {
     process::prepare(tethered, is_guardian.then_some(harbormint_guardian_server::hand_over));
     if let Command::Guardian(_)
     | Command::Worker(_)
+    | Command::Serve(_)
     | Command::Gateway(_)
     | Command::Reserve(_)
     | Command::Shop(_)
@@ -109,6 +113,7 @@ fn run() -> Result<ExitCode> {
         Command::Doctor(command) => return command.run(),
         Command::Amend(command) => command.run()?,
         Command::Recover(command) => command.run()?,
+        Command::Serve(command) => command.run()?,
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
         Command::WebWallet(command) => command.run()?,

@@ -1,6 +1,6 @@
 //! The web wallet's files. They are built in `web/` and committed, so that cargo needs no Node.
 //!
-//! Whoever serves a wallet can take its money. So no gateway does, since members do not trust one.
+//! Whoever serves a wallet can take its money. So a plain gateway does not, since members do not trust one.
 
 use std::{convert::Infallible, net::SocketAddr, time::Duration};
 
@@ -46,8 +46,13 @@ impl Command {
 }
 
 pub async fn serve(entrance: Entrance) -> Infallible {
-    let ready = Router::new().route("/ready", get(async || "ready\n")).fallback(mend_link);
-    let router = FILES.into_iter().fold(ready, |router, (path, kind, bytes)| {
+    let router = pages().route("/ready", get(async || "ready\n"));
+    let connections = CAPACITY.connections.min(descriptors_max() / 4 * 3);
+    http::serve(entrance, router, http::Capacity { connections, ..CAPACITY }, |_, _| ()).await
+}
+
+pub fn pages() -> Router {
+    FILES.into_iter().fold(Router::new().fallback(mend_link), |router, (path, kind, bytes)| {
         let headers = [
             (CONTENT_TYPE, kind),
             (CACHE_CONTROL, "no-cache"),
@@ -64,9 +69,7 @@ pub async fn serve(entrance: Entrance) -> Infallible {
             (status, headers, [(ETAG, tag)], body)
         };
         router.route(path, get(file))
-    });
-    let connections = CAPACITY.connections.min(descriptors_max() / 4 * 3);
-    http::serve(entrance, router, http::Capacity { connections, ..CAPACITY }, |_, _| ()).await
+    })
 }
 
 /// Some programs write a link's `#` as `%23`, and the code behind it then reaches the server as a path.

@@ -14,7 +14,7 @@ use harbormint_guardian::{
 };
 
 const NO_ACCOUNT: &str = "The reserve has not opened an account for this mint: its keeper must \
-    start it with the federation file as `--mint`.";
+    run `harbormint setup open`, or start it with the federation file as `--mint`.";
 
 /// The federation as one guardian sees it. Others chose the names: never take them for markup.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ pub struct Access {
     data: PathBuf,
 
     /// Where the reserve serves HTTP.
-    #[arg(long, default_value = "http://127.0.0.1:7410")]
+    #[arg(long, env = "HARBORMINT_RESERVE_URL", default_value = "http://127.0.0.1:7410")]
     #[arg(value_parser = harbormint_transport::address::server_url)]
     pub url: String,
 }

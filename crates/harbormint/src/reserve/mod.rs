@@ -110,6 +110,14 @@ enum Order {
 }
 
 impl Command {
+    pub fn folder(self) -> PathBuf {
+        self.data.expect("clap requires it")
+    }
+
+    pub fn port(&self) -> u16 {
+        self.listen.port()
+    }
+
     pub fn run(self) -> Result<()> {
         if let Some(order) = self.order {
             return order.run();

@@ -43,8 +43,13 @@ pub fn for_phones(federation: &Federation, gateways: &[String], wallet: &str) ->
         let served: Federation = ask_once_up(url, "/federation")?;
         ensure!(served.id() == federation.id(), "the gateway at {url} serves another mint");
     }
-    check_key(&reserve, ask_once_up(&reserve.url, "/identity")?)?;
+    reserve_answers(&reserve)?;
     ask_once_up::<serde_json::Value>(wallet, "/manifest.webmanifest").map(drop)
+}
+
+/// Fails unless the reserve with this key answers at this URL.
+pub fn reserve_answers(reserve: &ReserveInfo) -> Result<()> {
+    check_key(reserve, ask_once_up(&reserve.url, "/identity")?)
 }
 
 /// Browsers let a page with HTTPS call only such URLs, and the machine that they run on.

@@ -7,15 +7,21 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Args;
+use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_guardian_server::secrets::{self, Passphrase};
 use harbormint_protocol::{
     Charter, Digest, EpochRules, Federation, GuardianCode, GuardianKeys, ReserveInfo,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
 };
 use harbormint_runtime as runtime;
 use harbormint_transport::address::{check_gateway, every_interface};
 
-use super::{FederationFile, Identity, checks, protect, roster};
+use super::{
+    FederationFile, Identity, checks,
+    machine::{Machine, hand_over},
+    prompts, protect,
+    roster::{self, Site},
+};
 use crate::{
     files,
     unit::{UnitOptions, parse_fee},
@@ -26,22 +32,37 @@ const CHOOSE_A_FEE: &str = "agree on a fee with the other operators, and give it
     With 1, each new note costs its holder one unit. With 0, payments are free, but anybody who \
     holds one unit can fill your disks. A higher fee makes payers easier to recognize by amount";
 
+const OTHER_FINGERPRINT: &str = "the keys that were saved here are not for that fingerprint";
+
 #[derive(Args)]
 pub struct Founder {
     /// Every guardian's code, this one's too, in any order. Leave them out to go on as before.
-    #[arg(value_name = "CODE", requires_all = ["mint", "reserve"])]
+    #[arg(value_name = "CODE", group = "roster", requires_all = ["mint", "reserve"])]
     codes: Vec<GuardianCode>,
 
+    /// In place of the codes: how many guardians there are. This prints your code, and asks for the others'.
+    #[arg(long, value_name = "N", group = "roster", requires_all = ["mint", "reserve", "name", "address"])]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(GUARDIANS_MIN as u64..=GUARDIANS_MAX as u64))]
+    guardians: Option<usize>,
+
+    /// The organization that runs this guardian.
+    #[arg(long, value_parser = roster::parse_name, requires = "guardians", conflicts_with = "codes")]
+    name: Option<String>,
+
+    /// Where the other guardians reach it, on port 7400 if none is given. It takes the next two ports too.
+    #[arg(long, value_name = "HOST[:PORT]", requires = "guardians", conflicts_with = "codes")]
+    address: Option<Site>,
+
     /// What members will call the mint. All must give the same.
-    #[arg(long, value_name = "NAME", requires = "codes")]
+    #[arg(long, value_name = "NAME", requires = "roster")]
     mint: Option<String>,
 
     /// `harbormint reserve --data FOLDER --print-identity` prints the key. All must give the same.
-    #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve, requires = "codes")]
+    #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve, requires = "roster")]
     reserve: Option<ReserveInfo>,
 
     /// What a member pays for each new note, such as 0.01, or 0. Digits alone count the smallest amounts. All must give the same, and `harbormint amend` can change it.
-    #[arg(long, value_name = "AMOUNT", requires = "codes")]
+    #[arg(long, value_name = "AMOUNT", requires = "roster")]
     note_fee: Option<String>,
 
     #[command(flatten)]
@@ -75,15 +96,64 @@ pub struct Founder {
     /// Where the first data folder goes.
     #[arg(long, env = "HARBORMINT_DATA", value_name = "FOLDER", default_value = "data")]
     data: PathBuf,
+
+    /// Put the files where guardian.toml names them, and start the guardian's unit once you have confirmed the fingerprint.
+    #[arg(long)]
+    service: bool,
+
+    #[command(flatten)]
+    machine: Machine,
 }
 
 impl Founder {
+    pub fn run(mut self) -> Result<()> {
+        let passphrase = self.identity.passphrase()?;
+        if !self.service {
+            self.found(passphrase.as_ref())?;
+            println!("Then back up {}, and start `harbormint guardian`.", self.keys.display());
+            return Ok(());
+        }
+        let unit: harbormint_guardian_server::Config = self.machine.options("guardian")?;
+        let federation = unit.federation.context("guardian.toml must name a `federation`")?;
+        (self.keys, self.data, self.file.federation) = (unit.keys, unit.data, federation);
+        // The unit's user owns the folder that its data folder is in.
+        let home = self.data.parent().filter(|it| it.is_dir());
+        let home = home.with_context(|| format!("{} is in no folder", self.data.display()))?;
+
+        // New terms beside an old key file are refused, as they are without the option.
+        if self.mint.is_none() && self.keys.exists() {
+            files::sync_name(&self.keys)?;
+            let (federation, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
+            let is_meant = self.finished.is_none_or(|it| it == federation.fingerprint());
+            ensure!(is_meant, "{OTHER_FINGERPRINT}");
+            announce(&federation, &keys);
+        } else {
+            self.found(passphrase.as_ref())?;
+        }
+        hand_over(&self.data, home)?;
+        hand_over(&self.keys, home)?;
+        println!("Then back up {}. Nobody can make it again.\n", self.keys.display());
+        if passphrase.is_some() && unit.passphrase_file.is_none() {
+            println!("The unit needs the passphrase: see \"A passphrase\" in docs/operating.md.");
+            println!("Then run `systemctl enable --now harbormint-guardian`.");
+            return Ok(());
+        }
+        ensure!(
+            prompts::is_confirmed()?,
+            "the guardian is not started. To be asked again, run `harbormint setup run --service`"
+        );
+        self.machine.start("guardian")?;
+        println!(
+            "The guardian runs. Give the fingerprint to the reserve's keeper, who opens the mint."
+        );
+        Ok(())
+    }
+
     /// The key file gets its name last. Until then no guardian can have voted with these keys, so
     /// it is safe to make a first data folder. After that it never is, and this refuses to.
-    pub fn run(self) -> Result<()> {
-        let passphrase = self.identity.passphrase()?;
+    fn found(&self, passphrase: Option<&Passphrase>) -> Result<()> {
         let saved_in = |path: &Path| {
-            let (federation, _) = secrets::read_keys(path, passphrase.as_ref()).ok()?;
+            let (federation, _) = secrets::read_keys(path, passphrase).ok()?;
             Some(federation.fingerprint())
         };
         if self.keys.exists() {
@@ -91,9 +161,14 @@ impl Founder {
             // The run that finished may have died before it could tell the others.
             let told = saved_in(&self.keys).map(|it| format!(", with the fingerprint {it}"));
             bail!(
-                "{} exists: its ceremony is over{}",
+                "{} exists: its ceremony is over{}{}",
                 self.keys.display(),
-                told.unwrap_or_default()
+                told.unwrap_or_default(),
+                if self.service {
+                    ". To start it, run `harbormint setup run --service`"
+                } else {
+                    ""
+                }
             );
         }
         // The federation file is written only once all have signed.
@@ -101,29 +176,20 @@ impl Founder {
         let is_signed =
             written.is_some_and(|it| saved_in(&self.unfinished()) == Some(it.fingerprint()));
         if self.finished.is_none() && !is_signed {
-            self.hold(passphrase.as_ref())?;
+            self.hold(passphrase)?;
         }
 
         // Reading the keys back also shows that the file can be opened.
-        let (federation, keys) = secrets::read_keys(&self.unfinished(), passphrase.as_ref())?;
+        let (federation, keys) = secrets::read_keys(&self.unfinished(), passphrase)?;
         let fingerprint = federation.fingerprint();
-        ensure!(
-            self.finished.is_none_or(|theirs| theirs == fingerprint),
-            "the keys that were saved here are not for that fingerprint"
-        );
+        ensure!(self.finished.is_none_or(|theirs| theirs == fingerprint), "{OTHER_FINGERPRINT}");
         files::write_json(&self.file.federation, &federation)?;
         harbormint_guardian_server::initialize(&self.data, &federation)?;
         files::rename(&self.unfinished(), &self.keys)?;
         if let Err(error) = fs::remove_file(&self.identity.path) {
             tracing::warn!(%error, "cannot delete {}", self.identity.path.display());
         }
-
-        let me = keys.owner(&federation).expect("the file has been checked");
-        println!(
-            "This is guardian {me} of the federation with the fingerprint\n\n  {fingerprint}\n"
-        );
-        println!("Hear it from each of the other {} operators in person.", federation.n() - 1);
-        println!("Then back up {}, and start `harbormint guardian`.", self.keys.display());
+        announce(&federation, &keys);
         Ok(())
     }
 
@@ -138,7 +204,7 @@ impl Founder {
         }
         ensure!(files::is_empty(&self.data), "{} is not empty", self.data.display());
 
-        let (charter, identity) = (self.charter()?, self.identity.read(passphrase)?);
+        let (charter, identity) = (self.charter(passphrase)?, self.identity.read(passphrase)?);
         let me = charter.find(&identity.public()).context("this guardian's own code is missing")?;
         let listen = self.listen.or(every_interface(&charter.guardians[me.index()].peer_address));
         let listen = listen.context("this guardian's address has no port")?;
@@ -161,13 +227,18 @@ impl Founder {
     }
 
     /// The one that the options describe, or else the one from the run before.
-    fn charter(&self) -> Result<Charter> {
+    fn charter(&self, passphrase: Option<&Passphrase>) -> Result<Charter> {
         let (Some(name), Some(reserve)) = (self.mint.clone(), self.reserve.clone()) else {
             return files::read_json(&self.charter).context("give the guardians' codes");
         };
-        let (guardians, epochs) = (roster::from_codes(&self.codes)?, EpochRules::default());
+        let mut guardians = roster::from_codes(&self.codes)?;
         let unit = self.unit.unit();
         let note_fee = parse_fee(self.note_fee.as_deref().context(CHOOSE_A_FEE)?, unit.as_ref())?;
+        if let (Some(count), Some(name), Some(site)) = (self.guardians, &self.name, &self.address) {
+            let own = self.identity.code(name.clone(), site, passphrase)?;
+            guardians = roster::from_codes(&prompts::gather(own, count, io::stdin().lock())?)?;
+        }
+        let epochs = EpochRules::default();
         let charter = Charter { name, guardians, reserve, epochs, note_fee, unit };
         charter.check()?;
         checks::before_founding(&charter.reserve)?;
@@ -179,6 +250,13 @@ impl Founder {
     fn unfinished(&self) -> PathBuf {
         self.keys.with_added_extension("unfinished")
     }
+}
+
+fn announce(federation: &Federation, keys: &GuardianKeys) {
+    let me = keys.owner(federation).expect("the file has been checked");
+    let fingerprint = federation.fingerprint();
+    println!("This is guardian {me} of the federation with the fingerprint\n\n  {fingerprint}\n");
+    println!("Hear it from each of the other {} operators in person.", federation.n() - 1);
 }
 
 pub fn parse_reserve(text: &str) -> Result<ReserveInfo> {

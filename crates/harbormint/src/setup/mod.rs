@@ -2,8 +2,11 @@
 
 mod checks;
 mod founder;
+mod keeper;
+mod machine;
 mod newcomer;
 mod passphrase;
+mod prompts;
 pub mod roster;
 
 use std::path::PathBuf;
@@ -23,7 +26,13 @@ use roster::Site;
 /// Found a federation, together with the other guardians.
 #[derive(Subcommand)]
 pub enum Command {
-    /// Step 1: make this guardian's identity, and print the code to send to the others.
+    /// Step 1, at the reserve: get a certificate, start the reserve, and print what the guardians need.
+    Reserve(keeper::Reserve),
+    /// Step 2, at each guardian: make the mint's keys with the others. If it is cut short, run it again.
+    Run(Box<founder::Founder>),
+    /// Step 3, at the reserve: open the mint's account, serve the members, and print their link.
+    Open(keeper::Open),
+    /// Make this guardian's identity and print its code, for a `setup run` that is given all codes.
     Code {
         /// The organization that runs this guardian.
         #[arg(long, value_parser = roster::parse_name)]
@@ -37,9 +46,7 @@ pub enum Command {
         #[command(flatten)]
         identity: Identity,
     },
-    /// Step 2: make the mint's keys with the others. If it is cut short, run it again.
-    Run(Box<founder::Founder>),
-    /// Step 3: print the invite code with which members join.
+    /// Later: print the invite code with which members join.
     Invite {
         /// A gateway for members to use. May be repeated.
         #[arg(long = "gateway", value_name = "URL", value_parser = crate::wallet::gateway_url)]
@@ -102,17 +109,19 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Code { name, address, identity } => {
-                let identity = identity.make_or_read()?.public();
-                println!("{}", GuardianCode { identity, name, address: address.to_string() });
+                println!("{}", identity.code(name, &address, identity.passphrase()?.as_ref())?);
                 eprintln!(
                     "\nSend this code to the other guardians. It holds no secret.\n\
                      When you have all of theirs, go on with `harbormint setup run`."
                 );
             }
+            Self::Reserve(step) => step.run()?,
+            Self::Open(step) => step.run()?,
             Self::Join(newcomer) => newcomer.run()?,
             Self::Run(founder) => founder.run()?,
             Self::Invite { gateways, web_wallet, file } => {
-                println!("{}", file.invite(gateways, web_wallet)?)
+                let reserve_url = file.reserve_url.as_deref();
+                println!("{}", invite(&file.read()?, reserve_url, gateways, web_wallet)?)
             }
             Self::Passphrase(change) => change.run()?,
             Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
@@ -122,17 +131,23 @@ impl Command {
 }
 
 impl Identity {
-    fn make_or_read(&self) -> Result<SigningKey> {
-        let passphrase = self.passphrase()?;
+    fn code(
+        &self,
+        name: String,
+        site: &Site,
+        passphrase: Option<&Passphrase>,
+    ) -> Result<GuardianCode> {
+        let identity = self.make_or_read(passphrase)?.public();
+        Ok(GuardianCode { identity, name, address: site.to_string() })
+    }
+
+    fn make_or_read(&self, passphrase: Option<&Passphrase>) -> Result<SigningKey> {
         if self.path.exists() {
             files::sync_name(&self.path)?;
-            return self.read(passphrase.as_ref());
+            return self.read(passphrase);
         }
         let key = SigningKey::random(&mut rand::rng());
-        files::create_secret(
-            &self.path,
-            &protect(&secrets::identity_file(&key), passphrase.as_ref()),
-        )?;
+        files::create_secret(&self.path, &protect(&secrets::identity_file(&key), passphrase))?;
         Ok(key)
     }
 
@@ -150,15 +165,6 @@ impl FederationFile {
         files::read_json(&self.federation)
     }
 
-    fn invite(&self, gateways: Vec<String>, web_wallet: Option<String>) -> Result<String> {
-        let federation = self.read()?;
-        follow_amendments(&federation, self.reserve_url.as_deref())?;
-        let invite = Invite::new(&federation, gateways);
-        let Some(url) = web_wallet else { return Ok(invite.to_string()) };
-        checks::for_phones(&federation, &invite.gateways, &url)?;
-        Ok(format!("{}/#{invite}", url.trim_end_matches('/')))
-    }
-
     fn move_guardian(&self, name: &str, site: &Site) -> Result<()> {
         let old = self.read()?;
         let guardian = old.charter().guardians.iter().find(|guardian| guardian.name == name);
@@ -172,6 +178,20 @@ impl FederationFile {
         println!("Restart guardians and gateways with it, and publish a new invite code.");
         Ok(())
     }
+}
+
+/// The invite code, or a link to the web wallet that has been checked.
+fn invite(
+    federation: &Federation,
+    reserve_url: Option<&str>,
+    gateways: Vec<String>,
+    web_wallet: Option<String>,
+) -> Result<String> {
+    follow_amendments(federation, reserve_url)?;
+    let invite = Invite::new(federation, gateways);
+    let Some(url) = web_wallet else { return Ok(invite.to_string()) };
+    checks::for_phones(federation, &invite.gateways, &url)?;
+    Ok(format!("{}/#{invite}", url.trim_end_matches('/')))
 }
 
 /// What to write in a secret file.

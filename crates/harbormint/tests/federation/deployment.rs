@@ -83,7 +83,7 @@ fn each_server_tells_systemd_that_it_has_started_and_one_that_fails_does_not() {
 fn every_unit_waits_for_its_start_and_is_spared_by_needrestart() {
     let files = fs::read_dir(format!("{DEPLOY}/systemd")).unwrap().map(|it| it.unwrap().path());
     let units = Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "service")));
-    assert_eq!(units.len(), 6);
+    assert_eq!(units.len(), 7);
     // This is how needrestart reads its settings.
     let is_spared =
         r"do shift; %r = %{$nrconf{override_rc}}; exit !grep { $ARGV[0] =~ $_ && !$r{$_} } keys %r";

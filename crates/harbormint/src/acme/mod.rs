@@ -1,0 +1,232 @@
+//! Keeps a certificate for one domain in the two files that [servers follow](harbormint_transport::http::tls::Tls).
+//!
+//! The files are the only state. The key stays from one certificate to the next, so a renewal
+//! replaces one file, and no crash can leave a chain beside another key.
+
+mod order;
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use harbormint_transport::{address::server_url, http::tls::Tls};
+use instant_acme::LetsEncrypt;
+use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData};
+use reqwest::Url;
+use x509_parser::{extensions::GeneralName, pem::parse_x509_pem, time::ASN1Time};
+use zeroize::Zeroizing;
+
+use crate::files;
+
+/// Between two looks at the certificate, and so between two tries. Let's Encrypt allows five failures an hour.
+const PAUSE_MAX: Duration = Duration::from_secs(15 * 60);
+
+#[derive(Args)]
+#[group(skip)]
+pub struct Options {
+    /// Get a certificate for this name, and renew it. That accepts the authority's terms of service.
+    ///
+    /// The name must lead to this machine, with port 80 open. The certificate is kept in
+    /// --tls-certificate and --tls-key [default: tls/ beside the federation file].
+    #[arg(long, value_name = "NAME", value_parser = parse_domain)]
+    pub domain: Option<String>,
+
+    /// The certificate authority, which must speak ACME.
+    #[arg(long, value_name = "URL", value_parser = server_url)]
+    #[arg(default_value = LetsEncrypt::Production.url())]
+    acme_directory: String,
+
+    /// Where the authority's calls to port 80 arrive. It is held only while they are awaited.
+    #[arg(long, value_name = "IP:PORT", default_value = "[::]:80")]
+    listen_acme: SocketAddr,
+}
+
+/// One domain's certificate, and where it comes from.
+pub struct Certificate {
+    pub domain: String,
+    pub chain: PathBuf,
+    pub key: PathBuf,
+    directory: String,
+    listen: SocketAddr,
+}
+
+/// When a certificate is valid, in seconds since 1970.
+#[derive(Clone, Copy)]
+struct Term {
+    start: i64,
+    end: i64,
+}
+
+impl Options {
+    /// `None` if no domain is given.
+    pub fn certificate(self, chain: PathBuf, key: PathBuf) -> Option<Certificate> {
+        let (directory, listen) = (self.acme_directory, self.listen_acme);
+        Some(Certificate { domain: self.domain?, chain, key, directory, listen })
+    }
+}
+
+impl Certificate {
+    /// Gets a new one, unless the files have one with over a third of its life left.
+    pub fn renew_if_due(&self) -> Result<()> {
+        if self.term().is_some_and(|it| !it.is_due(ASN1Time::now().timestamp())) {
+            return Ok(());
+        }
+        let Self { domain, directory, .. } = self;
+        tracing::info!(%domain, %directory, "asking for a TLS certificate");
+        self.renew().with_context(|| format!("cannot get a certificate for {domain}"))
+    }
+
+    /// Returns once the files can be served, and renews them from then on. The flag tells whether
+    /// the last try has failed.
+    ///
+    /// A first try that fails is repeated here, since a service manager would repeat it so fast
+    /// that the authority would lock the domain out.
+    pub fn keep(self) -> Result<Arc<AtomicBool>> {
+        let is_failing = Arc::new(AtomicBool::new(false));
+        if !self.can_be_served() {
+            // A folder that cannot be written takes an operator, and no second try.
+            self.keys()?;
+            while !self.try_renewing() {
+                thread::sleep(self.pause());
+            }
+        }
+        let shown = is_failing.clone();
+        thread::Builder::new().name("acme".into()).spawn(move || {
+            loop {
+                is_failing.store(!self.try_renewing(), Relaxed);
+                thread::sleep(self.pause());
+            }
+        })?;
+        Ok(shown)
+    }
+
+    fn try_renewing(&self) -> bool {
+        let Err(error) = self.renew_if_due() else { return true };
+        let (pause, meanwhile) = (humantime::format_duration(self.pause()), self.can_be_served());
+        let meanwhile = if meanwhile { "The last one stays" } else { "Nothing is served" };
+        tracing::error!("{error:#}. {meanwhile}, and the next try is in {pause}");
+        false
+    }
+
+    fn renew(&self) -> Result<()> {
+        let [account, key] = self.keys()?;
+        let chain = order::place(&self.directory, &account, &self.domain, &key, self.listen)?;
+        Term::of(chain.as_bytes(), &self.domain, &key).context("the authority's is of no use")?;
+        files::replace_for_folder(&self.chain, chain.as_bytes(), 0o644)
+    }
+
+    /// The account's key and the certificate's. Other servers read the second, by the folder's group.
+    fn keys(&self) -> Result<[KeyPair; 2]> {
+        files::check_writable(&self.chain)?;
+        let account = self.key.with_file_name("acme-account.pem");
+        Ok([read_or_make(&account, 0o600)?, read_or_make(&self.key, 0o640)?])
+    }
+
+    fn can_be_served(&self) -> bool {
+        Tls::read(&self.chain, &self.key).is_ok()
+    }
+
+    fn term(&self) -> Option<Term> {
+        Term::of(&fs::read(&self.chain).ok()?, &self.domain, &read_key(&self.key).ok()?).ok()
+    }
+
+    fn pause(&self) -> Duration {
+        self.term().map_or(PAUSE_MAX, Term::pause)
+    }
+}
+
+impl Term {
+    /// Fails unless `chain` begins with a certificate for this domain and this key.
+    fn of(chain: &[u8], domain: &str, key: &KeyPair) -> Result<Self> {
+        let (_, pem) = parse_x509_pem(chain)?;
+        let own = pem.parse_x509()?;
+        let names = own.subject_alternative_name()?.context("it has no names")?;
+        ensure!(names.value.general_names.contains(&GeneralName::DNSName(domain)), "another name");
+        ensure!(own.public_key().raw == key.subject_public_key_info(), "another key");
+        let (start, end) = (own.validity().not_before, own.validity().not_after);
+        Ok(Self { start: start.timestamp(), end: end.timestamp() })
+    }
+
+    fn is_due(self, now: i64) -> bool {
+        now >= self.end - (self.end - self.start) / 3
+    }
+
+    /// It leaves room for 30 tries, however short-lived the certificate is.
+    fn pause(self) -> Duration {
+        Duration::from_secs(((self.end - self.start) / 100).max(1) as u64).min(PAUSE_MAX)
+    }
+}
+
+/// Reads a name as people paste it, such as `https://Mint.Example.org/`.
+pub fn parse_domain(text: &str) -> Result<String> {
+    const EXPECTED: &str = "expected a name such as mint.example.org, with no port or path";
+    let text = text.trim();
+    let host = text.split_once("://").map_or(text, |(_, rest)| rest);
+    let url: Url = format!("https://{host}").parse().ok().context(EXPECTED)?;
+    let name = url.domain().filter(|name| url.as_str() == format!("https://{name}/"));
+    let is_plain =
+        |name: &&str| name.bytes().all(|c| c.is_ascii_alphanumeric() || b".-".contains(&c));
+    Ok(name.filter(is_plain).context(EXPECTED)?.trim_end_matches('.').into())
+}
+
+fn read_or_make(path: &Path, mode: u32) -> Result<KeyPair> {
+    if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+        let pem = Zeroizing::new(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?.serialize_pem());
+        files::replace_for_folder(path, pem.as_bytes(), mode)?;
+    }
+    read_key(path)
+}
+
+fn read_key(path: &Path) -> Result<KeyPair> {
+    let pem = Zeroizing::new(files::read(path)?);
+    let key = str::from_utf8(&pem).ok().and_then(|pem| KeyPair::from_pem(pem).ok());
+    key.with_context(|| format!("{} holds no key: delete it to have one made", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::CertificateParams;
+
+    use super::*;
+
+    #[test]
+    fn a_domain_is_read_as_people_paste_it() {
+        for text in ["mint.example", " Mint.Example.\n", "https://mint.example/"] {
+            assert_eq!(parse_domain(text).unwrap(), "mint.example");
+        }
+        assert_eq!(parse_domain("münze.example").unwrap(), "xn--mnze-0ra.example");
+        for text in ["", "a.example:8443", "a.example/b", "me@a.example", "10.0.0.1", "*.a", "a b"]
+        {
+            assert!(parse_domain(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_certificate_of_90_days_is_due_after_60_and_tried_for_four_times_an_hour() {
+        let day = 86_400;
+        let term = Term { start: day, end: 91 * day };
+        assert_eq!([0, 60, 61, 92].map(|it| term.is_due(it * day)), [false, false, true, true]);
+        assert_eq!(term.pause() * 4, Duration::from_secs(3600));
+    }
+
+    #[test]
+    fn a_certificate_counts_only_for_its_own_name_and_key() {
+        let [key, other] = [(); 2].map(|()| KeyPair::generate().unwrap());
+        let terms = CertificateParams::new(["mint.example".to_owned()]).unwrap();
+        let chain = terms.self_signed(&key).unwrap().pem();
+        assert!(Term::of(chain.as_bytes(), "mint.example", &key).is_ok());
+        assert!(Term::of(chain.as_bytes(), "shop.example", &key).is_err());
+        assert!(Term::of(chain.as_bytes(), "mint.example", &other).is_err());
+        assert!(Term::of(&chain.as_bytes()[..200], "mint.example", &key).is_err());
+    }
+}
