@@ -8,12 +8,14 @@ from collections import Counter
 from datetime import date, timedelta
 from xml.etree import ElementTree
 
+from amendment_scenes import lose_disks
 from device_scenes import in_euros
 from recovery_scenes import approve, recover
 from rig import RESERVE, local
-from stage import EVERYONE, Stage, scene
+from roster_scenes import has_ended
+from stage import EVERYONE, TINY, Stage, scene
 from wallet_scenes import Wallet, bech32m, joined
-from wire import Key, T
+from wire import Key, T, get_json
 
 OURS = "DE02120300000000202051"
 IBANS = ["DE89370400440532013000", "DE02100500000054540402", "DE02500105170137075030"]
@@ -136,7 +138,7 @@ class Town:
     async def move(self, iban: str, cents: int, *words: str) -> None:
         member = self.members[iban]
         if (await member(words[0], euros(cents), *words[1:]))["exit"]:
-            assert (await member("check"))["exit"] == 0, "it did not finish"
+            assert await self.s.until(lambda: has_ended(member), 90), "it did not finish"
 
     async def deposit_and_cash_out(self) -> None:
         for iban in IBANS:
@@ -204,35 +206,125 @@ async def bank_amid_kills(s: Stage) -> None:
     s.ok(103, "a missing cent is noticed", code == 1)
 
 
-@scene(ground=in_euros, before=not_yet, limit=600)
-async def reserve_restored(s: Stage) -> None:
-    """The reserve's folder is lost. Its backup lacks credits, deposits, cash-outs and an export.
-    The keeper and the operators follow the guides, and nobody gains or loses."""
-    await (town := Town(s)).open()
+async def back_up(s: Stage) -> None:
+    code, said = await s.run_command("reserve", "backup", "reserve.backup", "--data", "reserve")
+    assert code == 0, said
+
+
+async def restore(s: Stage, *options: str) -> None:
+    """The reserve's machine is lost, and its keeper makes a folder from the backup."""
+    s.rig.kill("reserve")
+    shutil.rmtree(f"{s.rig.folder}/reserve")
+
+    async def succeeds() -> bool:
+        words = ["reserve", "restore", "reserve.backup", "--data", "reserve", *options]
+        return bool((await s.run_command(*words))[0] == 0)
+
+    s.ok(105, "a backup can be restored", await s.until(succeeds, 120), options)
+    s.rig.start("reserve")
+
+
+async def confirm(s: Stage) -> None:
+    await s.until(lambda: get_json(RESERVE, "/terms"), 30)
+    _, said = await s.run_command("audit", s.rig.invite)
+    s.ok(105, "a restored reserve has not gone back", "gone back" not in said, said[-300:])
+    s.rig.kill("reserve")
+    await s.run_command("reserve", "confirm", "--data", "reserve")
+    s.rig.start("reserve")
+
+
+async def outlive_a_backup(town: Town) -> Counter[str]:
+    """Returns what each member has deposited since the backup."""
+    await town.open()
     for is_before_backup in True, False:
         await town.pay_in()
         held = town.accounts.copy()
         await town.deposit_and_cash_out()
         await town.export()
         if is_before_backup:
-            await s.run_command("reserve", "backup", "reserve.backup", "--data", "reserve")
-    addresses = {iban: (await it("account"))["address"] for iban, it in town.members.items()}
-    s.rig.kill("reserve")
-    shutil.rmtree(f"{s.rig.folder}/reserve")
-    await s.run_command("reserve", "restore", "reserve.backup", "--data", "reserve")
-    s.rig.start("reserve")
+            await back_up(town.s)
+    return held - town.accounts
 
-    await insist(s, "import", town.bank.statement(), "--from-records")
-    for iban, address in addresses.items():
-        lost = euros(held[iban] - town.accounts[iban])
-        await insist(s, "debit", address, lost, "--from-records", "--reference", iban)
-    await adopt(s)
-    await insist(s, "resume-exports", *town.exports)
+
+async def carry_on(town: Town) -> None:
+    await insist(town.s, "resume-exports", *town.exports)
     await town.count("after a restore each member has its due", 105)
     await town.pay_in()
     await town.deposit_and_cash_out()
     await town.export()
     await town.reconcile(105)
+
+
+@scene(ground=in_euros, before=not_yet, limit=600)
+async def reserve_restored(s: Stage) -> None:
+    """The reserve's folder is lost, and two guardians are dead. Its backup lacks credits, deposits,
+    cash-outs and an export. The keeper repeats none of them, and nobody gains or loses."""
+    await outlive_a_backup(town := Town(s))
+    s.rig.kill(*(dead := s.some(2)))
+    await restore(s)
+    await confirm(s)
+    s.rig.start(*dead)
+    await carry_on(town)
+
+
+@scene(ground=in_euros, before=not_yet, limit=600)
+async def reserve_restored_from_records(s: Stage) -> None:
+    """The same while all guardians are dead. The keeper accepts the loss and repeats the entries,
+    and the operators adopt the journal."""
+    deposits = await outlive_a_backup(town := Town(s))
+    addresses = {iban: (await it("account"))["address"] for iban, it in town.members.items()}
+    s.rig.kill(*EVERYONE)
+    await restore(s, "--accept-loss")
+    s.rig.start(*EVERYONE)
+    await insist(s, "import", town.bank.statement(), "--from-records")
+    for iban, address in addresses.items():
+        lost = euros(deposits[iban])
+        await insist(s, "debit", address, lost, "--from-records", "--reference", iban)
+    await adopt(s)
+    await carry_on(town)
+
+
+@scene(epochs=TINY, limit=700)
+async def reserve_lost_under_load(s: Stage) -> None:
+    """Five times the reserve's disk is lost amid transfers, deposits and redemptions, and two
+    guardians die or lose their disks with it. Only the first day's backup is left."""
+    await back_up(s)
+    payee, sent, is_open = Key().public, Counter[str](), True
+    before = await s.balance(s.account.public)
+
+    async def transfer() -> None:
+        while is_open:
+            await s.transfer(s.account.public, payee, 1)
+            sent["transfers"] += 1
+
+    async def deposit_and_redeem() -> None:
+        while is_open:
+            await s.swap(await s.fund([10]), 300, payout=1 << 10)
+            sent["deposits"] += 1
+
+    members = asyncio.gather(*(it() for it in [transfer] * 6 + [deposit_and_redeem] * 3))
+    for turn in range(5):
+        goal = sent["transfers"] + 40
+        assert await s.until(lambda goal=goal: sleep(0, sent["transfers"] > goal), 90), turn
+        s.rig.kill("reserve", *(two := s.some(2)))
+        if turn % 2:
+            lose_disks(s, two)
+        await restore(s)
+        await confirm(s)
+        s.rig.start(*(g for g in two if g not in s.rig.running))
+        await s.rig.unready()
+    is_open = False
+    await members
+    s.ok.requests += sent["transfers"]
+
+    async def add_up() -> bool:
+        held = await s.balance(payee), await s.balance(s.account.public)
+        return held == (sent["transfers"], before - sent["transfers"])
+
+    rule = "each confirmed transfer, deposit and payout outlasts the reserve's disk, once"
+    s.ok(105, rule, await s.until(add_up, 60), sent, await s.balance(payee))
+    code, said = await s.run_command("audit", s.rig.invite)
+    s.ok(50, "the audit gives the documented verdict", code == 0, "restored", said[-200:])
 
 
 @scene(notes=0, limit=600)
@@ -249,8 +341,8 @@ async def reserve_loses_its_key(s: Stage) -> None:
     await approve(s, s.some(T), "restart", "0")
     s.ok(105, "the mint opens with a new reserve", not await s.rig.unready())
     await adopt(s)
-    if (await member("redeem", 9_000, "--to", address))["exit"]:
-        await member("check")
+    await member("redeem", 9_000, "--to", address)
+    s.ok(105, "a wallet follows to the new reserve", await s.until(lambda: has_ended(member), 120))
 
     async def is_paid() -> bool:
         return bool(await s.balance(account) == 10_000)

@@ -1,4 +1,4 @@
-"""A mint that has lost history, and the way back, as "Lost history" of docs/recovering.md has it."""
+"""A mint that has lost history, and the way back, as in "Lost history" of docs/recovering.md."""
 
 import asyncio
 import glob

@@ -19,7 +19,8 @@ FAULTS = {
         lossy_links slow_disk_and_two_deaths absences_in_a_quiet_mint backups_under_load
         flips_at_all_seven idle_on_the_peers_port power_cut_after_kill overdraft
         reserve_moves_and_mint_ends wallets copies_* dishonest_shops restore_notices
-        power_cut_killed_wallet second_tags *market_day* reserve_restored""",
+        power_cut_killed_wallet second_tags *market_day* reserve_restored* reserve_lost_*
+        roster_*""",
     "pauses": """shop_through_disasters crashes absences old_disks damage mixtures hung_reserve
         workers_fail rotations_past_cheats absences_in_a_quiet_mint change_from_a_slow_mint
         replacement_amid_kills""",
@@ -30,8 +31,8 @@ FAULTS = {
         backups_under_load signed_restarts restart_with* reserve_from_a_backup guardians_move
         reserve_moves_and_mint_ends audits *_lost_everywhere *_disks_lost first_start_empty
         pause_and_return power_cut_catching_up rotations_amid_kills rotations_without_power
-        overdraft audits_amid_kills wrong_folder absences_in_a_quiet_mint reserve_restored
-        reserve_loses_* replacement_amid_kills second_tags""",
+        overdraft audits_amid_kills wrong_folder absences_in_a_quiet_mint reserve_restored*
+        reserve_lost_* reserve_loses_* replacement_amid_kills second_tags roster_*""",
     "bad disks": """damage three_flipped_bits passing_read_error bad_sector full_* stalled_disks
         flips_at_all_seven index_* rotten_reserve slow_disk_and_two_deaths unwritable_logs
         quarantine reserve_rules other_format payouts_that_seem_to_fail""",

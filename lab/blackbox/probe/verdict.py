@@ -112,6 +112,7 @@ TITLES = dict(
             "tellers",
             "the reserve's backup",
             "the shop's backups",
+            "guardians can be added and removed",
         ],
         1,
     )
