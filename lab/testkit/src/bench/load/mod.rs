@@ -171,7 +171,7 @@ impl<'a> Generator<'a> {
             drained();
             say("healing, and settling what is open");
             members.patience.heal();
-            _ = places.acquire_many(JOBS_OPEN_MAX as u32).await;
+            settle(&places).await;
             if !matches!(rotated.await, Ok(true)) {
                 scores.update(|results| {
                     results.failures.push("a rotation is not in force by the end".into())
@@ -207,5 +207,16 @@ async fn show_progress(scores: Arc<Scores>, clock: Clock, seconds: f64) {
             scores.waiting()
         ));
         progress.advance(1);
+    }
+}
+
+/// Waits until every job has given its place back. After an overload that takes minutes.
+async fn settle(places: &Semaphore) {
+    let open = || (JOBS_OPEN_MAX - places.available_permits()) as u64;
+    let mut left = open();
+    let progress = Progress::new("settling requests", left);
+    while left > 0 {
+        sleep(POLL_INTERVAL).await;
+        progress.advance(std::mem::replace(&mut left, open()) - left);
     }
 }
