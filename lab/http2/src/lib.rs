@@ -4,7 +4,7 @@
 //! more than the call. Whoever multiplexes has many calls to make.
 
 use std::sync::{
-    Arc,
+    Arc, Mutex, MutexGuard, PoisonError,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -19,7 +19,6 @@ use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs, pki_types::Certific
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::Mutex,
     time::{Instant, timeout},
 };
 use tokio_rustls::TlsConnector;
@@ -38,6 +37,9 @@ pub struct Http2 {
     tls: Option<Arc<ClientConfig>>,
     bytes: Arc<[AtomicU64; 2]>,
     connection: Arc<Mutex<Option<Connection>>>,
+    /// Held while one call dials for all. A lock of this kind passes to the next in line, who may wait
+    /// seconds for a thread. If every call took it, a busy client would make next to none.
+    dialling: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// With when it was last used.
@@ -83,9 +85,9 @@ impl Http for Http2 {
 impl Http2 {
     /// Calls `host:port`. With a `certificate`, it uses TLS and trusts no other.
     pub fn new(address: &str, certificate: Option<&CertificateDer<'_>>) -> Result<Self, Failure> {
-        let (tls, (bytes, connection)) =
+        let (tls, (bytes, connection, dialling)) =
             (certificate.map(trusting).transpose()?, Default::default());
-        Ok(Self { authority: address.parse()?, tls, bytes, connection })
+        Ok(Self { authority: address.parse()?, tls, bytes, connection, dialling })
     }
 
     /// What it has written to its sockets, and what it has read from them.
@@ -94,17 +96,32 @@ impl Http2 {
     }
 
     async fn ready(&self) -> Result<SendRequest<Bytes>, Failure> {
-        let (mut connection, now) = (self.connection.lock().await, Instant::now());
-        if let Some((sender, used_at)) = &mut *connection
-            && now < std::mem::replace(used_at, now) + POOL_TIMEOUT
-            && let Ok(sender) = sender.clone().ready().await
-        {
+        if let Some(sender) = self.open().await {
             return Ok(sender);
         }
-        *connection = None;
+        let _turn = self.dialling.lock().await;
+        if let Some(sender) = self.open().await {
+            return Ok(sender);
+        }
         let sender = Box::pin(timeout(CONNECT_TIMEOUT, self.dial())).await??;
-        *connection = Some((sender.clone(), now));
+        *self.connection() = Some((sender.clone(), Instant::now()));
         Ok(sender)
+    }
+
+    /// The connection, unless it is lost or has been idle for too long.
+    async fn open(&self) -> Option<SendRequest<Bytes>> {
+        let sender = {
+            let (mut connection, now) = (self.connection(), Instant::now());
+            let (sender, used_at) =
+                connection.as_mut().filter(|(_, used_at)| now < *used_at + POOL_TIMEOUT)?;
+            *used_at = now;
+            sender.clone()
+        };
+        sender.ready().await.ok()
+    }
+
+    fn connection(&self) -> MutexGuard<'_, Option<Connection>> {
+        self.connection.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     async fn dial(&self) -> Result<SendRequest<Bytes>, Failure> {
@@ -146,4 +163,28 @@ fn trusting(certificate: &CertificateDer<'_>) -> Result<Arc<ClientConfig>, rustl
         .with_no_client_auth();
     config.alpn_protocols = vec![b"h2".into()];
     Ok(Arc::new(config))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        pin::pin,
+        task::{Context, Waker},
+    };
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_waits_for_a_thread_holds_up_no_other() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let http = Http2::new(&listener.local_addr().unwrap().to_string(), None).unwrap();
+        let context = &mut Context::from_waker(Waker::noop());
+        let (mut first, mut starved) = (pin!(http.ready()), pin!(http.ready()));
+        assert!(first.as_mut().poll(context).is_pending());
+        assert!(starved.as_mut().poll(context).is_pending());
+        first.await.unwrap();
+        assert!(pin!(http.ready()).poll(context).is_ready());
+    }
 }
