@@ -41,3 +41,26 @@ Our first design kept `setup code` as a step, and came to 15. We had guessed tha
 There is one new timer: a hundredth of the certificate's life, and 15 minutes at most. The servers' look at their files, once a second, is too fast for an authority. ACME's renewal information is not used, since Debian 12's Pebble lacks it. So a revoked certificate is not replaced early.
 
 `serve` puts the gateway into the process and the origin that serve the wallet's code. A flaw in the gateway could then take members' money. Both already read one TLS key, so that much could impersonate the wallet before. `gateway` and `web-wallet` stay for those who want two machines.
+
+## Trying it
+
+We built the release package, and followed `docs/installing.md` as a new operator would, on five containers with Debian 12 and systemd. Their network had no way out, and Pebble was the authority, which took one more line in `serve.toml`.
+
+| | |
+|---|---|
+| founding | `setup reserve` took 1.2 s, the ceremony about 2 s, and `setup open` 0.5 s. A second `serve`, at a guardian, got its own certificate |
+| money | Chromium deposited 50.00 EUR from a statement, paid 12.50 at a stall, and cashed out 12.34. `reconcile` had 0.00 to spare |
+
+These used a package of the debug build, with certificates that lasted 150 s, and four wallets that paid in a loop:
+
+| | |
+|---|---|
+| two renewals | All 635 payments passed. 51 calls went to the guardians directly, since the four shared one address and met its rate limit |
+| port 80 cut off, with no rate limit | Ten tries failed, each with its cause in the log, and the metric was 1. The first try after the cut succeeded. All 352 payments passed, through the gateway |
+| `setup run` killed at its question | `setup run --service` asked again, and started the guardian |
+| a reboot of all five | The mint opened unaided |
+
+It showed two faults of ours. The library's default key is P-384, and an ACME account needs P-256. And merging the wallet's pages took the CORS header from a plain gateway's 404.
+
+`web/browser-test/founding.test.ts` reads its commands from the page, and takes about 20 s. It stands in for systemd, and runs every server as one user, so only the trial above has covered the units and the files' owners.
+No public authority was called, and no real bank or phone was used.

@@ -110,7 +110,8 @@ async fn run(
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
     let (limiter, tls) = (rate.map(Limiter::new), entrance.tls.clone());
     let mut site = routes::site(context, quorum, screen, limiter, tls, extras.metrics)?;
-    site.router = site.router.merge(extras.pages);
+    // In this order our 404, which any page may read, stays unless the extras have their own.
+    site.router = extras.pages.merge(site.router);
     match http::serve(entrance, site, capacity, move |address, http| {
         Arc::new(budgets.payer(address, http))
     })
