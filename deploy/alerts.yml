@@ -220,6 +220,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The reserve has had no backup for a day. Run `harbormint reserve backup`." }
 
+      - alert: ReserveUnmirrored
+        expr: harbormint_reserve_mirror_written > harbormint_reserve_mirror_stored and changes(harbormint_reserve_mirror_stored[1m]) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Too few guardians store the reserve's mirror, so transfers wait. See their logs." }
+
       - alert: ReserveWaiting
         expr: harbormint_reserve_waiting == 1
         for: 2m

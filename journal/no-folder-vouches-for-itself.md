@@ -65,7 +65,7 @@ Guardians that go back to backups together pass each other's probes. So every st
 |---|---|---|
 | the *run file*, on a tmpfs | the folder is no copy, and has the last answered block and the last votes that the file names. An operator's word writes this file too | kills and upgrades, even of all at once |
 | a fresh block | a block that was made after this start has become final without its vote, and twelve views more | any start while t others vote |
-| a *roll call* | no block comes, the folder has its anchor and holds the reserve's [*rows*](../docs/reserve.md#rows), and its ledger has all that f+1 open guardians show, or all n | reboots and power cuts |
+| a *roll call* | no block comes, the folder has its anchor and holds the reserve's [*rows*](../docs/reserve-api.md#rows), and its ledger has all that f+1 open guardians show, or all n | reboots and power cuts |
 
 Without a fresh block, the run file and the rows must both be satisfied if both are at hand. A guardian that waits fetches, serves and applies final blocks,
 answers probes and roll calls, and sends the batch that leads to a fresh block. It signs no vote, milestone, row or answer, so it cannot make a true folder look old.
@@ -90,7 +90,7 @@ An operator can [confirm](../docs/recovering.md#a-copied-folder) a copy. Once th
 
 ### Eras
 
-A [signed restart](../docs/recovering.md#a-signed-restart) ends an *era*, which is one run of the consensus engine. Operators leave their *approvals* on a [board](../docs/reserve.md#the-board) at the reserve.
+A [signed restart](../docs/recovering.md#a-signed-restart) ends an *era*, which is one run of the consensus engine. Operators leave their *approvals* on a [board](../docs/reserve-api.md#the-board) at the reserve.
 It countersigns a *seal* or a *restart* that t of them approve. The list of those steps proves the era to anyone who has the federation file
 ([`era.rs`](../crates/protocol/src/era.rs)). Guardians get it from the reserve or from each other, and give it back to a reserve that has forgotten it.
 

@@ -17,7 +17,7 @@ They then followed the manual on real processes: a release build with four guard
 Three smaller things stay. An IBAN in full-width characters, or with `O` for `0`, is refused as mistyped. A top-up to a mint on a restored reserve has no reference in the statement.
 Nothing but the least coin bounds a cash-out from below, so one member can make many small transfers, for each of which the bank may charge.
 
-For 4 and 5, the better mend is a copy of the journal on another machine, which a restore could read. Then no transfer would be lost.
+For 4 and 5, the better mend is a copy of the journal on another machine, which a restore could read. Then no transfer would be lost. That is now [the mirror](mirror.md).
 
 ## What held
 

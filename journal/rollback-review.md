@@ -15,7 +15,7 @@ In most scenes two to six wallets paid meanwhile, and in many they deposited and
 | 2 | **One bit in each ordering log closes the mint for good,** also when the seven bits are at different places. Each guardian moves its whole log aside, and falls back to its checkpoint. The log advises `harbormint recover`, which refuses, since no ledger reaches the rows. The test of this case checks only that the advice is printed. | [Mended.](bugs/bug-every-log-damaged.md) |
 | 3 | **An adoption left the mint short by 400.** After a restart with `--accept-loss`, the true reserve was found again. It had a payout of 500 that the ledger had lost, and lacked later ones of 400. `recover adopt` named too small a shortfall, and the pause ended. By our reading the two kinds of payout cancel in its sums. The audit and the dashboard did then report the loss. | [Mended](adoption-shortfall.md). |
 | 4 | Four replaced tests had wider limits than before. | The old limits are back, as [expected failures](bugs/bug-118-lucky-seeds.md#what-is-left). |
-| 5 | The test that a refused transfer cannot be replayed now funds its payer first. For a payer that has never had money, the promise is gone. | By design, and in [the reserve's rules](../docs/reserve.md#rules). |
+| 5 | The test that a refused transfer cannot be replayed now funds its payer first. For a payer that has never had money, the promise is gone. | By design, and in [the reserve's rules](../docs/reserve-api.md#rules). |
 
 ## Tried, and held
 

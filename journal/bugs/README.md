@@ -404,4 +404,4 @@ All are mended unless they say otherwise.
 - [893](bug-893-unlisted-word-strikes-a-row.md): a payroll paid a row that an unlisted word struck out.
 - [899](bug-899-one-address-one-root.md): a payee that reuses an address recognizes a payer.
 - [900](bug-900-restored-reserve-exports-again.md): a restored reserve exported a payout again.
-- [901, 902](bug-901-restore-loses-later-entries.md): a restore loses all entries since the backup.
+- [901, 902](bug-901-restore-loses-later-entries.md): a restore lost all entries since the backup.

@@ -17,7 +17,7 @@ We tried 4,096 first, which `a_strangers_transfers_do_not_fill_the_disk` does no
 
 **What remains, and why no fix is possible.** Anybody can fill the shared room, and then it is as before for keys that never had money.
 A stranger can sign more transfers than any disk can tell apart. So for some transfer, "rejected, credited, sent again" and "credited, sent" leave the same state and the same call, and the second must be made.
-To have every transfer expire would do, but refuses all that wallets have stored and that documented clients make. A client that needs a bound can set [an expiry](../../docs/reserve.md#rules).
+To have every transfer expire would do, but refuses all that wallets have stored and that documented clients make. A client that needs a bound can set [an expiry](../../docs/reserve-api.md#rules).
 
 **The tests.** reserve-server: `a_transfer_that_was_rejected_is_never_made`.
 `a_transfer_that_was_rejected_after_a_flood_is_never_made` is expected to fail.

@@ -46,7 +46,7 @@ A guardian now calls the roll all the time: a small question to each peer every 
 The reserve lost a credited deposit of 64, and somebody paid in 64 and never claimed it. The dashboard said "fully backed", and ended its alarm.
 This is [bug 91](bug-91-lost-deposit-hidden.md) at the guardian, which a tester found in a separate review of the fixes for bugs 12 and 81. No rule on totals can mend it: that reserve shows the same books and balance as a sound one.
 
-The mint owes each deposit that either the reserve or the ledger has. So with the balance the reserve now signs [the sums of the mint's deposits and payouts](../../docs/reserve.md#holdings), and what it has of up to 256 transfers that the guardian names.
+The mint owes each deposit that either the reserve or the ledger has. So with the balance the reserve now signs [the sums of the mint's deposits and payouts](../../docs/reserve-api.md#holdings), and what it has of up to 256 transfers that the guardian names.
 The guardian goes through its list of credits with that call. One that it has not yet asked about counts as lost towards "fully backed", and as there towards "short".
 A reserve forgets only by starting from an older folder, so the answer names its run, and a new run has the guardian start over. A payout that the reserve has forgotten is owed again, so it hides no loss either.
 

@@ -229,6 +229,30 @@ class Upgrade(unittest.TestCase):
         self.assertEqual((found, had > 0), (had, True))
         self.assertIn("fully backed", mint.run("audit", "--timeout=120", invite))
 
+    def test_a_backup_from_before_the_upgrade_is_restored_with_all_later_entries(self) -> None:
+        mint = self.unpack("1de76c81")
+        mint.run("reserve", "backup", "old.backup", "--data=data/reserve")
+        mint.confirm_copies()
+        mint.start_reserve()
+        start_five(mint)
+        mint.await_ready(range(5))
+        mint.start_gateway()
+        invite = mint.invite(mint.first_port + GATEWAY)
+        payer = Wallet.command_line(mint, "payer")
+        make_original(mint.folder / "wallets/payer")
+        payer("join", invite)
+        payer("deposit", 20)
+
+        mint.kill("reserve")
+        shutil.rmtree(mint.folder / "data/reserve")
+        options = ["--data=data/reserve", f"--witness={mint.federation}"]
+        mint.run("reserve", "restore", "old.backup", *options)
+        mint.run("reserve", "confirm", "--data=data/reserve")
+        mint.start_reserve()
+        self.assertEqual(payer("account")["amount"], 30)
+        payer("deposit", 30)
+        self.assertIn("fully backed", mint.run("audit", "--timeout=120", invite))
+
     def test_a_mint_of_1de76c81_rotates_and_serves_a_shop_and_a_payroll(self) -> None:
         mint = self.unpack("1de76c81")
         mint.confirm_copies()

@@ -8,10 +8,11 @@ use crate::{Outcome, cargo, root};
 const CLIENTS: [&str; 3] = ["crates/audit", "crates/shop", "crates/wallet"];
 
 /// The servers, and the parts that only a guardian needs.
-const SERVERS: [&str; 7] = [
+const SERVERS: [&str; 8] = [
     "crates/gateway",
     "crates/guardian",
     "crates/guardian-server",
+    "crates/mirror",
     "crates/ordering",
     "crates/reserve-server",
     "crates/store",

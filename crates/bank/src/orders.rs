@@ -3,7 +3,7 @@
 #![allow(missing_docs, reason = "`docs/bank.md` describes the commands that send them")]
 
 use borsh::BorshSerialize;
-use harbormint_protocol::{Account, Amount, Digest, Nonce, hash};
+use harbormint_protocol::{Account, Address, Amount, Digest, Nonce, hash};
 use harbormint_reserve::{Error, Keeper, Status, wire::Statement};
 use serde::{Deserialize, Serialize};
 
@@ -154,6 +154,26 @@ pub struct Books {
     pub payouts: Vec<Payout>,
     /// Up to a thousand cash-out addresses that hold money, and whose IBAN is not known.
     pub without_payee: Vec<(Account, Amount)>,
+    pub waiting_debits: Vec<WaitingDebit>,
+}
+
+/// A debit that a lost folder has made, and that its account cannot cover in this one.
+#[derive(Clone, Copy, Debug, BorshSerialize, Serialize, Deserialize)]
+pub struct WaitingDebit {
+    pub account: Account,
+    pub amount: Amount,
+    /// If `account` is a cash-out address, whose it is.
+    pub member: Option<Account>,
+}
+
+impl std::fmt::Display for WaitingDebit {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "A debit of {} waits for money at {}", self.amount, Address(self.account))?;
+        if let Some(member) = self.member {
+            write!(out, ", the cash-out address of {}", Address(member))?;
+        }
+        write!(out, ". See \"If entries are lost\" in docs/reserve.md.")
+    }
 }
 
 /// A transfer that matched nobody.

@@ -11,6 +11,7 @@ mod eras;
 mod fixtures;
 mod http;
 mod limits;
+mod mirror;
 pub mod secrets;
 mod space;
 mod staged;
@@ -91,11 +92,18 @@ impl Config {
         let settings = self.dashboard(listen_http.port())?;
         let data = self.data.clone();
         let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
-        let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
+        let margin_mb = self.disk_margin_mb;
+        let space = move || Space::of(*headroom.lock(), margin_mb);
         loop {
             let setup = Setup { controls: Controls::new(&setup.federation), ..setup.clone() };
             stopping::attach(&setup.controls);
-            match self.serve_once(setup, (listen_http, &settings), staged.clone(), space, &run) {
+            match self.serve_once(
+                setup,
+                (listen_http, &settings),
+                staged.clone(),
+                space.clone(),
+                &run,
+            ) {
                 Err(Error::Handover | Error::NoSpace) => {}
                 Err(Error::Switch) => staged.start(),
                 failure => return failure,
@@ -109,7 +117,7 @@ impl Config {
         setup: Setup<HttpReserve>,
         (listen_http, settings): (SocketAddr, &dashboard::Settings),
         staged: Arc<StagedProgram>,
-        space: impl Fn() -> Space,
+        space: impl Fn() -> Space + Clone + Send + 'static,
         run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let _lock = lock_folder(&self.data)?;
@@ -125,18 +133,20 @@ impl Config {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let dashboard = dashboard::start(context.child("harbormint"), &setup, settings);
+            let mirror = mirror::Store::new(&self.data);
             let pages = http::serve(
                 context.child("harbormint"),
                 port,
                 settings.version,
                 setup.federation.clone(),
                 setup.controls.monitor().clone(),
-                dashboard.merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
+                dashboard.merge(mirror.page(setup.federation.clone())).merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.controls)),
             );
             let controls = setup.controls.clone();
             front.child("watchdog").spawn(|clock| controls.watchdog(clock));
             let (lock, disk) = (self.data.join(LOCK_FILE), setup.controls.disk.clone());
             front.child("disk_check").spawn(|clock| disk_check::run(clock, lock, disk));
+            mirror.follow(front.child("mirror"), &setup, space.clone());
             amendments::keep_up(front.child("roster"), &setup, self.reserve_url.clone());
             let (federation, controls) = (setup.federation.clone(), setup.controls.clone());
             let me = setup.keys.identity.public();

@@ -36,6 +36,8 @@ pub const VERSIONS_AGE_MAX: Duration = Duration::from_secs(5);
 pub const VERSIONS_WAIT_MAX: Duration = Duration::from_millis(300);
 /// and takes none that is longer.
 pub const VERSION_BYTES_MAX: usize = 64;
+/// The least time between two polls for the reserve's mirror, so that a busy reserve's commits share a sync.
+pub const MIRROR_POLL_GAP: Duration = Duration::from_millis(10);
 /// How often the reserve is asked for the mint's balance.
 pub const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause between calls that ask it about credited deposits, while a full call's worth waits.

@@ -19,7 +19,7 @@ use harbormint_guardian::{Controls, Error, limits::SAMPLE_INTERVAL};
 pub(super) enum Space {
     /// Under a quarter of it. The guardian writes no more.
     Spent,
-    /// Under half of it. A guardian that has stopped writing does not begin again.
+    /// Under half of it. A guardian that has stopped writing does not begin again, and none adds to the reserve's mirror.
     Scarce,
     /// Under the margin.
     Short,

@@ -4,8 +4,12 @@
 //! payout made again, so the debit must follow in the same commit, before the payee can spend it.
 //!
 //! If the payee had passed the money on, it is in another account than the one that is debited, and
-//! nothing here tells in which. So no account pays while a debit waits.
+//! nothing here tells in which. So no account pays while a debit waits, unless it is of a cash-out
+//! address whose member holds that much. Then it is enough that this member does not.
 
+use std::collections::BTreeMap;
+
+use harbormint_bank::orders::WaitingDebit;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, encode};
 use harbormint_reserve::{Adjustment, Movement};
@@ -47,9 +51,29 @@ fn rows(connection: &Connection) -> Result<Vec<(Adjustment, [[u8; 32]; 2])>> {
 }
 
 impl Book {
-    /// Whether the accounts show money that the keeper has handed out.
-    pub fn is_in_arrears(&self) -> Result<bool> {
-        Ok(self.all_arrears()?.iter().any(|it| !self.is_mint(it.account)))
+    /// The debits that wait, each with the member whose cash-out address it is of.
+    pub fn waiting_debits(&self) -> Result<Vec<WaitingDebit>> {
+        let waiting = self.all_arrears()?.into_iter().filter(|it| !self.is_mint(it.account));
+        let name = |Adjustment { account, amount, .. }| {
+            Ok(WaitingDebit { account, amount, member: self.member_behind(account)? })
+        };
+        waiting.map(name).collect()
+    }
+
+    /// Whether `payer` may show money that the keeper has handed out.
+    pub fn is_in_arrears(&self, payer: Account) -> Result<bool> {
+        let mut owed = BTreeMap::<Account, u128>::new();
+        for WaitingDebit { account, amount, member } in self.waiting_debits()? {
+            let Some(member) = member.filter(|it| ![*it, account].contains(&payer)) else {
+                return Ok(true);
+            };
+            let sum = owed.entry(member).or_default();
+            *sum += u128::from(amount.0);
+            if *sum > self.tables.balance(member)?.0.into() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn all_arrears(&self) -> Result<Vec<Adjustment>> {

@@ -3,19 +3,26 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
 use harbormint_anchor::Watermark;
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_mirror::Log;
+use harbormint_protocol::Federation;
+use harbormint_reserve::Terms;
 use rusqlite::{Connection, backup::Backup};
 use tempfile::{NamedTempFile, TempPath};
 use zeroize::Zeroizing;
 
-use crate::folder::{self, DATABASE, commits_in, read_key, read_only, save_identity};
+use crate::{
+    book::Book,
+    folder::{self, DATABASE, commits_in, read_key, read_only, save_identity},
+    mirror::replay::{self, Heard},
+};
 
-/// An empty file in the folder, which each backup writes anew.
+/// A file in the folder, which each backup writes anew with [`last_record`].
 const STAMP: &str = "last-backup";
 
 /// Writes a backup of the reserve in `folder`, which may be running, and returns its journal's length.
@@ -43,34 +50,83 @@ pub fn back_up(folder: &Path, file: &Path) -> io::Result<u64> {
         ));
     }
     let length = journal_length(&copy)?;
+    let has_log = copy.table_exists(None, "mirror").map_err(io::Error::other)?;
+    let head = has_log.then(|| Log(&copy).head()).transpose().map_err(io::Error::other)?;
     drop(copy);
     draft.persist(&file)?;
     File::open(parent)?.sync_all()?;
-    NamedTempFile::new_in(folder)?.persist(folder.join(STAMP))?;
+    let stamp = NamedTempFile::new_in(folder)?;
+    fs::write(&stamp, head.unwrap_or_default().number.to_string())?;
+    stamp.persist(folder.join(STAMP))?;
     Ok(length)
 }
 
-/// Makes a reserve's folder from a backup, and returns its journal's length. It replaces no database.
+/// A reserve's folder on its way from a backup. It has no database until this is finished.
 ///
-/// The folder has no anchor, so the reserve takes it for a copy until its keeper confirms it.
-pub fn restore(file: &Path, folder: &Path) -> io::Result<u64> {
-    let (key, commits) = (key_in(file)?, commits_in(file)?);
-    if fs::exists(folder.join(DATABASE))? || fs::exists(folder.join(format!("{DATABASE}-wal")))? {
-        return Err(io::Error::other(
-            "that folder has a database, which may be newer: name an empty one",
-        ));
+/// The folder gets no anchor, so the reserve takes it for a copy until its keeper confirms it.
+pub struct Restoration {
+    book: Book,
+    draft: TempPath,
+    folder: PathBuf,
+    commits: u64,
+}
+
+impl Restoration {
+    /// Checks and copies the backup. It replaces no database.
+    pub fn begin(file: &Path, folder: &Path) -> io::Result<Self> {
+        let (key, commits) = (key_in(file)?, commits_in(file)?);
+        let wal = folder.join(format!("{DATABASE}-wal"));
+        if fs::exists(folder.join(DATABASE))? || fs::exists(wal)? {
+            return Err(io::Error::other(
+                "that folder has a database, which may be newer: name an empty one",
+            ));
+        }
+        save_identity(folder, &key)?;
+        // If this is interrupted, the watermark keeps the reserve from starting with an empty journal.
+        Watermark::open(folder)?.raise(commits.max(1))?;
+        let (draft, copy) = snapshot(&read_only(file).map_err(io::Error::other)?, folder)?;
+        copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
+            .map_err(io::Error::other)?;
+        let book = Book::open(copy, key, Terms::default(), 0)?;
+        // A draft needs no log beside it.
+        book.tables.0.pragma_update(None, "journal_mode", "MEMORY").map_err(io::Error::other)?;
+        Ok(Self { book, draft, folder: folder.into(), commits })
     }
-    save_identity(folder, &key)?;
-    // If this is interrupted, the watermark keeps the reserve from starting with an empty journal.
-    Watermark::open(folder)?.raise(commits)?;
-    let (draft, copy) = snapshot(&read_only(file).map_err(io::Error::other)?, folder)?;
-    copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE backup_key")
-        .and_then(|()| crate::copies::forget_anchor(&copy))
-        .map_err(io::Error::other)?;
-    let length = journal_length(&copy)?;
-    drop(copy);
-    draft.persist_noclobber(folder.join(DATABASE))?;
-    folder::sync_names(folder).map(|()| length)
+
+    /// The default witness: the first mint that had an account, with the amendments in the backup.
+    pub fn first_mint(&self) -> io::Result<Option<Federation>> {
+        // The book's own has entered the backup's era, and would follow no later change of guardians.
+        let first = self.book.tables.mints().map_err(io::Error::other)?.into_iter().next();
+        Ok(first.inspect(|first| {
+            let known = self.book.federations().filter(|it| it.id() == first.id());
+            known.for_each(|it| first.follow(&it.amendments().0));
+        }))
+    }
+
+    /// Adds all later entries that the guardians of `witness` have in their mirror.
+    pub async fn catch_up(&mut self, witness: &Federation) -> io::Result<Heard> {
+        replay::catch_up(&self.book.tables.0, &self.book.identity, witness).await
+    }
+
+    /// Checks the database and puts it in place. Returns its journal's length.
+    pub fn finish(self) -> io::Result<u64> {
+        let Self { book, draft, folder, commits } = self;
+        let database = &book.tables.0;
+        database
+            .execute("UPDATE reserve SET commits = max(commits, ?, 1)", [commits])
+            .and_then(|_| crate::copies::forget_anchor(database))
+            .map_err(io::Error::other)?;
+        let length = journal_length(database)?;
+        drop(book);
+        commits_in(&draft)?;
+        draft.persist_noclobber(folder.join(DATABASE))?;
+        folder::sync_names(&folder).map(|()| length)
+    }
+}
+
+/// The number of the mirror's last record in the last backup of `folder`, or 0.
+pub(crate) fn last_record(folder: &Path) -> u64 {
+    fs::read_to_string(folder.join(STAMP)).ok().and_then(|it| it.parse().ok()).unwrap_or_default()
 }
 
 /// How long ago the last backup of `folder` was made, if any was.

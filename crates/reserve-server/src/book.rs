@@ -19,6 +19,7 @@ use rusqlite::{Connection, Result};
 
 use crate::{
     endorsements::{Delivery, Endorsements, stands},
+    mirror::recorder::Recorder,
     tables::{self, Tables},
 };
 
@@ -38,6 +39,8 @@ pub(crate) struct Book {
     pub rows_written: u64,
     /// The nonces of the keeper's calls about the bank that this run has taken.
     pub bank_calls: BTreeSet<[u8; 32]>,
+    /// A book in memory has no mirror.
+    pub recorder: Option<Recorder>,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -77,6 +80,7 @@ impl Book {
             next_links: BTreeMap::new(),
             rows_written: 0,
             bank_calls: BTreeSet::new(),
+            recorder: None,
             mints,
         };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
@@ -298,7 +302,9 @@ impl Book {
         }
         count(&mut self.mints, movement);
         tables.add_movement(movement.id(&self.identity.public()), movement)?;
-        to.map_or(Ok(()), |payee| self.collect_arrears(payee))
+        let Some(payee) = to else { return Ok(()) };
+        self.keep_enrolled(payee)?;
+        self.collect_arrears(payee)
     }
 }
 

@@ -42,7 +42,7 @@ impl Tables {
         Ok(self.head_at(head.length.min(self.length()))? == head)
     }
 
-    fn head_at(&self, length: u64) -> Result<JournalHead> {
+    pub fn head_at(&self, length: u64) -> Result<JournalHead> {
         let Some(before) = length.checked_sub(1) else { return Ok(JournalHead::EMPTY) };
         Ok(JournalHead { length, hash: self.hashes_after(before, 1)?[0] })
     }

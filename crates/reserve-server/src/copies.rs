@@ -142,6 +142,7 @@ impl Anchorage {
         let done = book.transact(|book| {
             let changes = changes_beside_rows(book);
             let answers = calls(book)?;
+            book.record_changes()?;
             let renew = || DirectoryId::create(&self.folder, "../lock");
             let anchor = (changes_beside_rows(book) > changes).then(renew).transpose();
             if let Ok(Some(anchor)) = &anchor {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_crypto::ed25519::PublicKey;
+use harbormint_mirror::Log;
 use harbormint_protocol::{Account, JournalHead};
 use harbormint_reserve::{Movement, MovementId, Refusal};
 use rusqlite::{Connection, Result};
@@ -24,6 +25,9 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     }
     if crate::copies::has_rotted(connection)? {
         return Ok(Some("it cannot tell whether it is a copy"));
+    }
+    if connection.table_exists(None, "mirror")? && !Log(connection).is_sound()? {
+        return Ok(Some("a record of the mirror is not the one that was written"));
     }
     let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
     for refusal in refusals.query_map((), sound::<Refusal>)? {

@@ -13,7 +13,9 @@ use harbormint_reserve::Terms;
 use rusqlite::{Connection, OpenFlags, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, copies::Anchorage, corruption, schema, tables};
+use crate::{
+    book::Book, copies::Anchorage, corruption, mirror::recorder::Recorder, schema, tables,
+};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -90,6 +92,7 @@ pub(crate) fn open(
         draft(folder, &[KEY_LINE, book.identity.seed()])?.persist(folder.join(KEY_FILE))?;
     }
     sync_names(folder)?;
+    book.recorder = Some(Recorder::new(&book.tables.0, folder).map_err(io::Error::other)?);
     let anchorage = Anchorage::open(folder, &mut book)?;
     Ok((book, anchorage, watermark, lock))
 }

@@ -30,6 +30,7 @@ use tokio::{
 
 use crate::{
     book::Book,
+    mirror::server::Mirror,
     price,
     server::{Caller, Desk, Reply, malformed},
 };
@@ -105,6 +106,10 @@ impl FreshnessSources {
             tracing::info!(%mint, "members wait until this mint's guardians have confirmed the journal");
         }
         Ok(Self { witness, mints, awaited: watch::Sender::new(0), started: Instant::now() })
+    }
+
+    pub fn witness(&self) -> Option<FederationId> {
+        self.witness
     }
 
     pub fn hold(&self) -> Hold<'_> {
@@ -193,6 +198,16 @@ impl Hold<'_> {
         let Some(witness) = *witness else { return Ok(()) };
         awaited.send_if_modified(|it| std::mem::replace(it, length.max(*it)) < length);
         self.until(witness, |it| it.cursor.may_tell(length), Rejection::Unpinned).await
+    }
+
+    /// Returns once t guardians have stored all commits so far, unless the reserve answers alone.
+    pub async fn until_mirrored(&self, mirror: &Mirror) -> Result<(), Rejection> {
+        match self.witnesses.standing() {
+            Standing::Alone => Ok(()),
+            _ => {
+                timeout_at(self.deadline, mirror.until_stored()).await.or(Err(Rejection::Unpinned))
+            }
+        }
     }
 
     async fn until_confirmed_by(&self, mint: FederationId) -> Result<(), Rejection> {

@@ -19,6 +19,7 @@ mod freshness;
 mod local;
 mod merit;
 mod metrics;
+mod mirror;
 mod price;
 mod recorded_tips;
 mod refusals;
@@ -29,9 +30,10 @@ mod verdicts;
 
 use harbormint_protocol::{Federation, Unit};
 
-pub use backup::{back_up, restore};
+pub use backup::{Restoration, back_up};
 pub use folder::{confirm, identity, read_key, registered_mints, save_identity};
 pub use local::LocalReserve;
+pub use mirror::replay::Heard;
 pub use server::{Config, serve, serve_on};
 
 /// What the amounts at a reserve with these mints are counted in, if they all have one unit.

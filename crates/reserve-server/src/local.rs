@@ -70,7 +70,7 @@ const IN_MEMORY: &str = "a database in memory does not fail";
 impl Reserve for LocalReserve {
     async fn excerpt(&self, pin: ReserveCursor, subject: Subject) -> Result<Excerpt, Error> {
         let question = Question { salt: Nonce([0; 32]), pin, subject };
-        let excerpt = self.call(|book| book.excerpt(self.mint.id(), &question))?;
+        let excerpt = self.call(|book| book.excerpt(self.mint.id(), &question, u64::MAX))?;
         // There are no passes here, so one caller stands for all guardians.
         if shows_deposit(&excerpt) {
             self.call(|book| book.note_opened(self.mint.id()));

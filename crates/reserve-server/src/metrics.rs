@@ -20,6 +20,8 @@ pub(crate) struct Metrics {
     calls: Family<[(&'static str, u16); 1], Counter>,
     commit_seconds: Histogram,
     waiting: Gauge,
+    mirror_written: Gauge,
+    mirror_stored: Gauge,
     backup_age_seconds: Gauge<f64, AtomicU64>,
 }
 
@@ -45,7 +47,22 @@ impl Metrics {
             "Since the last `reserve backup` of this folder, or infinite",
             backup_age_seconds.clone(),
         );
-        Self { registry, calls, commit_seconds, waiting, backup_age_seconds }
+        let (mirror_written, mirror_stored) = (Gauge::default(), Gauge::default());
+        registry.register("mirror_written", "The mirror's newest record", mirror_written.clone());
+        registry.register(
+            "mirror_stored",
+            "The newest that t guardians have stored",
+            mirror_stored.clone(),
+        );
+        Self {
+            registry,
+            calls,
+            commit_seconds,
+            waiting,
+            mirror_written,
+            mirror_stored,
+            backup_age_seconds,
+        }
     }
 
     pub fn count_call(&self, status: StatusCode) {
@@ -56,7 +73,14 @@ impl Metrics {
         self.commit_seconds.observe(time.as_secs_f64());
     }
 
-    pub fn encode(&self, standing: Standing, backup_age: Option<Duration>) -> String {
+    pub fn encode(
+        &self,
+        standing: Standing,
+        backup_age: Option<Duration>,
+        (written, stored): (u64, u64),
+    ) -> String {
+        self.mirror_written.set(written.cast_signed());
+        self.mirror_stored.set(stored.cast_signed());
         self.waiting.set(matches!(standing, Standing::Waiting | Standing::Outdated).into());
         self.backup_age_seconds.set(backup_age.map_or(f64::INFINITY, |it| it.as_secs_f64()));
         let mut text = String::new();

@@ -27,6 +27,7 @@ const PARTS: &[&str] = &[
     bank::members::SCHEMA,
     bank::statement::SCHEMA,
     bank::teller::SCHEMA,
+    harbormint_mirror::Log::SCHEMA,
 ];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take

@@ -53,6 +53,7 @@ use crate::{
     freshness::{FreshnessSources, Hold},
     merit::Known,
     metrics::Metrics,
+    mirror::server::Mirror,
     price,
     verdicts::Authorized,
 };
@@ -107,7 +108,9 @@ async fn run(
 ) -> io::Result<()> {
     let identity = folder::identity(&folder)?;
     let (mut book, anchorage, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
-    mints.into_iter().try_for_each(|mint| book.register(mint, takes_over))?;
+    let register =
+        |book: &mut Book| Ok(mints.into_iter().try_for_each(|it| book.register(it, takes_over)));
+    anchorage.transact(&mut book, register)??;
     tracing::info!(address = %entrance.listener.local_addr()?, identity = %identity.public(), "reserve ready");
     if book.tables.is_copy().map_err(io::Error::other)? {
         tracing::error!(
@@ -115,8 +118,8 @@ async fn run(
             folder.display()
         );
     }
-    if book.is_in_arrears().map_err(io::Error::other)? {
-        tracing::error!("{}: see \"Restoring a backup\" in docs/reserve.md", Rejection::Arrears);
+    for debit in book.waiting_debits().map_err(io::Error::other)? {
+        tracing::error!("{debit}");
     }
 
     let mints = book.tables.mints().map_err(io::Error::other)?;
@@ -129,12 +132,15 @@ async fn run(
         answers.count_call(response.status());
         ready(response)
     };
+    let mirror = Arc::new(Mirror::new(&folder, &book)?);
+    let written = mirror.clone();
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, &anchorage, watermark, waiting, &commits)
+        keep(book, &anchorage, watermark, waiting, &commits, &written)
     });
     let (run, key) = (Nonce(rand::random()), identity.public());
-    let desk = Arc::new(Desk { identity, run, mints, witnesses, calls, known: Known::default() });
+    let desk =
+        Arc::new(Desk { identity, run, mints, witnesses, mirror, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
@@ -156,6 +162,7 @@ async fn run(
         .merge(crate::bank::routes())
         .merge(crate::board::routes())
         .merge(crate::freshness::routes())
+        .merge(crate::mirror::server::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(middleware::map_response(count))
@@ -171,7 +178,9 @@ async fn run(
     let (start, time) = (Instant::now(), BOOK_TIME_PER_SECOND);
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
     let shown = desk.clone();
-    let encode_metrics = move || metrics.encode(shown.witnesses.standing(), backup::age(&folder));
+    let encode_metrics = move || {
+        metrics.encode(shown.witnesses.standing(), backup::age(&folder), shown.mirror.progress())
+    };
     let (shared, site) =
         (budget.clone(), Site::new(router, turned_out).with_metrics(encode_metrics));
     let greet = move |address: SocketAddr, http: &Allowance| Caller {
@@ -194,6 +203,7 @@ pub(crate) struct Desk {
     /// Guardians' signatures are checked here, to spare the book's one thread.
     pub mints: Vec<Federation>,
     pub witnesses: FreshnessSources,
+    pub mirror: Arc<Mirror>,
     calls: mpsc::Sender<Call>,
     pub known: Known,
 }
@@ -221,6 +231,7 @@ fn keep(
     mut watermark: Watermark,
     mut waiting: mpsc::Receiver<Call>,
     metrics: &Metrics,
+    mirror: &Mirror,
 ) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
@@ -235,6 +246,7 @@ fn keep(
         };
         let tells: Vec<Tell> = anchorage.transact(&mut book, work)?;
         watermark.raise(anchorage.anchored_commits())?;
+        mirror.note_commit(&book)?;
         metrics.count_commit(began.elapsed());
         tells.into_iter().for_each(|tell| tell());
     }

@@ -63,6 +63,8 @@ pub(crate) fn mints(connection: &Connection) -> Result<Vec<Federation>> {
 impl Tables {
     /// Makes the tables if they are new, and migrates them if they are old.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
+        // One commit runs more statements than the 16 that are kept by default.
+        connection.set_prepared_statement_cache_capacity(256);
         let mut tables = Self(connection, Fingerprints::default());
         schema::migrate(&tables, identity)?;
         tables.1 = Fingerprints::of(&tables.0)?;

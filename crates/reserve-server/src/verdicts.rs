@@ -55,7 +55,7 @@ impl Book {
             return verdict(Some(refusal));
         }
         if let Some(payer) = transfer.from {
-            if self.is_in_arrears()? {
+            if self.is_in_arrears(payer)? {
                 return Ok(Err(Rejection::Arrears));
             }
             if !has_links && self.may_have_wound_down(FederationId(transfer.to.0))? {
@@ -103,7 +103,7 @@ impl Book {
         if !self.is_repair(&adjustment, is_replay) && self.tables.is_copy()? {
             return Ok(Err(Rejection::Copy));
         }
-        if direction == Direction::Debit && !is_replay && self.is_in_arrears()? {
+        if direction == Direction::Debit && !is_replay && self.is_in_arrears(account)? {
             return Ok(Err(Rejection::Arrears));
         }
         let refusal = match direction {

@@ -2,12 +2,16 @@
 
 mod common;
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
 
 use common::{Cast, run};
 use harbormint_protocol::Amount;
 use harbormint_reserve::{Accounts, Rejection};
-use harbormint_reserve_server::{back_up, confirm, identity, restore};
+use harbormint_reserve_server::{Restoration, back_up, confirm, identity};
+
+fn restore(file: &Path, folder: &Path) -> io::Result<u64> {
+    Restoration::begin(file, folder)?.finish()
+}
 
 #[test]
 fn a_backup_under_load_has_the_key_and_every_earlier_answer_and_is_restored_as_a_copy() {

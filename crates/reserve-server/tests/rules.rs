@@ -321,13 +321,13 @@ async fn a_busy_mint_does_not_bury_a_payout_that_no_guardian_delivers() {
     assert_eq!((shown.len(), shown[LATEST_PAYOUTS_MAX].fact), (LATEST_PAYOUTS_MAX + 1, lost));
 }
 
-/// `docs/reserve.md` has the same vector.
+/// `docs/reserve-api.md` has the same vector.
 #[test]
 fn a_transfer_has_the_documented_id_and_signature() {
     let (reserve, owner) = (SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32]));
     let transfer = Transfer::faucet(owner.public(), Amount(1000), Nonce([3; 32]));
     let signed = serde_json::to_value(transfer.sign(&reserve.public(), &owner)).unwrap();
-    let document = include_str!("../../../docs/reserve.md");
+    let document = include_str!("../../../docs/reserve-api.md");
     let id = transfer.id(&reserve.public()).to_string();
     for line in serde_json::to_string_pretty(&signed).unwrap().lines().chain([id.as_str()]) {
         assert!(document.contains(line), "the document lacks {line}\n{signed:#}\n{id}");

@@ -23,7 +23,8 @@ const UNHEARD: Error = Error::Rejected(Rejection::MintUnheard);
 
 /// What a guardian that has pinned the whole journal would report now.
 async fn cursor(cast: &Cast, reserve: &HttpReserve) -> Cursor {
-    let excerpt = reserve.excerpt(ReserveCursor::default(), Subject::Extension { hashes: 0 }).await;
+    // An extension would end where the mirror does, which these guardians do not keep.
+    let excerpt = reserve.excerpt(ReserveCursor::default(), Subject::Deposits(Vec::new())).await;
     let pin = ReserveCursor { generation: None, head: excerpt.expect("it answers").head };
     let Awaited { run, uptime_ms, .. } = reserve.awaited(None).await.expect("it answers");
     Cursor {

@@ -13,13 +13,14 @@ use harbormint_protocol::{
 use harbormint_transport::{http::proxy::Proxy, read_body};
 use reqwest::{Client, Method, RequestBuilder, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
 
 use crate::{
     Accounts, Awaited, Error, Holdings, Page, Question, Reserve, SignedTransfer, Status, Subject,
     Terms, Transfer,
     holdings::Inquiry,
     journal::redemption,
-    limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
+    limits::{AWAITED_HOLD, BODY_BYTES_MAX, CALL_TIMEOUT_MS},
     pass::{PASS_HEADER, Pass},
     wire::{Balance, Deposited, Folder, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
@@ -59,6 +60,25 @@ impl HttpReserve {
     pub fn of_guardian(self, guardian: GuardianId, identity: &SigningKey) -> Self {
         let pass = Pass::new((self.federation.id(), guardian), identity);
         Self { pass: Some(pass.to_hex().into()), ..self }
+    }
+
+    /// A clone with connections of its own.
+    pub fn apart(&self) -> Self {
+        Self { last: Arc::default(), ..self.clone() }
+    }
+
+    /// Posts bytes to a call that the reserve holds for up to [`AWAITED_HOLD`]. Returns its bytes,
+    /// unchecked, however slow the link is.
+    pub async fn long_poll(&self, path: &str, body: Vec<u8>) -> Option<Vec<u8>> {
+        // A machine that loses power closes no connection.
+        let silence = 3 * AWAITED_HOLD;
+        let sent = timeout(silence, self.call(Method::POST, path).body(body).send()).await;
+        let (mut response, mut body) = (sent.ok()?.ok()?.error_for_status().ok()?, Vec::new());
+        while let Some(chunk) = timeout(silence, response.chunk()).await.ok()?.ok()? {
+            body.extend(chunk);
+            (body.len() <= BODY_BYTES_MAX).then_some(())?;
+        }
+        Some(body)
     }
 
     /// How many movements the journal has now. No recording of an older answer can pass for this.

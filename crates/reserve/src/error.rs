@@ -73,7 +73,7 @@ pub enum Rejection {
     #[error("the row is not of the era that the reserve knows to be open")]
     ClosedEra,
     #[error(
-        "the reserve has lost movements, and takes no transfer until its keeper's debits are covered"
+        "the reserve has lost movements, and this waits until its keeper has covered the debits that `harbormint reserve unmatched` lists"
     )]
     Arrears,
     #[error("the reserve has started again since this was signed: run the command again")]

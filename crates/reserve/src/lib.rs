@@ -2,7 +2,7 @@
 //!
 //! Guardians need only [`Reserve`] and `TipKeeper`, and members only [`Accounts`]. A bank's ledger
 //! could implement them. [`HttpReserve`] does so by calling the crate `reserve-server`.
-//! `docs/reserve.md` describes the API.
+//! `docs/reserve-api.md` describes the API.
 //!
 //! The reserve knows nothing of notes. It takes a mint's word only from t of its guardians.
 

@@ -1,6 +1,6 @@
 //! The JSON bodies of the HTTP API, and the reserve's signature on its answers.
 
-#![allow(missing_docs, reason = "`docs/reserve.md` describes the fields")]
+#![allow(missing_docs, reason = "`docs/reserve-api.md` describes the fields")]
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
@@ -15,7 +15,7 @@ pub trait Statement: BorshSerialize {
 }
 
 /// A statement that anyone may have carried.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Signed<S> {
     statement: S,
     signature: Signature,

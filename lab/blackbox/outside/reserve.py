@@ -1,4 +1,4 @@
-"""The bytes of docs/reserve.md."""
+"""The bytes of docs/reserve-api.md."""
 
 from .federation import Federation, is_signed
 from .wire import U64, H, listed, optional

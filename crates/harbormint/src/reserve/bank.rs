@@ -244,7 +244,7 @@ impl Session<'_> {
     }
 
     async fn list(&self) -> Result<()> {
-        let (_, Books { unmatched_count, unmatched, payouts, without_payee, .. }) =
+        let (_, Books { unmatched_count, unmatched, payouts, without_payee, waiting_debits, .. }) =
             self.books("").await?;
         say(&format!("Unmatched: {unmatched_count}."))?;
         for Item { id, date, is_credit, transfer, reason } in &unmatched {
@@ -257,7 +257,11 @@ impl Session<'_> {
         if unmatched_count > unmatched.len() as u64 {
             say("The rest are shown once these are settled.")?;
         }
-        for (account, amount) in without_payee {
+        waiting_debits.iter().try_for_each(|it| say(&it.to_string()))?;
+        for (account, amount) in without_payee
+            .into_iter()
+            .filter(|it| waiting_debits.iter().all(|debit| debit.account != it.0))
+        {
             say(&format!(
                 "{} holds {amount} for an IBAN that the reserve has lost. It is exported once its \
                  member has entered that IBAN and name in their wallet again.",

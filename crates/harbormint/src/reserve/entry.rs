@@ -161,7 +161,7 @@ impl Entry {
                 let news = format!(
                     "{account} does not hold {amount} yet. The debit is on record, and is made as \
                      soon as it does. Until then no account can pay, since any may hold that money. \
-                     If no payout brings it, see \"Restoring a backup\" in docs/reserve.md"
+                     If no payout brings it, see \"If entries are lost\" in docs/reserve.md"
                 );
                 ensure!(from_records, news);
                 say(&format!("{news}."))

@@ -3,6 +3,7 @@
 mod amount;
 mod bank;
 mod entry;
+mod restore;
 mod statement;
 mod teller;
 
@@ -17,7 +18,7 @@ use entry::{Access, Entry};
 use harbormint_protocol::{Amount, Federation, parse_amount};
 use harbormint_reserve::{Direction, Terms};
 use harbormint_reserve_server::{
-    Config, back_up, common_unit, confirm, identity, registered_mints, restore, serve,
+    Config, back_up, common_unit, confirm, identity, registered_mints, serve,
 };
 use harbormint_transport::http;
 
@@ -91,14 +92,8 @@ enum Order {
         #[arg(long, env = "HARBORMINT_DATA")]
         data: PathBuf,
     },
-    /// Make a reserve's folder from a backup.
-    Restore {
-        /// What `harbormint reserve backup` wrote.
-        file: PathBuf,
-        /// The folder to make. It must hold no database.
-        #[arg(long, env = "HARBORMINT_DATA")]
-        data: PathBuf,
-    },
+    /// Make a reserve's folder from a backup, and from the guardians' mirror of all later entries.
+    Restore(restore::Command),
     /// Go on with a folder that is a copy, as after a move to a new disk. The reserve must be stopped.
     ///
     /// Whatever a newer folder has is then lost, until you repeat it.
@@ -183,16 +178,7 @@ impl Order {
                      secret, and on another machine."
                 ))
             }
-            Self::Restore { file, data } => {
-                let (from, to) = (file.display(), data.display());
-                let length = restore(&file, &data)
-                    .with_context(|| format!("cannot restore {from} to {to}"))?;
-                say(&format!(
-                    "{to} holds the journal up to movement {length}. Start the reserve on it, repeat \
-                     your later credits and debits with --from-records, and go on with \"Restoring a \
-                     backup\" in docs/reserve.md."
-                ))
-            }
+            Self::Restore(command) => runtime.block_on(command.run()),
             Self::Confirm { data } => {
                 let length = confirm(&data).with_context(|| {
                     format!("{} is not confirmed: that takes a stopped reserve", data.display())

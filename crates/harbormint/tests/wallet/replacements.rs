@@ -87,6 +87,14 @@ fn the_old_roster_serves_while_a_newcomer_stays_away_or_stops_half_way() {
     let [absent, second] = ["absent", "second"].map(|name| folder.path().join(name));
     let (other, leaver) = (Node::Guardian(GuardianId(0)), Node::Guardian(GuardianId(3)));
 
+    let on_reserve = |order: &str, data: &Path| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["reserve", order, "backup", "--data"]).arg(data).current_dir(folder.path());
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    on_reserve("backup", &local.layout().data(Node::Reserve));
+
     // Its first try cannot write the key file.
     fs::create_dir_all(&absent).unwrap();
     let mut first_try = Command::new(PROGRAM);
@@ -125,6 +133,11 @@ fn the_old_roster_serves_while_a_newcomer_stays_away_or_stops_half_way() {
     // The mint now needs the newcomer.
     local.kill(other).unwrap();
     assert_eq!(pay()["balance"]["spendable"], 30);
+
+    // So does a restore of the reserve, whose backup has never heard of it.
+    local.kill(leaver).ok();
+    local.kill(Node::Reserve).unwrap();
+    on_reserve("restore", &folder.path().join("restored"));
 }
 
 #[test]

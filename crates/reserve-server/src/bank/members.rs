@@ -118,14 +118,23 @@ impl Book {
     }
 
     /// The member for whom a cash-out account was made.
-    pub(super) fn member_behind(&self, account: Account) -> Result<Option<Account>> {
+    pub(crate) fn member_behind(&self, account: Account) -> Result<Option<Account>> {
         let query = "SELECT member FROM bank_payees WHERE account = ?";
         self.tables.read(query, [account.0], |row| row.get(0).map(Account))
     }
 
-    /// An account that money has left is never dropped, although it is empty.
-    pub(super) fn keep_enrolled(&self, account: Account) -> Result<()> {
-        self.tables.write("DELETE FROM bank_newcomers WHERE account = ?", [account.0])
+    /// An account that has had money is never dropped, although it is empty.
+    pub(crate) fn keep_enrolled(&self, account: Account) -> Result<()> {
+        let query = "SELECT 1 FROM bank_newcomers WHERE account = ?";
+        if self.tables.read(query, [account.0], |_| Ok(()))?.is_none() {
+            return Ok(());
+        }
+        self.tables.write("DELETE FROM bank_newcomers WHERE account = ?", [account.0])?;
+        // The mirror has left its enrolment out so far, and takes any row that is written.
+        let touch = "UPDATE bank_payees SET member = member WHERE account = ?";
+        self.tables.write(touch, [account.0])?;
+        let touch = "UPDATE bank_members SET member = member WHERE reference = ?";
+        self.tables.write(touch, [self.reference_of(account)])
     }
 
     pub(super) fn cash_out_name(&self, member: Account, payee: &Party) -> String {

@@ -88,7 +88,8 @@ impl Book {
         if (call.order.lets_money_out() || !call.is_replay) && self.tables.is_copy()? {
             return Ok(Err(Rejection::Copy));
         }
-        if matches!(call.order, Order::Export { .. }) && self.is_in_arrears()? {
+        // An account that stands for no member is held only if all are.
+        if matches!(call.order, Order::Export { .. }) && self.is_in_arrears(Account([0; 32]))? {
             return Ok(Err(Rejection::Arrears));
         }
         let lineage = || lineage.expect("the caller has waited for it");
@@ -161,6 +162,7 @@ impl Book {
             unmatched: self.json_rows(unmatched, ())?,
             payouts: self.json_rows(payouts, ())?,
             without_payee: self.without_payee()?,
+            waiting_debits: self.waiting_debits()?,
         })
     }
 

@@ -45,7 +45,10 @@ impl Book {
             let source = self.holding_account(&source_name);
             let balance = self.tables.balance(source)?.0;
             let amount = Amount(balance - balance % step.0.max(1));
-            if amount > Amount::ZERO && payouts.len() < pain::PAYOUTS_MAX {
+            if amount > Amount::ZERO
+                && payouts.len() < pain::PAYOUTS_MAX
+                && !self.is_in_arrears(source)?
+            {
                 let id = self.new_payout_id(&source_name, amount)?;
                 self.post(Debit, source, amount, ("payout", &id))?;
                 let payout = Payout { id, batch: name.into(), source, payee, amount };

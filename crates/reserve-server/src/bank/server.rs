@@ -46,6 +46,8 @@ async fn bank(
     let outcome = outcome?;
     if let Some(hold) = hold {
         hold.until_pinned(length).await?;
+        // Some orders add no line to the journal.
+        hold.until_mirrored(&desk.mirror).await?;
     }
     Ok(Json(desk.sign(Answer { nonce, outcome })))
 }
@@ -64,6 +66,7 @@ async fn enrol(
         return Err(Rejection::Malformed.into());
     }
     let unit = crate::common_unit(&desk.mints);
-    let enrolled = desk.call(payment, move |book| book.enrol_self(asked, unit.as_ref())).await??;
+    let enrol = move |book: &mut Book| book.enrol_self(asked, unit.as_ref());
+    let enrolled = desk.call(payment, |book| book.mirrored_if_money_moves(enrol)).await??;
     Ok(Json(desk.sign(enrolled)))
 }

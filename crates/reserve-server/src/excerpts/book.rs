@@ -13,15 +13,23 @@ use rusqlite::Result;
 use crate::book::{Answer, Book};
 
 impl Book {
-    pub fn excerpt(&self, mint: FederationId, question: &Question) -> Answer<Excerpt> {
+    /// It lets a ledger pin no more than the first `pinnable` movements.
+    pub fn excerpt(
+        &self,
+        mint: FederationId,
+        question: &Question,
+        pinnable: u64,
+    ) -> Answer<Excerpt> {
         if !self.is_mint(Account(mint.0)) {
             return Ok(Err(Rejection::UnknownMint));
         }
-        let pinned = question.pin.head;
+        let (pinned, mut end) = (question.pin.head, self.tables.length());
         let finding = match &question.subject {
             _ if self.tables.is_copy()? || !self.tables.extends(pinned)? => Finding::Diverged,
             Subject::Extension { hashes } if *hashes <= EXCERPT_HASHES_MAX => {
-                Finding::Extends(self.tables.hashes_after(pinned.length, *hashes)?)
+                end = pinnable.clamp(pinned.length, end);
+                let count = (end - pinned.length).min((*hashes).into()) as u32;
+                Finding::Extends(self.tables.hashes_after(pinned.length, count)?)
             }
             Subject::Deposit(id) => match self.deposit(mint, *id)?.and(self.tables.number(id.0)?) {
                 Some(number) if number <= pinned.length => Finding::Deposited(*id),
@@ -48,7 +56,7 @@ impl Book {
             _ => return Ok(Err(Rejection::Malformed)),
         };
         let asked = (question.nonce(), question.pin);
-        Ok(Ok(Excerpt::sign(&self.identity, mint, asked, self.tables.head()?, finding)))
+        Ok(Ok(Excerpt::sign(&self.identity, mint, asked, self.tables.head_at(end)?, finding)))
     }
 
     /// It is about the first of `ids`, as far as this journal has them.

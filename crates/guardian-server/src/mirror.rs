@@ -1,0 +1,204 @@
+//! This guardian's copy of [the reserve's log](harbormint_mirror), which it cannot read.
+//!
+//! The reserve waits for t such copies, but nothing here is on the way of a row or a request. No
+//! failure stops the guardian: a damaged copy is fetched anew.
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use axum::{Extension, Router, body::Bytes, extract::DefaultBodyLimit, http::StatusCode, routing};
+use commonware_runtime::{Clock, Spawner};
+use harbormint_guardian::{Setup, limits::RESERVE_RETRY_INTERVAL};
+use harbormint_mirror::{
+    Head, LOG_BYTES_MAX, Log, Record,
+    wire::{Fetch, Offer, Poll},
+};
+use harbormint_protocol::{Federation, Nonce, decode, encode, price};
+use harbormint_reserve::{HttpReserve, wire::Signed};
+use harbormint_transport::fair::Allowance;
+use rusqlite::{Connection, ErrorCode};
+
+use crate::{limits::MIRROR_POLL_GAP, space::Space};
+
+/// In the data folder.
+const FOLDER: &str = "mirror";
+const DATABASE: &str = "log.sqlite";
+
+/// The file, which is opened on its first use. Clones share it.
+#[derive(Clone)]
+pub(super) struct Store {
+    folder: PathBuf,
+    connection: Arc<Mutex<Option<Connection>>>,
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+impl Store {
+    pub fn new(data: &Path) -> Self {
+        Self { folder: data.join(FOLDER), connection: Arc::default() }
+    }
+
+    /// The page from which `reserve restore` reads. It answers in any phase of the guardian.
+    pub fn page(&self, federation: Arc<Federation>) -> Router {
+        let store = self.clone();
+        let page = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
+                               body: Bytes| {
+            let _payment = allowance.pay(price::PAGE).await;
+            let signed = decode::<Signed<Fetch>>(&body).ok();
+            let question = signed.and_then(|it| it.open(&federation.reserve_identity()));
+            let question = question.ok_or(StatusCode::FORBIDDEN)?;
+            let read = move |log: Log| match question {
+                Fetch::Last => Ok(Vec::from_iter(log.last()?)),
+                Fetch::After(number) => log.page(number),
+            };
+            let records = if store.exists() { store.with(read).await } else { Ok(Vec::new()) };
+            records.map(|it| encode(&it)).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+        };
+        Router::new().route("/mirror", routing::post(page).layer(DefaultBodyLimit::max(256)))
+    }
+
+    /// Follows the reserve's log for as long as the guardian runs.
+    pub fn follow(
+        self,
+        context: impl Clock + Spawner,
+        setup: &Setup<HttpReserve>,
+        space: impl Fn() -> Space + Send + 'static,
+    ) {
+        let setup = Setup { reserve: setup.reserve.apart(), ..setup.clone() };
+        context.spawn(async move |clock| {
+            // Until then the folder may be another's, or one that an earlier release must still open.
+            while !setup.controls.monitor().permissions().may_testify() {
+                clock.sleep(RESERVE_RETRY_INTERVAL).await;
+            }
+            let (mut held, mut back, mut trouble) = (None, 0, None);
+            loop {
+                let asked_at = clock.current();
+                // The mirror must not take the room with which the guardian stays in the federation.
+                let is_short = space() <= Space::Scarce;
+                let step = self.step(&setup, held.take(), &mut back, is_short).await;
+                held = step.as_ref().ok().copied().flatten();
+                let said = step.err().map(|it| it.to_string());
+                if let Some(error) = said.as_ref().filter(|_| said != trouble) {
+                    tracing::error!(%error, "the reserve's mirror cannot be stored");
+                }
+                trouble = said;
+                let gap = if held.is_some() { MIRROR_POLL_GAP } else { RESERVE_RETRY_INTERVAL };
+                clock.sleep_until(asked_at + gap).await;
+            }
+        });
+    }
+
+    /// Polls after `held`, or else after the newest record. Returns what to poll after next, if the reserve has answered.
+    async fn step(
+        &self,
+        setup: &Setup<HttpReserve>,
+        held: Option<Head>,
+        back: &mut u64,
+        is_short: bool,
+    ) -> Result<Option<Head>, Failure> {
+        let held = match held {
+            Some(held) => held,
+            None if self.exists() => self.with(|log| log.head()).await.unwrap_or_default(),
+            None => Head::default(),
+        };
+        let Some(Offer { first, records, .. }) = poll(setup, held).await else { return Ok(None) };
+        let Some(records) = records else {
+            // The reserve has gone back. The steps double, to find the fork in few calls.
+            *back = back.saturating_mul(2).max(1);
+            let number = held.number.saturating_sub(*back);
+            return Ok(Some(self.with(move |log| log.head_at(number)).await.unwrap_or_default()));
+        };
+        *back = 0;
+        let stored = self.with(move |log| store(log, first, &records, is_short)).await;
+        match stored {
+            Ok(Ok(head)) => Ok(Some(head.unwrap_or(held))),
+            Ok(Err(why)) => Err(why.into()),
+            // The reserve has just shown that it has a sound log.
+            Err(error) if is_damage(&error) => self.discard().and(Err(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn exists(&self) -> bool {
+        self.folder.join(DATABASE).exists()
+    }
+
+    /// Runs `work` as one transaction, on a thread that may wait for the disk.
+    async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(Log) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let Self { folder, connection } = self.clone();
+        let transact = move || {
+            let mut kept = connection.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut connection = kept.take().map_or_else(|| open(&folder), Ok)?;
+            let transaction = connection.transaction()?;
+            let answer = work(Log(&transaction))?;
+            transaction.commit()?;
+            *kept = Some(connection);
+            Ok(answer)
+        };
+        tokio::task::spawn_blocking(transact).await?
+    }
+
+    fn discard(&self) -> Result<(), Failure> {
+        let mut kept = self.connection.lock().unwrap_or_else(PoisonError::into_inner);
+        *kept = None;
+        match fs::remove_dir_all(&self.folder) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+async fn poll(setup: &Setup<HttpReserve>, held: Head) -> Option<Offer> {
+    let (key, mint, nonce) = (&setup.keys.identity, setup.federation.id(), Nonce(rand::random()));
+    let body = encode(&(key.public(), Signed::new(key, Poll { mint, nonce, held })));
+    let answer = setup.reserve.long_poll(&format!("/mints/{mint}/mirror"), body).await?;
+    let offer = decode::<Signed<Offer>>(&answer).ok()?.open(&setup.federation.reserve_identity());
+    offer.filter(|it| it.nonce == nonce)
+}
+
+/// Returns the head of the last of `records`, or why there is no room for them.
+fn store(
+    log: Log,
+    first: u64,
+    records: &[Record],
+    is_disk_short: bool,
+) -> rusqlite::Result<Result<Option<Head>, &'static str>> {
+    log.drop_before(first)?;
+    if !records.is_empty() && is_disk_short {
+        return Ok(Err("the disk is nearly full"));
+    }
+    if !records.is_empty() && log.bytes()? >= LOG_BYTES_MAX {
+        return Ok(Err("it is full until the keeper runs `harbormint reserve backup`"));
+    }
+    records.iter().try_fold(None, |_, record| log.put(record).map(Some)).map(Ok)
+}
+
+fn open(folder: &Path) -> Result<Connection, Failure> {
+    fs::create_dir_all(folder)?;
+    let connection = Connection::open(folder.join(DATABASE))?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON",
+    )?;
+    connection.execute_batch(Log::SCHEMA)?;
+    // A run that was killed may have left its last commit in the page cache alone.
+    connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
+    [folder, &folder.join("..")].iter().try_for_each(|it| File::open(it)?.sync_all())?;
+    Ok(connection)
+}
+
+/// Whether the file itself is wrong, and not the system under it.
+fn is_damage(failure: &Failure) -> bool {
+    use ErrorCode::{ConstraintViolation, DatabaseCorrupt, NotADatabase, Unknown};
+    failure.downcast_ref::<rusqlite::Error>().is_some_and(|error| {
+        let code = error.sqlite_error_code();
+        matches!(code, None | Some(DatabaseCorrupt | NotADatabase | ConstraintViolation | Unknown))
+    })
+}
