@@ -105,6 +105,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [ceremony](ceremony.md): making the keys without a dealer.
 - [dashboard](dashboard.md): what a guardian shows, and to whom.
 - [founding-in-six-commands](founding-in-six-commands.md): three steps of `setup`, and a certificate that renews itself.
+- [the-manual](the-manual.md): splitting the documents by reader, and what missed its length.
 - [operating](operating.md): packages, the options that all servers share, and trying the guide.
 - [readiness](readiness.md): saying truthfully whether the mint serves.
 - [fees-and-audit](fees-and-audit.md): fees, rate limits, and checking that the notes are backed.
@@ -156,7 +157,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [outside-checker](outside-checker.md): judging it again, with none of our code.
 - [promise-checks](runs/promise-checks.md): the runs of the probe and that checker.
 - [upgrade-fixtures-and-probe-runs](runs/upgrade-fixtures-and-probe-runs.md): opening released data, and the probe's runs since.
-- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md), [review-of-rotation-and-the-shop](review-of-rotation-and-the-shop.md), [closing-review](closing-review.md), [review-of-the-six-rules](review-of-the-six-rules.md): separate reviews on real processes.
+- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md), [review-of-the-faster-mint](review-of-the-faster-mint.md), [review-of-rotation-and-the-shop](review-of-rotation-and-the-shop.md), [closing-review](closing-review.md), [review-of-the-six-rules](review-of-the-six-rules.md), [review-of-the-mirror](review-of-the-mirror.md): separate reviews on real processes.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [mutants](mutants.md): planting bugs, to see whether the tests can fail.
 - [cheats](cheats.md): what cheating guardians achieved.
