@@ -120,6 +120,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [thin-lines](thin-lines.md): ordering's own traffic at a light load.
 - [real-packets](real-packets.md): losing and queueing them in the benchmark.
 - [tracing-steps](tracing-steps.md): where the wait goes, in each report.
+- [benchmark-runs-before-0.5](runs/benchmark-runs-before-0.5.md): ramps, loss and curve work, as the manual had them.
 - [benchmark-runs-on-one-machine](runs/benchmark-runs-on-one-machine.md): the closing runs on one machine, and what each failure looked like.
 - [benchmark-runs-after-the-release](runs/benchmark-runs-after-the-release.md): the runs on the way to twice its rate.
 - [benchmark-runs](runs/benchmark-runs.md): the runs up to the first release.

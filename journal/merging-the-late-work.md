@@ -31,7 +31,7 @@ The first two patches apply to `c2d3a44`.
 | what | why | where |
 |---|---|---|
 | The gateways' one rule for the limit, balancing, and the pacing of lanes | `thin_links` failed with it, at 2,540 ms for 2,000. It is to be run against a rival design. The figure of 34,100 a second needs it. | [one-rule-for-the-limit.patch](patches/one-rule-for-the-limit.patch) |
-| The tool that draws the figures from reports | Its reports are of code that was never released. | [figures-from-reports.patch](patches/figures-from-reports.patch) |
+| The tool that draws the figures from reports | Its reports are of code that was never released. | Since rebuilt as [`lab/figures`](../lab/figures) |
 | Replacing a guardian | It is not whole. | It was [finished later](replacing-a-guardian.md). |
 | `give_back_freed_memory` | `33119515` had tried it, and it cost service. | `c3c8d428` |
 | Renaming `_ms` metrics to `_seconds` | It breaks operators' queries. | `c3c8d428` |

@@ -316,7 +316,7 @@ still unanswered then, 3,072 of each kind may wait, and the source that has most
 
 - transport: `fair::`, `quota::`; cheats: `strangers::`; federation: `bursts::`, `crowds::`, `forgers::`, `waiting::`
 - transport: `no_more_calls_are_taken_in_`, `the_largest_holder_is_told_`, `frames_that_belong_to_no_call_`, `a_call_that_waits_`, `long_pages_`; gateway: `a_flood_of_questions_`, `after_one_forgery_`; reserve: `a_flood_of_dear_calls_`
-- `harbormint-lab bench workloads/floods.toml`: [the results](../docs/benchmarks.md#floods)
+- `harbormint-lab bench workloads/floods.toml`: [the results](../docs/benchmarks.md#measured-only-on-earlier-versions)
 
 **At the peers' port,** a stranger can send a greeting and one [knock](../crates/transport/src/peer/knock.rs) of 112 bytes, which costs at most one signature check. One task does
 all of that. Up to 1,024 callers wait for their knock, each for 20 s, and the source that has most makes way. Only a peer gets a handshake.
@@ -401,7 +401,7 @@ None is known to lose or make money.
 
 **Hostile clients** ([journal](fair-shares.md))
 
-- At 15,000 a second, four floods at once [take the slowest 1% over a second](../docs/benchmarks.md#floods). All are still served.
+- At 15,000 a second, four floods at once [take the slowest 1% over a second](../docs/benchmarks.md#measured-only-on-earlier-versions). All are still served.
 - Members behind one address share its rate limit. A command-line wallet that it stops takes [its payments](../docs/wallet-commands.md#routes-and-proxies) to the guardians directly, unless it uses a proxy.
 - Half of the free time is shared by address. So a flood from k addresses leaves as little as 1/(2k+2) of it to a wallet that comes directly, or to a
   new gateway until its first request is accepted. A [listed gateway](../docs/operator-reference.md#listed-gateways) waits so only for its handshake. A client that shares its address with a flood gets one connection's part, and its calls can be turned out

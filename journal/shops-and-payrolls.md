@@ -1,7 +1,7 @@
 # Shops and payrolls
 
 A separate review found that one wallet took 2 to 6 payments a second, that 1,000 locks took 644 s, and that nothing made a payment safe to repeat.
-The aims were 500 payments a second, 1,000 wages in 10 s, and costs that do not grow with the past. [The figures](../docs/benchmarks.md#shops-payrolls-and-wallets) are in the manual.
+The aims were 500 payments a second, 1,000 wages in 10 s, and costs that do not grow with the past. [The figures](../docs/benchmarks.md#measured-only-on-earlier-versions) are in the manual.
 
 ## Exactly once
 

@@ -58,3 +58,25 @@ The same calls found two things that the workloads do not ask:
 - **A step from idle to 4,000 a second at 0.3% loss collapses** on this machine, where that rate takes two thirds of the cores. In all six runs of 8 s the p99 was 9.6 s or more, 0.1 to 4.4% had no answer
   by the end, and each request was verified 7 to 8 times. Reached by a ramp, the same rate has a p99 of 0.85 to 1.0 s.
 - Seven guardians on 2 Mbit/s at 1% loss, with five requests a second, had a p50 of 4 s. Their links dropped 13% of all packets. One run.
+
+## Later: tails, machines and the slowest
+
+Means could not say whether machines were busy, one was slow, or all waited. The report now has quantiles, the spread among guardians, each machine's seconds, and a cause for each of the slowest 1%.
+[Where the time goes](runs/where-the-time-goes.md) has such tables.
+
+| choice | why |
+|---|---|
+| 10,000 traced requests, where there were 2,000 | The last 5 s of a ramp would have had two or three in their slowest 1%. They now have about a dozen, which is still few. A guardian's results grew to about 4 MB. We did not time the larger trace. |
+| The benchmark reads `/proc` itself | A script beside it has no common clock with the trace, and cannot tell our processes from a tunnel. |
+| "Others" is what is left of the busy time | Short-lived processes would escape a list. The kernel samples the machine's time and counts a process's exactly, so a point or two can move between columns. |
+| One timed fsync a second | `/proc/diskstats` times only flushes, without the journal's write, and a virtual disk may have none. A probe in the log would see only guardians. |
+| Only verifiers tell when a batch came | The others would have to hash each request for the trace alone, and so change what is measured. |
+| A ramp's window is automatic | The ceiling is known only afterwards, and the mean of a whole ramp mixes an idle mint with an overloaded one. |
+
+**A wrong guess:** that a step's excess belongs to the guardian at which it ends. With one guardian's link slowed by 200 ms, the table named the two verifiers that waited for its batches.
+A batch or block that most guardians got late is now put down to its author or leader. That is still a rule of thumb: a block that waits for a slow fifth vote is put down to the leader.
+
+### Drawing the figures
+
+An earlier tool also ran the measurements, and kept a trimmed line of each. We kept its charts. Reports are now kept whole, at 2 to 30 KB compressed, so that a new question needs no new run.
+It is in Python, which the tests need anyway, so a new report needs no build. The price is that the ceiling's rule is written twice, since old versions report none. Drawing fails if the two disagree on any report.

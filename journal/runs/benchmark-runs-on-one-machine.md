@@ -1,6 +1,6 @@
 # The closing runs on one machine
 
-[The manual](../../docs/benchmarks.md#all-on-one-machine) has the figures, and its reports have the seeds. [`benchmark-runs-on-one-machine.jsonl`](benchmark-runs-on-one-machine.jsonl) has the runs that they replaced.
+[The manual](../../docs/benchmarks.md) had the figures, and its reports have the seeds. [`benchmark-runs-on-one-machine.jsonl`](benchmark-runs-on-one-machine.jsonl) has the runs that they replaced.
 No answer was wrong. No failed workload was repeated on the same commit, but for the three planned runs at 15,000.
 
 The Zen 3 runs had a fresh machine for each series, which ran nothing else. Its host still withheld from none to a third of the CPU, and that changed within minutes.

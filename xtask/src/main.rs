@@ -3,6 +3,7 @@
 //! `cargo xtask quick`: the lints, the unit tests and the short suites. It installs no system package.
 //! `cargo xtask setup`: only installs the Debian packages that the tests lack.
 //! `cargo xtask bench`: builds both programs for release, and runs `harbormint-lab bench`.
+//! `cargo xtask figures`: draws the tables and charts of the documents from the kept reports.
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
 //! `cargo xtask seeds`: the simulated tests, on other seeds.
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
@@ -44,6 +45,7 @@ const QUICK_SUITES: [&str; 7] =
     ["disk", "history", "protocol", "quorum", "rules", "store", "threshold"];
 const USAGE: &str = "usage: cargo xtask test [NAME...] | quick | lint | setup | arm | unlocked \
                      | simulate [--seeds A..B] [--ordeal NAME] \
+                     | figures [--check] [--add REPORT...] \
                      | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
                      | seeds A..B [NAME...] | mutants [OPTIONS OF CARGO-MUTANTS]";
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
         Some("setup") => prerequisites::require_all(),
         Some("lint") => lint(),
         Some("bench") => bench(env::args().skip(2)),
+        Some("figures") => figures(env::args().skip(2)),
         Some("simulate") => simulate(env::args().skip(2)),
         Some("seeds") => seeds::sweep(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
@@ -158,6 +161,12 @@ fn bench(arguments: impl IntoIterator<Item = String>) -> Outcome {
     step("building", &mut cargo("build --release --locked --bins"))?;
     let mut lab = Command::new(target().join("release/harbormint-lab"));
     endless_step("benchmark", lab.arg("bench").args(arguments))
+}
+
+/// Paths among the arguments are taken from the caller's folder.
+fn figures(arguments: impl IntoIterator<Item = String>) -> Outcome {
+    let mut python = Command::new("python3");
+    step("figures", python.arg("-B").arg(root().join("lab/figures")).args(arguments))
 }
 
 /// Built as the tests are: it keeps their assertions, and survives a guardian's panic.

@@ -17,12 +17,12 @@ pub fn prepare() -> Outcome {
 }
 
 pub fn lint() -> Outcome {
-    let folders = ". ../memory ../models ../../xtask";
+    let folders = ". ../figures ../memory ../models ../../xtask";
     let ruff = |verb| python(&format!("-m ruff {verb} --no-cache --config ruff.toml {folders}"));
     quiet_step("Python format", &mut ruff("format --check"))?;
     quiet_step("Python lints", &mut ruff("check"))?;
     quiet_step("Python types", &mut python("-m mypy"))?;
-    quiet_step("Python types of the chart", &mut python("-m mypy --strict ../memory"))
+    quiet_step("Python types of the figures", &mut python("-m mypy --strict ../figures ../memory"))
 }
 
 fn python(arguments: &str) -> Command {

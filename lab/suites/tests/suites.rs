@@ -16,12 +16,18 @@ const SEEDS: u64 = 200;
 const SEEDS_PER_TEST: u64 = 5;
 
 fn main() -> ExitCode {
-    let mut tests = Vec::new();
+    let mut tests = vec![figures()];
     if let Some(program) = env::var_os("HARBORMINT_PROGRAM") {
         tests.extend(node("web", "test").chain(node("browser", "browser-test")));
         tests.extend(python().chain(simulator(Path::new(&program))));
     }
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
+}
+
+fn figures() -> Trial {
+    let mut check = Command::new("python3");
+    check.args(["-B", "lab/figures", "--check"]).current_dir(root());
+    trial("figures::the_pages_show_what_the_reports_hold".into(), check)
 }
 
 /// A test for each file, since the tests in one share a federation.
