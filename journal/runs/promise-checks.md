@@ -1,8 +1,46 @@
 # Checks of the promises
 
-[The probe](../../lab/blackbox/probe/README.md), which shares no code with the mint, holds real processes to [the promises](first-list-of-promises.md).
-The first section has its runs against the present list of 100. All later sections are about the code up to `977a911`, and the 60 promises that the documents made at `4fccf01`.
+[The probe](../../lab/blackbox/probe/README.md), which shares no code with the mint, holds real processes to [the promises](../../docs/promises.md).
+The newest runs come first. Those after "Since the first release" are about the code up to `977a911`, and [the 60 promises](first-list-of-promises.md) that the documents made at `4fccf01`.
 At that commit it found 14 broken.
+
+## Before the fifth release
+
+A model that had written none of the product listed the promises afresh, from the requirements and the documents, and read no source of the product.
+The last list had 193, many of them one promise in several words, and the probe reported on 100. These were missing there: replacing, adding and removing a guardian, staged upgrades, the bank, tellers, and the backups of the reserve and of a shop.
+The page now groups them all into about 50 rows.
+
+### What the checkers lacked
+
+| gap | what was done |
+|---|---|
+| `together` could not pass. | Its folders are confirmed after their move to disks whose power can be cut, as the guide says, and the cut then deletes the operator's word with the run file. They cannot be there from the first start, since the benchmark hard-links segments out of them. Gateways are left to `kill_gateway`. |
+| The outside checker could not read a replacement. | It follows rosters. A seating allows one new era, and only after its position. A leaver's key is void for that era's heads. |
+| It took f+1 signers for a refusal, and for a read of "spent". | Two new rules demand t. The probe's scenes do too. |
+| It knew no second tags. | The rules on tags cover them, and its own member sends six such requests. |
+| No campaign made a signed restart. | `signed_restart` does. |
+| The shop had never been paused, cut off, rolled back or wiped from outside. | `shop_through_disasters` does that on a lossy network, through a rotation and a replacement. The benchmark's own books allow no requests but its own, so the shop could not join `together`. |
+
+A staged upgrade needs a program of another protocol version, and the tellers' calls are not documented. Neither was tried from outside.
+
+### Runs on `d84de7a4`
+
+These are release builds, on a machine of 32 cores with a load average of 100 to 230.
+
+| run | seed | requests | result |
+|---|---|--:|---|
+| the probe, all 138 parts | 410701 | 219,320 | 137 kept, among them `status_without_quorum`, which had been changed and never run. **`stuffing_leader` did not end.** It needs its cheat to lead for seven minutes, and that lost its term four times, with a timeout of 150 ms on the overloaded machine. |
+| `together` | 410711 | 86,143 | **One rule broken, by the checker's mistake.** It took notice 10, which guardians send at a handover, for junk. The same record keeps every rule once it knows notices 8 to 10. |
+| `lost_history` | 410713 | 4,393 | kept |
+| `slow_refill` | 410715 | 3,631 | kept |
+| `rollbacks`, at 300 a second | 410717 | 44,831 | kept |
+| `signed_restart` | 410711 | 16,735 | kept, with no false alarm |
+| the new scenes | 410721 to 410725 | 845 | kept |
+| `upgrade.loaded`, at 200 a second | 410731 | 17,917 | **Failed by our mistake:** the checker's member sent second tags to the last release's gateways, which cannot read them. Without those, the same seed was kept. |
+| `upgrade.paying` | 410733 | 135 tokens | kept |
+
+The scenes for the reserve's mirror and for a change of size were first run on debug builds of that work, with seeds 410741 and 410743.
+`reserve_loses_its_key` **failed once, by its own mistake.** Its member redeemed just before the pause ended, was told that this was pending, and never ran the wallet again. It now runs `check` until that succeeds.
 
 ## Since the first release
 
@@ -21,7 +59,7 @@ These are release builds on one machine of 32 cores, which compilers, tests and 
 | 93003 | `2ee675b5` | all 127, in 20 minutes | 80 to 410 | **failed:** 125 kept. **P33 broken** in `halt_on_a_members_receipt`, by [an open fault](#true-folders-that-wait-for-ever). **P28 broken** in `index_on_disk`, by [our mistake](#mistakes-in-the-probe) |
 | 93003 | `2ee675b5` | `index_on_disk`, after it was mended | about 160 | kept |
 | 95001 | `2ee675b5` | `halt_after_reopening`, which is new | about 80 | kept |
-| 96004 | `2ee675b5` | all 128, in 17 minutes, with the shipped epochs | 70 to 330 | kept. This run is [the published one](../../docs/promises.md). The program is that of seed 93003, so P33 was kept only by chance |
+| 96004 | `2ee675b5` | all 128, in 17 minutes, with the shipped epochs | 70 to 330 | kept. The program is that of seed 93003, so P33 was kept only by chance |
 
 ### A guardian that starts denied amendments
 
