@@ -5,8 +5,9 @@
 //! peers before any delay can show a queue. The cube has a peer with half the cores take about half the
 //! work, with a delay that is little longer than the others'. See C3 (Suresh et al., 2015).
 //!
-//! A peer that owes a batch for long counts as that slow at once, so one that dies or withholds its
-//! attestations is soon not named. Now and then it is named as one verifier more, to be timed again.
+//! A peer that owes a batch for long counts as that slow at once. If the batch is ordered without its
+//! word, the true delay may be endless, so each such miss in a row doubles it. One that dies or withholds its
+//! attestations is thus soon not named. Now and then it is named as one verifier more, to be timed again.
 
 use std::{
     collections::VecDeque,
@@ -16,6 +17,9 @@ use std::{
 use harbormint_crypto::Committee;
 
 use crate::{Tip, elapsed, limits::PROBE_BATCHES, wire::Spares};
+
+/// After so many misses, a peer is named only in place of one that is many times as late.
+const MISSES_MAX: u32 = 3;
 
 pub(super) struct Naming {
     committee: Committee,
@@ -34,6 +38,8 @@ struct Peer {
     owed: VecDeque<Owed>,
     /// A moving average.
     delay: Duration,
+    /// Batches that were ordered without its attestation, since the last that it attested.
+    misses: u32,
     /// The last batch that it was named for.
     named: u64,
 }
@@ -102,6 +108,7 @@ impl Naming {
         for peer in &mut self.peers {
             while let Some(owed) = peer.owed.pop_front_if(|it| it.tip.place() <= ordered.place()) {
                 peer.delay = peer.delay.max(elapsed(owed.since, now));
+                peer.misses = MISSES_MAX.min(peer.misses + 1);
             }
         }
     }
@@ -118,7 +125,7 @@ impl Naming {
 impl Peer {
     fn cost(&self, bytes: usize, now: SystemTime) -> u128 {
         let waited = self.owed.front().map(|oldest| elapsed(oldest.since, now));
-        let delay_ms = self.delay.max(waited.unwrap_or_default()).as_millis() + 1;
+        let delay_ms = (self.delay.max(waited.unwrap_or_default()).as_millis() + 1) << self.misses;
         let owed: usize = self.owed.iter().map(|it| it.bytes).sum();
         delay_ms.saturating_pow(3).saturating_mul((owed + bytes) as u128)
     }
@@ -127,6 +134,7 @@ impl Peer {
         // One prompt attestation shows that a stall is over, however long it was.
         self.delay =
             if self.delay.is_zero() { took } else { ((self.delay * 3 + took) / 4).min(took * 3) };
+        self.misses = 0;
     }
 }
 
@@ -235,6 +243,15 @@ mod tests {
         let outcome = Mint::new(|it, _| (it > 1).then_some(FULL_US / 2)).run();
         assert_eq!(outcome.stand_ins, 0);
         assert!(outcome.verifications() < 5.07, "{outcome:?}");
+    }
+
+    /// The honest five then verify everything, and each owes so much that an idle peer looks better.
+    #[test]
+    fn nor_do_they_while_the_others_are_nearly_full() {
+        let full_us = FULL_US * 5 / 7;
+        let swinging = move |ms| if ms % 2_000 < 500 { full_us * 5 / 4 } else { full_us * 3 / 4 };
+        let outcome = Mint::new(move |it, ms| (it > 1).then(|| swinging(ms))).run();
+        assert_eq!(outcome.stand_ins, 0);
     }
 
     #[test]
