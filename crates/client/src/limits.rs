@@ -191,6 +191,9 @@ pub const LIMIT_WORK_MIN: Duration = ms(500);
 /// nor below this.
 pub const LIMIT_CALLS_MIN: usize = 64;
 
+/// Within this many periods the limit has followed a fall in the rate, and the queue from that is gone.
+pub const LATE_PERIODS_MAX: usize = 3 * CALM_PERIODS;
+
 /// The limit for later tries, as a part of that for first ones.
 pub const LATER_PERCENT: usize = 60;
 

@@ -18,9 +18,9 @@ use std::{
 use crate::{
     Attempt, Error,
     limits::{
-        CALM_PERIODS, FIRSTS_PER_LATER, LATER_PERCENT, LIMIT_CALLS_MIN, LIMIT_CUT_PERCENT,
-        LIMIT_WORK_AT_FIRST, LIMIT_WORK_MIN, OVERLOAD_HINT_MAX, OVERLOAD_HINT_MIN,
-        OVERLOAD_HINT_TIMES, THROTTLE_PERIOD, since,
+        CALM_PERIODS, FIRSTS_PER_LATER, LATE_PERIODS_MAX, LATER_PERCENT, LIMIT_CALLS_MIN,
+        LIMIT_CUT_PERCENT, LIMIT_WORK_AT_FIRST, LIMIT_WORK_MIN, OVERLOAD_HINT_MAX,
+        OVERLOAD_HINT_MIN, OVERLOAD_HINT_TIMES, THROTTLE_PERIOD, since,
     },
 };
 
@@ -36,6 +36,10 @@ pub struct Throttle {
     served_most: usize,
     /// The limit is at least what the mint serves in this time.
     work_min: Duration,
+    /// For how many periods requests have taken longer than that.
+    late_periods: usize,
+    /// Whether more than [`LIMIT_WORK_AT_FIRST`] has only made a queue, since there has been a limit.
+    has_tried: bool,
     /// In a row.
     strained_periods: usize,
     /// How often the limit on first tries has risen since there was strain.
@@ -70,6 +74,8 @@ impl Throttle {
             served: VecDeque::from([0; CALM_PERIODS]),
             served_most: 0,
             work_min: LIMIT_WORK_MIN,
+            late_periods: 0,
+            has_tried: false,
             strained_periods: 0,
             rises: 0,
             overloaded_for: Duration::ZERO,
@@ -108,15 +114,29 @@ impl Throttle {
     ///
     /// Guardians bound their own queues, so at the mint's limit some are always busy. To cut below
     /// what is under way at them would leave them idle, and the next cut would follow from that.
-    /// A high limit raises the latency, so that from before the limit counts. But it was a guess if
-    /// nothing had been served, and is out of date after a stall, or once the rate has halved.
+    /// A high limit raises the latency, so that from before the limit counts. It is taken anew:
+    ///
+    /// - after a start or a stall, and once the rate has halved, up to [`LIMIT_WORK_AT_FIRST`];
+    /// - if requests keep taking longer than the limit allows for, although it has had the time to
+    ///   follow the rate down. Then they meet no queue that it could shorten, and it starves the mint.
+    ///
+    /// Another gateway's queue can pass for that too, and gateways would outbid each other. So more
+    /// than [`LIMIT_WORK_AT_FIRST`] is tried once in an overload, and ends if the latency rises again.
     pub fn expect(&mut self, latency: Duration) {
-        let served = self.served.iter().sum();
+        let (served, work) = (self.served.iter().sum(), LIMIT_WORK_MIN.max(latency * 5 / 4));
         self.served_most = self.served_most.max(served);
-        let is_stale = self.served.contains(&0) || served < self.served_most / 2;
-        if self.first.calls.is_none() || is_stale {
-            self.work_min = (latency * 5 / 4).clamp(LIMIT_WORK_MIN, LIMIT_WORK_AT_FIRST);
-            self.served_most = served;
+        if self.first.calls.is_none() {
+            self.work_min = work.min(LIMIT_WORK_AT_FIRST.max(self.work_min));
+            (self.served_most, self.late_periods, self.has_tried) = (served, 0, false);
+        } else if self.work_min > LIMIT_WORK_AT_FIRST && latency > self.work_min * 7 / 8 {
+            (self.work_min, self.has_tried) = (LIMIT_WORK_AT_FIRST, true);
+        } else if self.served.contains(&0) || served < self.served_most / 2 {
+            (self.work_min, self.served_most) = (work.min(LIMIT_WORK_AT_FIRST), served);
+        } else if self.late_periods >= LATE_PERIODS_MAX && !self.has_tried {
+            self.work_min = work;
+        }
+        if latency <= self.work_min {
+            self.late_periods = 0;
         }
     }
 
@@ -131,7 +151,8 @@ impl Throttle {
         // gateway that has only just begun to serve does not know yet what the mint can do.
         let knows_rate = self.served.iter().filter(|served| **served > 0).count() >= 2;
         if is_strained && self.first.calls.is_none() && (knows_rate || self.strained_periods >= 2) {
-            let calls = self.calls_in(LIMIT_WORK_AT_FIRST).max(in_flight / 2);
+            let calls = calls_in(LIMIT_WORK_AT_FIRST.max(self.work_min), self.best_rate())
+                .max(in_flight / 2);
             self.first.calls = Some(calls);
             self.later.calls.get_or_insert(calls * LATER_PERCENT / 100);
         }
@@ -142,6 +163,7 @@ impl Throttle {
                 mem::replace(&mut self.period, Period::new(now));
             self.served.pop_front();
             self.served.push_back(scale(served, THROTTLE_PERIOD, elapsed));
+            self.late_periods += 1;
             self.adjust(is_strained, served == 0);
         }
     }
@@ -162,7 +184,7 @@ impl Throttle {
             Some(calls) if refused_first => Some(calls + calls * self.rises / 100),
             unchanged => unchanged,
         };
-        let least = self.calls_in(self.work_min);
+        let least = calls_in(self.work_min, self.steady_rate());
         self.first.calls = first.map(|calls| calls.max(least));
 
         if refused_first || (first.is_some() && self.later.calls.is_none()) {
@@ -183,10 +205,17 @@ impl Throttle {
         }
     }
 
-    /// What the mint serves in `time`, at its best of late.
-    fn calls_in(&self, time: Duration) -> usize {
-        let best = self.served.iter().copied().max().unwrap_or(0);
-        scale(best, time, THROTTLE_PERIOD).max(LIMIT_CALLS_MIN)
+    /// The most calls that a period has lately served.
+    fn best_rate(&self) -> usize {
+        self.served.iter().copied().max().unwrap_or(0)
+    }
+
+    /// The same, unless that was a clump. A full mint answers in clumps, and a limit that followed
+    /// them would make the next one larger.
+    fn steady_rate(&self) -> usize {
+        let periods = self.served.iter().filter(|served| **served > 0).count();
+        let mean = self.served.iter().sum::<usize>() / periods.max(1);
+        self.best_rate().min(mean * 5 / 4)
     }
 }
 
@@ -207,6 +236,11 @@ impl Period {
     fn new(began: SystemTime) -> Self {
         Self { began, served: 0, is_strained: false }
     }
+}
+
+/// What the mint serves in `time`, at `rate` calls in a period.
+fn calls_in(time: Duration, rate: usize) -> usize {
+    scale(rate, time, THROTTLE_PERIOD).max(LIMIT_CALLS_MIN)
 }
 
 fn scale(calls: usize, times: Duration, over: Duration) -> usize {

@@ -172,9 +172,56 @@ fn a_mint_that_becomes_slower_under_a_limit_is_not_starved() {
 
 #[test]
 fn nor_does_one_lose_any_of_its_rate_that_becomes_a_little_or_far_slower() {
-    for served in [600, 1_500].map(served_once_slower) {
-        assert!(served > 10_000 * 15 / 2, "{served}");
-        harbormint_known_bug::fails(584, "too few", || assert_eq!(served, 10_000 * 15, "too few"));
+    assert_eq!([600, 1_500].map(served_once_slower), [10_000 * 15; 2]);
+    for delay_ms in (300..=1_500).step_by(30) {
+        let served = served_once_slower(delay_ms);
+        assert!(served >= 9_990 * 15, "{served} at {delay_ms}");
+    }
+}
+
+/// Gateways at different distances feed one queue, which each could take for the length of its path.
+#[test]
+fn gateways_outbid_each_other_only_so_far_in_a_long_overload() {
+    let delays_ms = [250, 300, 400, 550];
+    let mut throttles = delays_ms.map(|_| Throttle::new(SystemTime::UNIX_EPOCH));
+    let (mut queue, mut on_the_way) = (VecDeque::new(), delays_ms.map(|_| VecDeque::new()));
+    let (mut in_flight, mut latencies_ms) = ([0; 4], delays_ms);
+    let (mut served, mut waited_ms, mut slowest_ms) = (0, 0, 0);
+    for now_ms in 0..300_000 {
+        for gateway in [0, 1, 2, 3].repeat(if now_ms < 5_000 { 3 } else { 12 }) {
+            if throttles[gateway].admit(Attempt::First, in_flight[gateway]).is_ok() {
+                queue.push_back((gateway, now_ms));
+                in_flight[gateway] += 1;
+            }
+        }
+        for (gateway, at) in queue.drain(..queue.len().min(CAPACITY_PER_MS)) {
+            on_the_way[gateway].push_back((now_ms + delays_ms[gateway], at));
+        }
+        let is_strained = queue.front().is_some_and(|(_, at)| now_ms > at + STRAIN_MS);
+        for (gateway, throttle) in throttles.iter_mut().enumerate() {
+            while let Some((_, at)) = on_the_way[gateway].pop_front_if(|(due, _)| *due <= now_ms) {
+                throttle.served(1);
+                (in_flight[gateway], latencies_ms[gateway]) = (in_flight[gateway] - 1, now_ms - at);
+                (served, waited_ms) = (served + 1, waited_ms + now_ms - at);
+                slowest_ms = slowest_ms.max(now_ms - at);
+            }
+            throttle.expect(Duration::from_millis(latencies_ms[gateway]));
+            let now = SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms);
+            throttle.observe(now, is_strained, in_flight[gateway]);
+        }
+    }
+    assert!(served >= 297_000 * CAPACITY_PER_MS as u64, "{served}");
+    assert!(waited_ms / served < 1_750, "{}", waited_ms / served);
+    assert!(slowest_ms < 2_600, "{slowest_ms}");
+}
+
+#[test]
+fn a_lasting_fall_in_capacity_is_not_taken_for_a_longer_path() {
+    let mut model = Model::warm();
+    model.run_timed(10_000, 36);
+    for capacity_per_ms in [12, CAPACITY_PER_MS].repeat(4) {
+        model.capacity_per_ms = capacity_per_ms;
+        assert!(model.run_timed(10_000, 36).slowest_ms < 1_000);
     }
 }
 
