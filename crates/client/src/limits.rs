@@ -200,10 +200,10 @@ pub const LATER_PERCENT: usize = 60;
 /// After this many first tries, a later one is let in whatever the limit.
 pub const FIRSTS_PER_LATER: usize = 32;
 
-/// The hint given with "try later" is this many times as long as the overload has lasted,
+/// The hint given with "try later" grows with the crowd, up to this many times as long as the overload has lasted.
 pub const OVERLOAD_HINT_TIMES: u32 = 4;
 
-/// at least this,
+/// It is at least this,
 pub const OVERLOAD_HINT_MIN: Duration = ms(500);
 
 /// and at most this.

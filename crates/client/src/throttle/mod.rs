@@ -46,6 +46,8 @@ pub struct Throttle {
     rises: usize,
     /// How long calls have been turned away. The longer, the longer that is likely to go on.
     overloaded_for: Duration,
+    /// How long a pause the crowd of the last period calls for.
+    crowd_hint: Duration,
 }
 
 /// On the calls in flight, for letting in one kind of try.
@@ -61,6 +63,7 @@ struct Limit {
 struct Period {
     began: SystemTime,
     served: usize,
+    refused: usize,
     is_strained: bool,
 }
 
@@ -79,6 +82,7 @@ impl Throttle {
             strained_periods: 0,
             rises: 0,
             overloaded_for: Duration::ZERO,
+            crowd_hint: Duration::ZERO,
         }
     }
 
@@ -92,7 +96,8 @@ impl Throttle {
         };
         if limit.calls.is_some_and(|calls| in_flight >= calls) {
             limit.has_refused = true;
-            let guess = self.overloaded_for * OVERLOAD_HINT_TIMES;
+            self.period.refused += 1;
+            let guess = self.crowd_hint.min(self.overloaded_for * OVERLOAD_HINT_TIMES);
             let retry_after = guess.clamp(OVERLOAD_HINT_MIN, OVERLOAD_HINT_MAX);
             return Err(Error::Busy { retry_after });
         }
@@ -159,11 +164,14 @@ impl Throttle {
         // Early in a period, strain may still be due to the limit before.
         self.period.is_strained |= is_strained && elapsed >= THROTTLE_PERIOD / 3;
         if elapsed >= THROTTLE_PERIOD {
-            let Period { served, is_strained, .. } =
+            let Period { served, refused, is_strained, .. } =
                 mem::replace(&mut self.period, Period::new(now));
             self.served.pop_front();
             self.served.push_back(scale(served, THROTTLE_PERIOD, elapsed));
             self.late_periods += 1;
+            // Steep, so that refusals never far outnumber answers. A small crowd is soon called back.
+            let crowd = refused as f64 / self.steady_rate().max(1) as f64;
+            self.crowd_hint = Duration::try_from_secs_f64(crowd * crowd).unwrap_or(Duration::MAX);
             self.adjust(is_strained, served == 0);
         }
     }
@@ -234,7 +242,7 @@ impl Limit {
 
 impl Period {
     fn new(began: SystemTime) -> Self {
-        Self { began, served: 0, is_strained: false }
+        Self { began, served: 0, refused: 0, is_strained: false }
     }
 }
 

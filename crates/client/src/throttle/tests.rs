@@ -270,6 +270,17 @@ fn after_a_burst_only_its_own_crowd_is_turned_away_and_only_while_the_mint_is_fu
 }
 
 #[test]
+fn a_small_crowd_is_soon_called_back_however_long_the_overload_has_lasted() {
+    let mut model = Model::warm();
+    for (laters, hint) in [(2, OVERLOAD_HINT_MIN), (70, OVERLOAD_HINT_MAX), (2, OVERLOAD_HINT_MIN)]
+    {
+        model.run(10_000, 20, laters, 0..0);
+        let refusal = model.throttle.admit(Attempt::First, usize::MAX);
+        assert!(matches!(refusal, Err(Error::Busy { retry_after }) if retry_after == hint));
+    }
+}
+
+#[test]
 fn a_short_stall_turns_nobody_away() {
     for start in (0..500).step_by(50) {
         assert_eq!(Model::warm().run(10_000, 15, 0, start..start + 600).firsts_refused, 0);
