@@ -5,6 +5,10 @@
 //! peers before any delay can show a queue. The cube has a peer with half the cores take about half the
 //! work, with a delay that is little longer than the others'. See C3 (Suresh et al., 2015).
 //!
+//! A block waits for the slowest verifier of any of its batches. So a peer that stalls now and then
+//! delays nearly all blocks, even with a small part of the work. If its longest delay of late is well
+//! above the median peer's, the excess counts against it between the stalls too.
+//!
 //! A peer that owes a batch for long counts as that slow at once. If the batch is ordered without its
 //! word, the true delay may be endless, so each such miss in a row doubles it. One that dies or withholds its
 //! attestations is thus soon not named. Now and then it is named as one verifier more, to be timed again.
@@ -20,6 +24,12 @@ use crate::{Tip, elapsed, limits::PROBE_BATCHES, wire::Spares};
 
 /// After so many misses, a peer is named only in place of one that is many times as late.
 const MISSES_MAX: u32 = 3;
+/// A peer's longest delay counts half as much after each such time,
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(4);
+/// and a longer one counts as this, so that one outage is forgotten within seconds.
+const PEAK_MAX: Duration = Duration::from_millis(400);
+/// Its excess counts so many times, to outweigh the bytes that the others owe.
+const EXCESS_TIMES: u32 = 4;
 
 pub(super) struct Naming {
     committee: Committee,
@@ -40,6 +50,8 @@ struct Peer {
     delay: Duration,
     /// Batches that were ordered without its attestation, since the last that it attested.
     misses: u32,
+    /// The longest delay of late, and when that was last worked out.
+    peak: Option<(Duration, SystemTime)>,
     /// The last batch that it was named for.
     named: u64,
 }
@@ -73,8 +85,11 @@ impl Naming {
             return Spares::default();
         }
         self.batches += 1;
+        let mut peaks = Vec::from_iter(self.peers.iter().map(|peer| peer.peak(now)));
+        // Our own is zero. If f cheats are slow, or quick, this is still among the honest peers'.
+        let usual = *peaks.select_nth_unstable(self.committee.quorum() - 1).1 * 5 / 4;
         let rank = |peer: &u8| {
-            let cost = self.peers[usize::from(*peer)].cost(bytes, now);
+            let cost = self.peers[usize::from(*peer)].cost(bytes, usual, now);
             (absent >> peer & 1, avoided >> peer & 1, cost)
         };
         // Equals take their places in the order of the roster after us, which differs for each author.
@@ -99,7 +114,7 @@ impl Naming {
         let peer = &mut self.peers[usize::from(peer)];
         let place = peer.owed.iter().position(|owed| owed.tip == *tip);
         if let Some(owed) = place.and_then(|place| peer.owed.remove(place)) {
-            peer.time(elapsed(owed.since, now));
+            peer.time(elapsed(owed.since, now), now);
         }
     }
 
@@ -123,14 +138,22 @@ impl Naming {
 }
 
 impl Peer {
-    fn cost(&self, bytes: usize, now: SystemTime) -> u128 {
+    fn cost(&self, bytes: usize, usual_peak: Duration, now: SystemTime) -> u128 {
+        let excess = self.peak(now).saturating_sub(usual_peak) * EXCESS_TIMES;
         let waited = self.owed.front().map(|oldest| elapsed(oldest.since, now));
-        let delay_ms = (self.delay.max(waited.unwrap_or_default()).as_millis() + 1) << self.misses;
+        let delay_ms =
+            ((self.delay + excess).max(waited.unwrap_or_default()).as_millis() + 1) << self.misses;
         let owed: usize = self.owed.iter().map(|it| it.bytes).sum();
         delay_ms.saturating_pow(3).saturating_mul((owed + bytes) as u128)
     }
 
-    fn time(&mut self, took: Duration) {
+    fn peak(&self, now: SystemTime) -> Duration {
+        let fade = |at| 0.5_f64.powf(elapsed(at, now).div_duration_f64(PEAK_HALF_LIFE));
+        self.peak.map_or(Duration::ZERO, |(peak, at)| peak.mul_f64(fade(at)))
+    }
+
+    fn time(&mut self, took: Duration, now: SystemTime) {
+        self.peak = Some((self.peak(now).max(took.min(PEAK_MAX)), now));
         // One prompt attestation shows that a stall is over, however long it was.
         self.delay =
             if self.delay.is_zero() { took } else { ((self.delay * 3 + took) / 4).min(took * 3) };
@@ -258,6 +281,29 @@ mod tests {
     fn a_guardian_that_has_recovered_gets_its_part_again() {
         let outcome = Mint::new(|it, ms| (it > 0 || ms > 10_000).then_some(FULL_US * 3 / 4)).run();
         assert!(outcome.shares[0] > 0.65, "{outcome:?}");
+    }
+
+    #[test]
+    fn a_peer_that_has_stalled_is_passed_over_for_some_seconds_though_it_is_prompt_again() {
+        let at = |ms| UNIX_EPOCH + Duration::from_millis(ms);
+        let (mut naming, mut due) = (Naming::new(Committee::of(7), 0), BTreeMap::new());
+        let mut named_in_second = [0; 12];
+        for ms in (0..12_000).step_by(5) {
+            for (peer, tip) in due.remove(&ms).unwrap_or_default() {
+                naming.attested(peer, &tip, at(ms));
+            }
+            let tip = Tip { sequence: ms, ..Tip::default() };
+            let Spares(spares) = naming.name(tip, 1000, 0, 0, at(ms));
+            for peer in (1..7).filter(|it| !spares.contains(it)) {
+                let stalled = peer == 3 && (1_000..1_200).contains(&ms);
+                let done_ms = if stalled { 1_200 } else { ms };
+                due.entry(done_ms + 100).or_insert_with(Vec::new).push((peer, tip));
+                named_in_second[ms as usize / 1000] += u64::from(peer == 3);
+            }
+        }
+        let [before, _, after, .., at_last] = named_in_second;
+        assert!(after <= 200 / PROBE_BATCHES + 1, "{named_in_second:?}");
+        assert!(before > 120 && at_last > 120, "{named_in_second:?}");
     }
 
     #[test]
