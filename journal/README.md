@@ -151,6 +151,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [overload](overload.md): when the cores run out.
 - [one-rule-for-the-limit](one-rule-for-the-limit.md): why gateways turned away load that the mint could serve.
 - [one-window](one-window.md): one rule for overload at gateways and lanes, which is built and did not land.
+- [flow-control](flow-control.md): guardians that stall or withhold, the gateway's limit and its hint, and runs that seemed to hang.
 
 **Finding what is wrong**
 

@@ -309,7 +309,7 @@ All are mended unless they say otherwise.
 - [581](bug-581-overload-outlasts-its-burst.md): overload outlasts its burst.
 - [582](bug-582-simulation-did-not-repeat.md): the cheats' simulation did not repeat from its seed.
 - [583](bug-583-memory-is-no-bound.md): `--memory-mb` is no bound. **Partly mended.**
-- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead. **Partly mended.**
+- [584](bug-584-limit-starves-a-cold-mint.md): a gateway's limit starves a mint that starts cold with two dead.
 - [585](bug-585-false-era-after-a-rollback.md): a gateway convicted honest guardians after a rollback.
 - [586](bug-586-hash-that-looks-like-a-stamp.md): a head of era 0 could look like a stamp.
 - [587](bug-587-draft-fills-the-disk.md): a failed transcript left the disk full.

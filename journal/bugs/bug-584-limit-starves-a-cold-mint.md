@@ -1,6 +1,6 @@
 # Bug 584: a gateway's limit starved a mint that started cold with two dead
 
-**Partly mended,** which only the model shows. Found by ramps on many machines, in [work that did not land](../refused-work.md). Gateways refused half of all calls while guardians were a third idle.
+**Mended** in two steps, which only the model shows. Found by ramps on many machines, in [work that did not land](../refused-work.md). Gateways refused half of all calls while guardians were a third idle.
 
 **The cause,** as far as the throttle's model shows it. With two dead, one busy guardian is strain, so the limit is cut to its floor: what the mint serves in the latency from before the limit.
 A cold gateway has only guessed that latency. If the true one is longer, a limit at the floor serves less, which lowers the floor. The model fell to 6,000 a second of 15,000, with room for 18,000.
@@ -17,7 +17,7 @@ A cold gateway has only guessed that latency. If the true one is longer, a limit
 **The cost.** After a stall in true overload, or if capacity falls by more than half, the limit may stay at 1.2 s of work until the overload ends. In the model calls then take 1.2 s, where they took 0.56.
 With capacity that kept falling from 18,000 to 4,000 and returning, the slowest took 2.5 s, where it took 1.0.
 
-**What is left.** While it seems strained without a break, a mint that slows from 250 to 600 ms, or takes 1.5 s, serves about 11,500 of 15,000. The rate no longer keeps falling.
+**The second step.** While it seemed strained without a break, a mint that slowed from 250 to 600 ms, or took 1.5 s, still served about 11,500 of 15,000. The limit now [learns the path](../flow-control.md) once requests have been late for 6 s, and refuses too much only until then.
 
 **On real processes.** Two runs of `33179d7f` had two of seven dead from the start, and round trips of 200 ms, on a crowded machine with IFMA. Neither showed a limit that kept falling.
 
@@ -28,4 +28,4 @@ With capacity that kept falling from 18,000 to 4,000 and returning, the slowest 
 
 [`bug-581-loads.sh target/release cold`](bug-581-loads.sh) is a lighter form of the second. On a quiet machine our own time limit ended all six of its runs, three for each version, before they gave figures.
 
-**The tests.** client: `a_mint_that_is_slower_than_was_known_…`, `a_cold_gateway_soon_lets_in_…` and `a_mint_that_becomes_slower_under_a_limit_…`. `nor_does_one_lose_any_of_its_rate_…` is expected to fail.
+**The tests.** client: `a_mint_that_is_slower_than_was_known_…`, `a_cold_gateway_soon_lets_in_…`, `a_mint_that_becomes_slower_under_a_limit_…` and `nor_does_one_lose_any_of_its_rate_…`.
