@@ -4,11 +4,8 @@ use std::{slice, vec};
 
 use bytes::Bytes;
 
-use crate::limits::VALUE_BYTES_MAX;
+use crate::limits::{READ_AHEAD_ENTRIES, VALUE_BYTES_MAX};
 use crate::{Key, page};
-
-/// Entries whose cache misses are overlapped.
-const READ_AHEAD_ENTRIES: usize = 256;
 
 /// Blocks of entries in the `valued` form, oldest first.
 pub(crate) struct Frozen(pub Vec<Bytes>);

@@ -19,6 +19,7 @@ mod index;
 pub mod limits;
 
 mod page;
+mod places;
 mod remnant;
 mod scrub;
 mod segment;

@@ -46,6 +46,9 @@ pub(crate) const TAIL_BLOCK_BYTES: usize = 1 << 20;
 /// The tail's map is split this many ways, so that growing one part is a short pause.
 pub(crate) const TAIL_SHARDS: usize = 256;
 
+/// Entries of a tail whose cache misses are overlapped.
+pub(crate) const READ_AHEAD_ENTRIES: usize = 256;
+
 /// The most segments. Part of the index's format, as are the next two.
 pub(crate) const SEGMENTS_MAX: usize = 1 << 20;
 

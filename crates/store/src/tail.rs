@@ -3,18 +3,21 @@
 //! They lie in an append-only log, with a map from key to place. A snapshot shares the log's
 //! blocks instead of copying them, and never looks at the map.
 
+use std::hint::black_box;
+use std::num::NonZeroU32;
+
 use ahash::RandomState;
 use bytes::Bytes;
-use hashbrown::{HashTable, hash_table::Entry};
 
 use crate::frozen::Frozen;
 use crate::limits::{TAIL_BLOCK_BYTES, TAIL_SHARDS, VALUE_BYTES_MAX};
+use crate::places::{Place, Places};
 use crate::{Key, page};
 
 pub(crate) struct Tail {
     salt: RandomState,
     /// The keys are only in the log, which makes the map half the size.
-    shards: Vec<HashTable<Place>>,
+    shards: Vec<Places>,
     log: Log,
     entries: u64,
 }
@@ -25,31 +28,17 @@ struct Log {
     open_block: Vec<u8>,
 }
 
-struct Place {
-    /// Of its key, so that the log is read only for a key that is there.
-    hash: u32,
-    block: u32,
-    offset: u32,
-}
-
 impl Tail {
-    pub fn new(salt: &RandomState) -> Self {
-        let shards = (0..TAIL_SHARDS).map(|_| HashTable::new()).collect();
+    pub fn with_room(salt: &RandomState, entries: u64) -> Self {
+        let shard = |_| Places::with_room(entries as usize / TAIL_SHARDS);
+        let shards = (0..TAIL_SHARDS).map(shard).collect();
         Self { salt: salt.clone(), shards, log: Log::default(), entries: 0 }
     }
 
     /// An empty tail with room for as many entries as this one has. Keys spread so evenly that the
     /// shards would all grow within the same few blocks.
     pub fn successor(&self) -> Self {
-        let mut next = Self::new(&self.salt);
-        next.reserve(self.entries);
-        next
-    }
-
-    pub fn reserve(&mut self, entries: u64) {
-        for shard in &mut self.shards {
-            shard.reserve(entries as usize / TAIL_SHARDS, |place| widened(place.hash));
-        }
+        Self::with_room(&self.salt, self.entries)
     }
 
     pub fn entries(&self) -> u64 {
@@ -60,11 +49,11 @@ impl Tail {
         assert!(value.len() <= VALUE_BYTES_MAX, "a value of {} bytes is too long", value.len());
         let Self { salt, shards, log, .. } = self;
         let (shard, hash) = shard_and_hash(salt, &key);
-        let is_same = |place: &Place| place.hash == hash && log.at(place).0 == key;
-        let entry = shards[shard].entry(widened(hash), is_same, |place| widened(place.hash));
-        let Entry::Vacant(vacancy) = entry else { return };
+        if shards[shard].find(hash).any(|place| log.at(place).0 == key) {
+            return;
+        }
         let (block, offset) = (log.closed_blocks.len() as u32, log.open_block.len() as u32);
-        vacancy.insert(Place { hash, block, offset });
+        shards[shard].add(Place { hash, block, offset });
         page::put_valued(&mut log.open_block, &key, value);
         self.entries += 1;
         if log.open_block.len() >= TAIL_BLOCK_BYTES {
@@ -74,8 +63,15 @@ impl Tail {
 
     pub fn get(&self, key: &Key) -> Option<&[u8]> {
         let (shard, hash) = shard_and_hash(&self.salt, key);
-        let is_same = |place: &Place| place.hash == hash && self.log.at(place).0 == *key;
-        self.shards[shard].find(widened(hash), is_same).map(|place| self.log.at(place).1)
+        let mut entries = self.shards[shard].find(hash).map(|place| self.log.at(place));
+        entries.find(|(found, _)| found == key).map(|(_, value)| value)
+    }
+
+    /// Brings the map's slots for `keys` into the cache. A loop that does nothing but load has many
+    /// misses under way at once, where one [`Self::get`] after another waits for each.
+    pub fn touch(&self, keys: &[Key]) {
+        let hashes = Vec::from_iter(keys.iter().map(|key| shard_and_hash(&self.salt, key)));
+        black_box(hashes.iter().fold(false, |all, (at, hash)| all ^ self.shards[*at].touch(*hash)));
     }
 
     pub fn freeze(&mut self) -> Frozen {
@@ -106,14 +102,9 @@ impl Log {
     }
 }
 
-fn shard_and_hash(salt: &RandomState, key: &Key) -> (usize, u32) {
+fn shard_and_hash(salt: &RandomState, key: &Key) -> (usize, NonZeroU32) {
     let hash = salt.hash_one(u128::from_le_bytes(*key));
-    ((hash >> 32) as usize % TAIL_SHARDS, hash as u32)
-}
-
-/// The map uses both ends of 64 bits.
-fn widened(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+    ((hash >> 32) as usize % TAIL_SHARDS, NonZeroU32::MIN | hash as u32)
 }
 
 #[cfg(test)]
@@ -123,7 +114,7 @@ mod tests {
     /// Growing one large map or log would pause the ledger.
     #[test]
     fn entries_spread_over_every_shard_and_fill_one_block_after_another() {
-        let mut tail = Tail::new(&RandomState::with_seeds(1, 2, 3, 4));
+        let mut tail = Tail::with_room(&RandomState::with_seeds(1, 2, 3, 4), 0);
         (0..10_000u128).for_each(|number| tail.insert(number.to_le_bytes(), &[0; 256]));
         assert!(tail.shards.iter().all(|shard| !shard.is_empty()));
         assert_eq!(tail.log.closed_blocks.len(), 2);

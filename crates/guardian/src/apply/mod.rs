@@ -186,9 +186,7 @@ impl Stretch {
             return applier.metrics.charge(Stage::Apply, || {
                 let applied =
                     state.books.apply(&applier.seat.federation, era, read_set, &entries)?;
-                for (key, value) in &applied.inserts {
-                    state.store.insert(*key, value);
-                }
+                state.store.insert_all(&applied.inserts);
                 applier.show_books(&state.books);
                 // The books count their redemptions now, so these must not.
                 batches

@@ -8,6 +8,7 @@ use harbormint_protocol::{
     Verified, VerifiedEntry,
 };
 
+use super::read_ahead::read_ahead;
 use crate::{Accepted, Books, CursorState, Imbalance, ReadSet, RequestStatus, read_set::stub_of};
 
 /// An entry, after the guardian in whose lane it was ordered.
@@ -75,7 +76,7 @@ impl Books {
     ) -> Result<Applied, Imbalance> {
         let mut applied = Applied::default();
         let room = federation.unpaid_per_lane_max();
-        for (lane, entry) in entries {
+        for (lane, entry) in read_ahead(entries) {
             let pin = self.pinned.pin();
             match entry {
                 VerifiedEntry::Request(verified) => {

@@ -2,6 +2,7 @@
 
 pub(crate) mod apply;
 pub(crate) mod block_keys;
+mod read_ahead;
 pub mod version_0;
 
 use std::{io, sync::Arc};
