@@ -127,6 +127,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [earlier-runs](runs/earlier-runs.md): what earlier versions measured, back to the first.
 - [ifma](ifma.md): curve arithmetic on eight points at once.
 - [curve-work](curve-work.md): why a guardian spends more than the microbenchmarks say, smaller jobs, and a product with fewer multiplications.
+- [fixed-costs](fixed-costs.md): merged pairings, hashes side by side, reading ahead while applying, and what stands between a guardian and twice the rate.
 - [guardian-cpu](guardian-cpu.md): a shorter product on AVX2, the size of jobs, and how far a guardian is from its roofline.
 - [curves](curves.md): one set of algorithms on three fields, and what each gains.
 - [pairings](pairings.md): the fixed cost of a batch.

@@ -1,5 +1,7 @@
 # The fixed cost of a batch
 
+The Miller loop here has since been [replaced](fixed-costs.md#pairings).
+
 **Problem.** A batch of notes paid about 4.4 ms however small it was, most of it for the 21 Miller
 loops and the final exponentiation, in blst. So batches had to be large, and large batches are slow
 to fill and slow to check.
