@@ -37,9 +37,9 @@ impl FailStop {
                 Some(cause @ (Error::BlobMissing(..) | Error::PartitionMissing(_))) => {
                     Err(crate::Error::damaged("the vote journal", cause))
                 }
+                // The engine has ended, or its tasks are being aborted. Its own task says why.
+                Some(Error::Closed) | None => std::future::pending().await,
                 Some(cause) => Err(crate::Error::disk(format_args!("the vote journal: {cause}"))),
-                // The engine has ended, and its own task says why.
-                None => std::future::pending().await,
             }
         };
         (Self(report), stopped)
